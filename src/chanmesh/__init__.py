@@ -1,0 +1,1 @@
+"""Private, distributed radio channel assignment by asynchronous backtracking."""

@@ -1,0 +1,3 @@
+from chanmesh.cli.main import main
+
+main(prog_name="chanmesh")

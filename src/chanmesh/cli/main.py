@@ -1,0 +1,47 @@
+"""The `chanmesh` command group. Subcommands load on demand, which keeps an agent's memory small."""
+
+from importlib import import_module
+
+import click
+
+from chanmesh.errors import ChanmeshError
+
+COMMANDS = {
+    # Operators
+    "agent": "agent:agent_command",
+    # The cooperative
+    "coordinator": "coordinator:coordinator_command",
+    # Test clusters
+    "run": "run:run_command",
+    "cluster": "cluster:cluster_command",
+    "simulate": "simulate:simulate_command",
+    # Scenarios
+    "generate": "scenarios:generate_command",
+    "import": "scenarios:import_command",
+    "verify": "scenarios:verify_command",
+}
+
+
+class LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMANDS:
+            return None
+        module_name, attribute = COMMANDS[cmd_name].split(":")
+        command: click.Command = getattr(import_module(f"chanmesh.cli.{module_name}"), attribute)
+        return command
+
+    def invoke(self, ctx: click.Context) -> object:
+        try:
+            return super().invoke(ctx)
+        except ChanmeshError as error:
+            click.echo(f"Error: {error}", err=True)
+            ctx.exit(error.exit_code)
+
+
+@click.group(cls=LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
+@click.version_option(package_name="chanmesh")
+def main() -> None:
+    """Assign radio channels across operators that keep their cells and rules secret."""

@@ -1,0 +1,1 @@
+"""The coordinator process: sessions, directory, registry and the cooperative's API."""

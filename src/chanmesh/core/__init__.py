@@ -1,0 +1,1 @@
+"""The sans-I/O epoch protocol: events in; writes, sends and timers out."""

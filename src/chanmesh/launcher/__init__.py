@@ -1,0 +1,1 @@
+"""Starts and drives whole clusters for demonstrations, tests and benchmarks."""

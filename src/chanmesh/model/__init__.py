@@ -1,0 +1,1 @@
+"""Operator documents, rule types and results: the public data formats."""

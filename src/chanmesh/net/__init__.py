@@ -1,0 +1,1 @@
+"""Identities, TLS connections and injected network conditions."""

@@ -1,0 +1,1 @@
+"""Wire messages between agents, and between an agent and the leader."""

@@ -1,0 +1,159 @@
+"""Messages between an agent and the leader. None holds a cell, channel, constraint or nogood.
+
+Any of them may be lost, duplicated or reordered. The agent repeats its state until it is answered.
+"""
+
+from enum import StrEnum
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from chanmesh.protocol.peer import AttemptId, Counter
+
+Identifier = Annotated[bytes, Meta(max_length=32)]
+
+
+class Presence(StrEnum):
+    """Advice from the directory. A wrong value costs time and never safety."""
+
+    ONLINE = "online"
+    OFFLINE = "offline"
+    ABSENT = "absent"
+    """Not a member, or offline and in no solved epoch."""
+
+
+class Revision(Struct, frozen=True, array_like=True, gc=False):
+    """A revision number with a random identifier, which detects a number reused after a restore."""
+
+    number: Counter = 0
+    identifier: Identifier = b""
+
+
+class Mail(Struct, frozen=True, array_like=True, gc=False):
+    """A neighbour's end of a link that it committed alone, sealed under the link's secret."""
+
+    first_epoch: int
+    """The epoch of the oldest mail that this one replaced."""
+    epoch: int
+    sealed: bytes
+
+
+class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
+    """Everything that decided epochs say about one operator, since its last listed vote."""
+
+    head_epoch: int = 0
+    """The last epoch that changed this record."""
+    vote_epoch: int = 0
+    vote_id: bytes = b""
+    solved: Revision = Revision()
+    refuted: tuple[tuple[int, Revision], ...] = ()
+    """(epoch, revision) for the revisions first covered by an unsatisfiable epoch since the vote."""
+    mail: dict[str, Mail] = {}
+
+    @property
+    def covered(self) -> Revision:
+        return self.refuted[-1][1] if self.refuted else self.solved
+
+
+class RefutationRecord(Struct, frozen=True, array_like=True, gc=False):
+    """Where the derivation of the last unsatisfiable epoch ends."""
+
+    attempt: AttemptId
+    refuter: str
+    nogood_id: bytes
+
+
+class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
+    """The agent's state. It opens the session, and the leader answers each with an `Update`."""
+
+    boot_id: Counter
+    """Random for each start of the agent."""
+    sequence: Counter
+    """Grows with each `Sync` of one `boot_id`. Its echo is the read index."""
+    lineage: Counter
+    applied_epoch: Counter
+    vote_epoch: Counter
+    highest_attempt: Counter
+    request: Revision | None
+    """The saved revision, while the agent needs an epoch."""
+    is_rejoining: bool
+    is_available: bool
+    """False while the agent waits for a lost document."""
+
+
+class Vote(Struct, frozen=True, array_like=True, tag=1, gc=False):
+    term: Counter
+    attempt: Counter
+    order: tuple[Counter, Counter]
+    """(incarnation, count). The leader keeps each agent's highest."""
+    vote_id: Identifier
+    """Empty when the candidate equals the committed state, so that nothing is stored."""
+    head_epoch: Counter
+    revision: Revision
+    digest: Annotated[bytes, Meta(min_length=16, max_length=16)]
+    bypassed: dict[str, bytes]
+    """Offline neighbour to its sealed mail."""
+    skipped: tuple[str, ...]
+    """Absent neighbours, whose links were not verified."""
+
+
+class Progress(Struct, frozen=True, array_like=True, tag=2, gc=False):
+    """The sender is still searching because of the initiator `cause`."""
+
+    attempt: Counter
+    cause: str | None
+
+
+class Refuted(Struct, frozen=True, array_like=True, tag=3, gc=False):
+    """An empty nogood. With `offline` operators, the attempt is blocked instead."""
+
+    attempt: AttemptId
+    nogood_id: Identifier
+    cause: str | None
+    offline: tuple[str, ...]
+    provisional: tuple[str, ...]
+
+
+class Retry(Struct, frozen=True, array_like=True, tag=4, gc=False):
+    """The attempt cannot finish at the sender, and a new one can."""
+
+    attempt: Counter
+
+
+class OpenAttempt(Struct, frozen=True, array_like=True, gc=False):
+    attempt: AttemptId
+    is_full: bool
+    """A nightly or cold solve: every initiator rechecks all its links."""
+    changed: tuple[str, ...] | None
+    """The operators whose declarations may differ from the committed ones. None means any operator."""
+
+
+class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
+    """The registry's state as it concerns one agent, for the epochs after `from_epoch`."""
+
+    lineage: int
+    version: tuple[int, int]
+    """(term, counter). An agent ignores an update below the highest that it has seen."""
+    boot_id: int
+    sequence: int
+    incarnation: int
+    from_epoch: int
+    epoch: int
+    first_epoch: int
+    """Verdicts before this epoch are not on record."""
+    unsatisfiable: tuple[tuple[int, int], ...]
+    """Inclusive ranges of unsatisfiable epochs."""
+    resets: tuple[tuple[int, str], ...]
+    """(epoch, operator) for operators that left, or rejoined without their links."""
+    refutation: RefutationRecord | None
+    record: MemberRecord
+    open_attempt: OpenAttempt | None
+    initiator_revision: Revision | None
+    requested_revision: int
+    vote_order: tuple[int, int] | None
+    is_deferred: bool
+    waiting_for: tuple[str, ...]
+
+
+AgentMessage = Sync | Vote | Progress | Refuted | Retry
+LeaderMessage = Update

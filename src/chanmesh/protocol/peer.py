@@ -1,0 +1,67 @@
+"""Messages between agents."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from chanmesh.model.rules import Constraint
+from chanmesh.search.messages import SearchItem
+
+Channel = Annotated[int, Meta(ge=0, le=2**31 - 1)]
+Counter = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+
+
+class AttemptId(Struct, frozen=True, array_like=True, gc=False):
+    """`number` grows with every attempt of one `lineage`, the random identity of the registry's history."""
+
+    lineage: Counter
+    number: Counter
+    epoch: Counter
+    is_cold: bool
+
+
+class Declaration(Struct, frozen=True, array_like=True, gc=False):
+    """What one end contributes to a link, apart from values."""
+
+    nonce: Annotated[bytes, Meta(min_length=16, max_length=16)]
+    """This end's half of the link secret."""
+    cells: tuple[str, ...]
+    """The cells shared with the other end, sorted."""
+    constraints: tuple[tuple[str, Constraint], ...]
+    """(name, constraint) for the constraints that this end declares on the link, bound or not, sorted."""
+
+
+class Offer(Struct, frozen=True, array_like=True, gc=False):
+    """The sender's end of the link, sent until acknowledged once per attempt."""
+
+    link_epoch: Counter
+    """The epoch of the sender's committed link state, or 0 without one."""
+    declaration: Declaration | None
+    """None when it equals the committed declaration."""
+    is_resync: bool = False
+    """The committed states differ, so both ends send declarations and count the link as touched."""
+    held_values: dict[str, Channel] | None = None
+    """With `is_resync`: the receiver's committed values as the sender holds them."""
+
+
+class Frame(Struct, array_like=True, tag=0, gc=False):
+    """Everything that changed on one link after sequence number `base`, up to `sequence`."""
+
+    attempt: AttemptId
+    incarnation: Counter
+    peer_incarnation: Counter
+    """The receiver's incarnation that `base` and `ack` refer to, or 0 before any frame was received."""
+    base: Counter
+    sequence: Counter
+    ack: Counter
+    priority: Annotated[tuple[int, ...], Meta(max_length=64)]
+    cause: str | None
+    """An initiator whose change led to this frame."""
+    offer: Offer | None
+    values: tuple[Channel, ...] | None
+    """The sender's candidate channels, in the order of its declaration's cells."""
+    needs_offer: bool
+    items: list[SearchItem]
+
+
+PeerMessage = Frame

@@ -1,0 +1,1 @@
+"""The sans-I/O search of one agent within one attempt."""

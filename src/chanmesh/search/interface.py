@@ -1,0 +1,115 @@
+"""The contract between the epoch protocol (`core`) and the search.
+
+One `Search` lives as long as its agent and is updated incrementally, so that joining an attempt costs
+what changed and not the agent's degree. The core owns links, the exchange of candidate values, reliable
+delivery and votes. The search owns the choice of values, nogoods and priorities.
+"""
+
+from collections.abc import Callable, Hashable, Mapping, Sequence, Set
+from dataclasses import dataclass, field
+from typing import NamedTuple, Protocol
+
+from chanmesh.model.document import Document
+from chanmesh.model.rules import Constraint
+from chanmesh.search.messages import SearchItem
+
+Priority = tuple[int, ...]
+
+
+class BoundConstraint(NamedTuple):
+    """A shared constraint that binds. `constraint.cells` and tuples are in the declarer's order."""
+
+    own_cell: str
+    peer_cell: str
+    constraint: Constraint
+    name: str
+    is_own: bool
+    """True when this agent declared it, so that `own_cell` is the constraint's first cell."""
+
+
+@dataclass(frozen=True, slots=True)
+class AttemptContext:
+    tag: bytes
+    """Unique to the attempt and equal at all agents: associated data for sealed literals."""
+    is_cold: bool
+    """The search starts from no values, and views are unknown until each peer sends its values."""
+    preferred: Mapping[str, int]
+    """The committed channels, to be kept where possible. May name deleted cells and withdrawn channels."""
+    offline: Set[str]
+    """Peers fixed at their view for the whole attempt. Nothing is sent to them or received from them."""
+    is_provisional: bool
+    """This agent joined below its saved revision, so its nogoods list it as provisional."""
+    may_derive: Callable[[], bool]
+    """Whether the leader has confirmed the attempt to this agent. No nogood is derived before."""
+    is_current: Callable[[str], bool]
+    """Whether the link to a peer may justify a nogood. It stays true once true.
+
+    Both callbacks start the exchange that makes them true when they return false, and the core steps the
+    search again when it completes. Call them only when a nogood is needed.
+    """
+    saved: Mapping[str, bytes]
+    """After a restart: the rows written in this attempt, except those whose key starts with "log/"."""
+
+
+class Refutation(NamedTuple):
+    """An empty nogood. With `offline` operators it means blocked, not unsatisfiable."""
+
+    nogood_id: bytes
+    offline: tuple[str, ...] = ()
+    provisional: tuple[str, ...] = ()
+
+
+@dataclass(slots=True)
+class SearchOutput:
+    items: list[tuple[str, Hashable, SearchItem]] = field(default_factory=list)
+    """(receiver, key, item). A later item replaces an undelivered one with the same receiver and key.
+
+    Items reach any operator, neighbour or not, in order and at least once, with the sender's priority and
+    with candidate values at least as new as the item. An item that the receiver has acknowledged is
+    redelivered after its restart only if `Search.reset_peer` sends it again.
+    """
+    writes: dict[str, bytes | None] = field(default_factory=dict)
+    """Rows of this attempt, durable before this step's frames and acknowledgements leave. None deletes."""
+    refutation: Refutation | None = None
+    wake_at: float | None = None
+    """When to step again without new input. `now` continues a bounded slice of local solving."""
+
+
+class Search(Protocol):
+    values: Mapping[str, int] | None
+    """The candidate, or None before the first choice. Replaced, never mutated, when it changes."""
+    counters: dict[str, int]
+    """Totals since construction, such as `nogood_count` (derived here) and `dead_end_count`."""
+
+    @property
+    def priority(self) -> Priority:
+        """Opaque to the core, which puts it in every frame."""
+
+    @property
+    def is_consistent(self) -> bool:
+        """Whether `values` satisfies every rule, and every constraint against the known views. O(1)."""
+
+    def set_document(self, document: Document) -> None:
+        """Replace cells and rules, between attempts. Links that name a removed cell are replaced next."""
+
+    def set_link(self, peer: str, constraints: Sequence[BoundConstraint], key: bytes) -> None:
+        """Replace the constraints with `peer` and the link's 32-byte secret. Never on a current link."""
+
+    def remove_link(self, peer: str) -> None: ...
+
+    def set_view(self, peer: str, values: Mapping[str, int] | None) -> None:
+        """Replace the values of the cells that `peer` shares, after `set_link`. None means unknown."""
+
+    def begin_attempt(self, context: AttemptContext, now: float) -> None: ...
+
+    def end_attempt(self) -> None:
+        """Drop the attempt's state. The core then restores or commits the document, links and views."""
+
+    def receive(self, peer: str, priority: Priority, items: Sequence[SearchItem]) -> None:
+        """Take one frame, after its link and view were applied. Raises PeerProtocolError on a bad item."""
+
+    def reset_peer(self, peer: str) -> None:
+        """`peer` restarted and kept only its durable rows. Send again what it needs."""
+
+    def step(self, now: float) -> SearchOutput:
+        """Decide once on everything received since the last step."""

@@ -1,0 +1,1 @@
+"""The deterministic simulator: the production core over a faulty network and disk."""

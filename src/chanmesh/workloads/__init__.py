@@ -1,0 +1,1 @@
+"""Scenario generators, importers of public instances and central solvers."""
