@@ -1,0 +1,26 @@
+"""Fragments of error messages about user input."""
+
+import reprlib
+from collections.abc import Iterable
+from difflib import get_close_matches
+from itertools import islice
+
+MAX_CANDIDATE_COUNT = 5_000
+
+_formatter = reprlib.Repr()
+_formatter.maxstring = _formatter.maxother = 140
+_formatter.maxlevel = 3
+
+
+def format_value(value: object) -> str:
+    """Return a representation of bounded length, with control characters escaped."""
+    if value is None or isinstance(value, bool):
+        return {None: "null", True: "true", False: "false"}[value]
+    return _formatter.repr(list(value) if isinstance(value, tuple) else value)
+
+
+def suggest_name(name: object, candidates: Iterable[str]) -> str:
+    """Return "; did you mean ...?" for the candidate closest to `name`, or "" if none is close."""
+    folded = {candidate.casefold(): candidate for candidate in islice(candidates, MAX_CANDIDATE_COUNT)}
+    matches = get_close_matches(str(name)[:256].casefold(), folded, n=1)
+    return f"; did you mean {folded[matches[0]]!r}?" if matches else ""

@@ -1,0 +1,346 @@
+"""Turns untrusted JSON and TOML into validated documents, and applies merge patches to them.
+
+Every function raises `InputError` with the source, the entry and the offending value. msgspec checks the
+types. Checks that are particular to a rule type are in its `validate` method.
+"""
+
+import json
+import re
+import tomllib
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar, cast, get_args
+
+import msgspec
+
+from chanmesh import limits
+from chanmesh.errors import InputError
+from chanmesh.model.diagnostics import format_value, suggest_name
+from chanmesh.model.document import Cell, Document, split_reference
+from chanmesh.model.rules import Constraint, Rule
+
+EntryT = TypeVar("EntryT")
+StructT = TypeVar("StructT", bound=msgspec.Struct)
+
+RULE_TYPES: dict[str, type[Rule]] = {cls.__struct_config__.tag: cls for cls in get_args(Rule)}
+CONSTRAINT_TYPES: dict[str, type[Rule]] = {cls.__struct_config__.tag: cls for cls in get_args(Constraint)}
+
+_OPERATOR_NAME = re.compile(rf"[A-Za-z0-9][A-Za-z0-9._-]{{0,{limits.MAX_OPERATOR_NAME_LENGTH - 1}}}")
+_SECTION_LIMITS = {
+    "cells": limits.MAX_CELL_COUNT,
+    "rules": limits.MAX_RULE_COUNT,
+    "constraints": limits.MAX_CONSTRAINT_COUNT,
+}
+
+
+@contextmanager
+def prefix_errors(source: str) -> Iterator[None]:
+    """Prefix the message of an `InputError` with `source`, if that is not empty."""
+    try:
+        yield
+    except InputError as error:
+        if not source:
+            raise
+        raise InputError(f"{source}: {error}") from None
+
+
+def decode_text(content: bytes | str) -> str:
+    if len(content) > limits.MAX_DOCUMENT_BYTES:
+        raise InputError(f"the input exceeds the limit of {limits.MAX_DOCUMENT_BYTES} bytes")
+    try:
+        return content if isinstance(content, str) else content.decode("utf-8-sig")
+    except UnicodeDecodeError as error:
+        raise InputError(f"byte {error.start} is not valid UTF-8; save the file as UTF-8") from None
+
+
+def read_text(path: Path) -> str:
+    with prefix_errors(str(path)):
+        try:
+            with path.open("rb") as file:
+                return decode_text(file.read(limits.MAX_DOCUMENT_BYTES + 1))
+        except OSError as error:
+            raise InputError(f"cannot read the file: {error.strerror}") from None
+
+
+def _build_object(pairs: list[tuple[str, object]]) -> dict[str, object]:
+    mapping = dict(pairs)
+    if len(mapping) != len(pairs):
+        key = Counter(key for key, _ in pairs).most_common(1)[0][0]
+        first, second, *_ = (format_value(value) for other, value in pairs if other == key)
+        raise InputError(f"duplicate key {format_value(key)}, with the values {first} and {second}")
+    return mapping
+
+
+_json_decoder = json.JSONDecoder(object_pairs_hook=_build_object)
+
+
+def _decode(loads: Callable[[str], object], format_name: str, content: bytes | str, source: str) -> object:
+    with prefix_errors(source):
+        try:
+            return loads(decode_text(content))
+        except ValueError as error:
+            raise InputError(f"invalid {format_name}: {error}") from None
+        except RecursionError:
+            raise InputError(f"invalid {format_name}: the values are nested too deeply") from None
+
+
+def decode_json(content: bytes | str, source: str = "") -> object:
+    """Decode JSON into builtins. A duplicate key is an error."""
+    return _decode(_json_decoder.decode, "JSON", content, source)
+
+
+def decode_toml(content: bytes | str, source: str = "") -> object:
+    return _decode(tomllib.loads, "TOML", content, source)
+
+
+def load_data(path: Path) -> object:
+    """Decode a file as TOML if its suffix is `.toml`, and as JSON otherwise."""
+    decode = decode_toml if path.suffix.lower() == ".toml" else decode_json
+    return decode(read_text(path), str(path))
+
+
+def load_document(path: Path | str) -> Document:
+    return parse_document(load_data(Path(path)), str(path))
+
+
+def validate_operator_name(name: object) -> str:
+    """Operator names appear in certificates, paths and URLs, so their alphabet is small."""
+    if not isinstance(name, str) or not _OPERATOR_NAME.fullmatch(name):
+        raise InputError(
+            f"invalid operator name {format_value(name)}: expected 1 to {limits.MAX_OPERATOR_NAME_LENGTH} "
+            "ASCII letters, digits, '.', '_' or '-', starting with a letter or digit"
+        )
+    return name
+
+
+def validate_entry_name(name: object) -> str:
+    is_valid = isinstance(name, str) and 0 < len(name) <= limits.MAX_NAME_LENGTH and name.isprintable()
+    if not is_valid or name != cast(str, name).strip():
+        raise InputError(
+            f"invalid name {format_value(name)}: expected 1 to {limits.MAX_NAME_LENGTH} printable "
+            "characters without leading or trailing spaces"
+        )
+    return cast(str, name)
+
+
+def validate_cell_name(name: object) -> None:
+    if "/" in validate_entry_name(name):
+        raise InputError(f"invalid cell name {format_value(name)}: '/' separates an operator from its cell")
+
+
+def _require_object(data: object, description: str) -> dict[str, Any]:
+    if not isinstance(data, dict):
+        raise InputError(f"{description} must be an object, got {format_value(data)}")
+    return data
+
+
+def _check_fields(data: Mapping[str, object], fields: Collection[str]) -> None:
+    for key in data:
+        if key not in fields:
+            hint = suggest_name(key, fields) or f"; the fields are {', '.join(fields)}"
+            raise InputError(f"unknown field {format_value(key)}{hint}")
+
+
+def _get_field_names(cls: type[msgspec.Struct]) -> tuple[str, ...]:
+    tag_field = cls.__struct_config__.tag_field
+    return (tag_field, *cls.__struct_fields__) if tag_field else cls.__struct_fields__
+
+
+def _convert_struct(data: dict[str, Any], cls: type[StructT]) -> StructT:
+    try:
+        return msgspec.convert(data, cls)
+    except (msgspec.ValidationError, UnicodeError) as error:
+        _check_fields(data, _get_field_names(cls))
+        message, _, path = str(error).partition(" - at `$.")
+        message = message[0].lower() + message[1:].replace("`", "'")
+        if not path:
+            raise InputError(message.removeprefix("object ")) from None
+        value: Any = data
+        for component in re.findall(r"\w+", path):
+            value = value[int(component) if component.isdigit() else component]
+        raise InputError(f"{path.rstrip('`')} is {format_value(value)}: {message}") from None
+
+
+def parse_cell(name: str, data: object, operator: str) -> Cell:
+    """Validate one cell. Repeated channels and operators are dropped, since both lists are sets."""
+    validate_cell_name(name)
+    cell = _convert_struct(_require_object(data, "a cell"), Cell)
+    channels, shared_with = tuple(dict.fromkeys(cell.channels)), tuple(dict.fromkeys(cell.shared_with))
+    if not 0 < len(channels) <= limits.MAX_CHANNEL_COUNT:
+        raise InputError(f"channels has {len(channels)} values; expected 1 to {limits.MAX_CHANNEL_COUNT}")
+    for channel in (min(channels), max(channels)):
+        if not 0 <= channel <= limits.MAX_CHANNEL:
+            raise InputError(f"channel {format_value(channel)} is outside 0 to {limits.MAX_CHANNEL}")
+    if len(shared_with) > limits.MAX_SHARED_WITH_COUNT:
+        raise InputError(f"shared_with exceeds the limit of {limits.MAX_SHARED_WITH_COUNT} operators")
+    for neighbour in shared_with:
+        if validate_operator_name(neighbour) == operator:
+            raise InputError(f"shared_with lists {operator!r}, which is this document's own operator")
+    return Cell(channels, shared_with)
+
+
+def _parse_relation(name: str, data: object, types: Mapping[str, type[Rule]]) -> Rule:
+    validate_entry_name(name)
+    fields = _require_object(data, "an entry")
+    tag = fields.get("type")
+    if not isinstance(tag, str) or tag not in types:
+        choices = f"; the types are {', '.join(types)}"
+        if "type" not in fields:
+            raise InputError(f"missing required field 'type'{choices}")
+        if isinstance(tag, str) and tag in RULE_TYPES:
+            raise InputError(f"type {tag!r} is allowed only in rules{choices}")
+        raise InputError(f"unknown type {format_value(tag)}{suggest_name(tag, types) or choices}")
+    relation: Rule = _convert_struct(fields, types[tag])
+    return relation
+
+
+def _check_own_cell(name: str, cells: Collection[str], hint: str) -> None:
+    if name not in cells:
+        suffix = f"; {hint}" if "/" in name else suggest_name(name, cells)
+        raise InputError(f"unknown cell {format_value(name)}{suffix}")
+
+
+def parse_rule(name: str, data: object, cells: Collection[str]) -> Rule:
+    rule = _parse_relation(name, data, RULE_TYPES)
+    rule.validate()
+    for cell in rule.cells:
+        _check_own_cell(cell, cells, "a rule names only own cells, so use a constraint for a neighbour's")
+    return rule
+
+
+def parse_constraint(name: str, data: object, operator: str, cells: Collection[str]) -> Constraint:
+    constraint = _parse_relation(name, data, CONSTRAINT_TYPES)
+    if len(constraint.cells) != 2:
+        raise InputError(f"cells is {format_value(constraint.cells)}; expected [own cell, 'operator/cell']")
+    constraint.validate()
+    own_cell, reference = constraint.cells
+    _check_own_cell(own_cell, cells, "the first cell of a constraint is the operator's own")
+    neighbour, cell = split_reference(reference)
+    if "/" not in reference or neighbour == operator:
+        raise InputError(
+            f"the second cell is {format_value(reference)}; expected a neighbour's 'operator/cell' "
+            "(use a rule between two own cells)"
+        )
+    validate_operator_name(neighbour)
+    validate_cell_name(cell)
+    return cast(Constraint, constraint)
+
+
+def _check_entry_count(section: str, entry_count: int) -> None:
+    if entry_count > _SECTION_LIMITS[section]:
+        raise InputError(f"{section} has {entry_count} entries; the limit is {_SECTION_LIMITS[section]}")
+
+
+def _locate_error(section: str, name: object, error: InputError) -> InputError:
+    is_plain = isinstance(name, str) and name.isprintable() and 0 < len(name) <= limits.MAX_NAME_LENGTH
+    return InputError(f"{section}.{name if is_plain else format_value(name)}: {error}")
+
+
+def _parse_section(
+    data: Mapping[str, object], section: str, parse_entry: Callable[[str, object], EntryT]
+) -> dict[str, EntryT]:
+    entries = _require_object(data.get(section, {}), section)
+    _check_entry_count(section, len(entries))
+    parsed = {}
+    for name, entry in entries.items():
+        try:
+            parsed[name] = parse_entry(name, entry)
+        except InputError as error:
+            raise _locate_error(section, name, error) from None
+    return parsed
+
+
+def parse_document(data: object, source: str = "") -> Document:
+    """Validate decoded builtins as an operator document."""
+    with prefix_errors(source):
+        fields = _require_object(data, "the document")
+        _check_fields(fields, Document.__struct_fields__)
+        for required in ("operator", "cells"):
+            if required not in fields:
+                raise InputError(f"missing required field {required!r}")
+        operator = validate_operator_name(fields["operator"])
+        cells = _parse_section(fields, "cells", partial(parse_cell, operator=operator))
+        rules = _parse_section(fields, "rules", partial(parse_rule, cells=cells))
+        constraints = _parse_section(
+            fields, "constraints", partial(parse_constraint, operator=operator, cells=cells)
+        )
+        return Document(operator, cells, rules, constraints)
+
+
+def _merge_entry(entry: msgspec.Struct | None, patch: object) -> object:
+    """Apply RFC 7396 to one entry. No field of an entry is an object, so the merge is one level deep."""
+    if not isinstance(patch, dict):
+        return patch
+    merged = {} if entry is None else msgspec.to_builtins(entry)
+    for key, value in patch.items():
+        if value is not None:
+            merged[key] = value
+        elif key in merged:
+            del merged[key]
+        else:
+            classes = (Cell, *RULE_TYPES.values())
+            _check_fields({key: None}, sorted({name for cls in classes for name in _get_field_names(cls)}))
+    return merged
+
+
+def _patch_section(
+    entries: dict[str, StructT],
+    patch: Mapping[str, object],
+    section: str,
+    parse_entry: Callable[[str, object], StructT],
+) -> dict[str, StructT]:
+    if section not in patch:
+        return entries
+    if patch[section] is None and section != "cells":
+        return {}
+    changes = _require_object(patch[section], section)
+    _check_entry_count(section, sum(change is not None for change in changes.values()))
+    patched = dict(entries)
+    for name, change in changes.items():
+        if change is None:
+            patched.pop(name, None)
+            continue
+        try:
+            entry = parse_entry(name, _merge_entry(entries.get(name), change))
+        except InputError as error:
+            raise _locate_error(section, name, error) from None
+        if entry != entries.get(name):
+            patched[name] = entry
+    _check_entry_count(section, len(patched))
+    return patched
+
+
+def _check_removed_cells(document: Document, removed: set[str]) -> None:
+    sections: dict[str, Mapping[str, Rule]] = {"rules": document.rules, "constraints": document.constraints}
+    for section, relations in sections.items():
+        for name, relation in relations.items():
+            if not removed.isdisjoint(relation.cells):
+                cell = min(removed.intersection(relation.cells))
+                raise InputError(
+                    f"cells.{cell}: cannot be removed while {section}.{name} names it; "
+                    "remove or edit that entry in the same change"
+                )
+
+
+def apply_patch(document: Document, patch: object) -> Document:
+    """Return `document` with a JSON Merge Patch applied. Only the patched entries are parsed.
+
+    Unchanged entries and sections are shared with `document`, which is never modified.
+    """
+    fields = _require_object(patch, "the patch")
+    _check_fields(fields, Document.__struct_fields__)
+    operator = document.operator
+    if fields.get("operator", operator) != operator:
+        raise InputError(f"operator is {format_value(fields['operator'])}; expected {operator!r}")
+    cells = _patch_section(document.cells, fields, "cells", partial(parse_cell, operator=operator))
+    rules = _patch_section(document.rules, fields, "rules", partial(parse_rule, cells=cells))
+    constraints = _patch_section(
+        document.constraints, fields, "constraints", partial(parse_constraint, operator=operator, cells=cells)
+    )
+    patched = Document(operator, cells, rules, constraints)
+    if removed := {name for name in fields.get("cells", ()) if name in document.cells and name not in cells}:
+        _check_removed_cells(patched, removed)
+    return patched
