@@ -1,0 +1,53 @@
+"""Structured logs on standard error.
+
+Call `logger.info("constant text", extra={"field": value})`. Logs may be shipped off the machine, so
+no field holds a cell, channel or rule.
+"""
+
+import json
+import logging
+import sys
+import traceback
+from datetime import UTC, datetime
+
+LOG_FORMATS = ("auto", "json", "text")
+LOG_LEVELS = ("debug", "info", "warning", "error")
+
+_STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime", "taskName"}
+
+
+class StructuredFormatter(logging.Formatter):
+    """Formats a record as one JSON object, or as text with `field=value` pairs."""
+
+    def __init__(self, is_json: bool, includes_exception_text: bool) -> None:
+        super().__init__()
+        self._is_json = is_json
+        self._includes_exception_text = includes_exception_text
+
+    def format(self, record: logging.LogRecord) -> str:
+        time = datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds")
+        fields = {name: value for name, value in vars(record).items() if name not in _STANDARD_ATTRIBUTES}
+        error = record.exc_info[1] if record.exc_info else None
+        if self._is_json:
+            header = {"time": time, "level": record.levelname.lower(), "logger": record.name}
+            if error is not None:
+                fields["exception"] = self._format_exception(error)
+            return json.dumps({**header, "message": record.getMessage(), **fields}, default=str)
+        pairs = [f"{name}={json.dumps(value, default=str)}" for name, value in fields.items()]
+        line = " ".join([time, f"{record.levelname:<7}", record.getMessage(), *pairs])
+        return line if error is None else f"{line}\n{self._format_exception(error)}"
+
+    def _format_exception(self, error: BaseException) -> str:
+        """The text of an exception, such as a KeyError's key, can hold a private name."""
+        if self._includes_exception_text:
+            return "".join(traceback.format_exception(error)).rstrip()
+        return "".join(traceback.format_tb(error.__traceback__)) + type(error).__name__
+
+
+def configure_logging(level: str = "info", log_format: str = "auto") -> None:
+    """With `log_format` "auto", a terminal gets text. Only `level` "debug" shows exceptions' text."""
+    is_json = log_format == "json" or (log_format == "auto" and not sys.stderr.isatty())
+    handler = logging.StreamHandler(sys.stderr)
+    handler.setFormatter(StructuredFormatter(is_json, includes_exception_text=level == "debug"))
+    logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
+    logging.getLogger("aiohttp.access").setLevel(logging.WARNING)

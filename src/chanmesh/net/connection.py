@@ -1,0 +1,432 @@
+"""Length-prefixed frames over mutual TLS 1.3, with heartbeats and bounded buffers.
+
+Each side's first frame is `PREFACE`, which names the protocol version. Frames that are sent during one
+event loop iteration leave in one write. TLS runs through `ssl.MemoryBIO` on a plain transport, which
+halves the CPU time of a small frame compared with the event loop's TLS transport (journal/transport.md).
+"""
+
+import asyncio
+import logging
+import ssl
+import struct
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import ClassVar, cast
+
+from chanmesh.errors import InputError, PeerProtocolError
+
+logger = logging.getLogger(__name__)
+
+PROTOCOL_VERSION = 1
+PREFACE = b"chanmesh/%d" % PROTOCOL_VERSION
+
+_HEADER = struct.Struct(">I")
+_PING, _PONG = 0xFFFFFFFF, 0xFFFFFFFE
+_TLS_RECORD_BYTES = 16384
+_MAX_UNREAD_FRAMES = 4096
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Split "host:port" or "[IPv6]:port"."""
+    host, _, port = address.rpartition(":")
+    host = host.removeprefix("[").removesuffix("]")
+    if not host or not (port.isascii() and port.isdigit()) or len(port) > 5 or int(port) > 65535:
+        raise InputError(f"address {address!r} is not HOST:PORT with a port from 0 to 65535")
+    return host, int(port)
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+@dataclass(frozen=True, slots=True)
+class ConnectionOptions:
+    """Durations count monitor ticks of one second, so a stalled local event loop causes no timeout."""
+
+    max_frame_bytes: int = 16 << 20
+    max_buffer_bytes: int = 32 << 20
+    """`send` drops frames while this many bytes wait for the socket."""
+    heartbeat_interval_s: int = 2
+    """Silence after which an idle connection is pinged. One with unanswered frames is pinged after 2 s."""
+    heartbeat_timeout_s: int = 4
+    handshake_timeout_s: int = 30
+
+
+class FrameDecoder:
+    """Splits a byte stream into frames. It never buffers a frame above `max_frame_bytes`."""
+
+    __slots__ = ("_buffer", "_required_bytes", "is_pinged", "max_frame_bytes")
+
+    def __init__(self, max_frame_bytes: int) -> None:
+        self.max_frame_bytes = max_frame_bytes
+        self.is_pinged = False
+        self._buffer = bytearray()
+        self._required_bytes = 0
+
+    def feed(self, data: bytes) -> list[bytes]:
+        """Return the frames that `data` completes."""
+        if self._buffer:
+            self._buffer += data
+            if len(self._buffer) < self._required_bytes:
+                return []
+            data, self._buffer = bytes(self._buffer), bytearray()
+        frames = []
+        offset, size = 0, len(data)
+        while offset + 4 <= size:
+            (length,) = _HEADER.unpack_from(data, offset)
+            if length > self.max_frame_bytes:
+                if length < _PONG:
+                    raise PeerProtocolError(f"frame of {length} bytes exceeds {self.max_frame_bytes} bytes")
+                self.is_pinged |= length == _PING
+                offset += 4
+                continue
+            end = offset + 4 + length
+            if end > size:
+                self._required_bytes = length + 4
+                break
+            frames.append(data[offset + 4 : end])
+            offset = end
+        else:
+            self._required_bytes = 4
+        if offset < size:
+            self._buffer += data[offset:]
+        return frames
+
+
+class _Monitor:
+    """One timer for all connections of an event loop."""
+
+    _instances: ClassVar[dict[asyncio.AbstractEventLoop, "_Monitor"]] = {}
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop
+        self.connections: set[Connection] = set()
+        loop.call_later(1, self._check_connections)
+
+    @classmethod
+    def get_instance(cls, loop: asyncio.AbstractEventLoop) -> "_Monitor":
+        if loop not in cls._instances:
+            cls._instances[loop] = cls(loop)
+        return cls._instances[loop]
+
+    def _check_connections(self) -> None:
+        for connection in list(self.connections):
+            connection.check_liveness()
+        if self.connections:
+            self._loop.call_later(1, self._check_connections)
+        else:
+            del self._instances[self._loop]
+
+
+class Connection(asyncio.Protocol):
+    """An authenticated connection. Read with `receive` for an opening exchange, then call `start`."""
+
+    def __init__(
+        self,
+        context: ssl.SSLContext,
+        options: ConnectionOptions,
+        on_established: Callable[["Connection"], None],
+        on_close: Callable[["Connection"], None],
+        is_server: bool,
+        server_hostname: str | None = None,
+    ) -> None:
+        self.peer_certificate = b""
+        """DER. Empty if the context makes client certificates optional and the client sent none."""
+        self.peer_host = ""
+        self.is_established = False
+        self.close_reason: str | None = None
+        self.on_drain: Callable[[], None] | None = None
+        """Called when the buffer has room again after `send` dropped a frame."""
+        self._loop = asyncio.get_running_loop()
+        self._options = options
+        self._on_established = on_established
+        self._close_callbacks = [on_close]
+        self._on_frame: Callable[[bytes], None] | None = None
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, is_server, server_hostname)
+        self._is_handshaking = True
+        self._decoder = FrameDecoder(options.max_frame_bytes)
+        self._unread: deque[bytes] | None = deque()
+        self._waiter: asyncio.Future[None] | None = None
+        self._unsent: list[bytes] = []
+        self._unsent_bytes = 0
+        self._is_congested = self._has_dropped = self._has_sent = False
+        self._silent_ticks = self._ping_ticks = 0
+
+    @property
+    def is_closed(self) -> bool:
+        return self.close_reason is not None
+
+    def start(self, on_frame: Callable[[bytes], None], on_close: Callable[[], None]) -> None:
+        """Deliver all further frames to `on_frame`. If it raises, the connection closes.
+
+        `on_close` runs once, from the event loop and never inside `send` or `close`.
+        """
+        unread, self._unread = self._unread, None
+        self._on_frame = on_frame
+        if self._close_callbacks:
+            self._close_callbacks.append(lambda _: on_close())
+        else:
+            self._loop.call_soon(on_close)
+        try:
+            for frame in unread or ():
+                on_frame(frame)
+        except Exception as error:
+            self._handle_error(error)
+
+    async def receive(self) -> bytes:
+        """Return the next frame, before `start`. Raises ConnectionError once the connection is closed."""
+        while not self._unread:
+            if self.is_closed:
+                raise ConnectionError(self.close_reason)
+            self._waiter = self._loop.create_future()
+            await self._waiter
+        return self._unread.popleft()
+
+    def send(self, frame: bytes) -> bool:
+        """Queue `frame`. Return False if it was dropped: the buffer is full or the connection is closed."""
+        if len(frame) > self._options.max_frame_bytes:
+            raise ValueError(f"frame of {len(frame)} bytes exceeds {self._options.max_frame_bytes} bytes")
+        if self._unsent_bytes > self._options.max_buffer_bytes:
+            self.flush()
+        if self._is_congested or self.close_reason is not None:
+            self._has_dropped = True
+            return False
+        if not self._unsent:
+            self._loop.call_soon(self.flush)
+        self._unsent += (_HEADER.pack(len(frame)), frame)
+        self._unsent_bytes += len(frame) + 4
+        return True
+
+    def flush(self) -> None:
+        """Write the queued frames now instead of at the end of this event loop iteration."""
+        if self._unsent:
+            data = b"".join(self._unsent)
+            self._unsent, self._unsent_bytes, self._has_sent = [], 0, True
+            self._write_plaintext(data)
+
+    def close(self, reason: str = "closed locally") -> None:
+        """Hand queued frames to the socket and close it. What the socket cannot take at once is lost."""
+        if self.close_reason is None:
+            self.flush()
+            self.close_reason = reason
+            if self._transport.get_write_buffer_size():
+                self._transport.abort()
+            else:
+                self._transport.close()
+
+    def pause_reading(self) -> None:
+        if self.close_reason is None:
+            self._transport.pause_reading()
+
+    def resume_reading(self) -> None:
+        if self.close_reason is None:
+            self._transport.resume_reading()
+
+    def check_liveness(self) -> None:
+        """Advance the heartbeat by one tick."""
+        self._silent_ticks += 1
+        options = self._options
+        if not self.is_established:
+            self._ping_ticks += 1
+            if self._ping_ticks > options.handshake_timeout_s:
+                self.close(f"no handshake within {options.handshake_timeout_s} s")
+        elif self._ping_ticks:
+            self._ping_ticks += 1
+            if self._ping_ticks > options.heartbeat_timeout_s:
+                self.close(f"no heartbeat reply within {options.heartbeat_timeout_s} s")
+        elif self._silent_ticks >= (2 if self._has_sent else options.heartbeat_interval_s):
+            self._ping_ticks = 1
+            self._write_plaintext(_HEADER.pack(_PING))
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(high=self._options.max_buffer_bytes)
+        self.peer_host = (transport.get_extra_info("peername") or ("",))[0]
+        self._monitor = _Monitor.get_instance(self._loop)
+        self._monitor.connections.add(self)
+        self.data_received(b"")
+
+    def data_received(self, data: bytes) -> None:
+        incoming = self._incoming
+        incoming.write(data)
+        try:
+            if self._is_handshaking and not self._continue_handshake():
+                return
+            chunks = []
+            try:
+                # OpenSSL takes one record from the BIO per read, and a read returns the whole record.
+                while incoming.pending:
+                    chunk = self._tls.read(_TLS_RECORD_BYTES)
+                    if not chunk:
+                        raise ConnectionError("closed by the peer")
+                    chunks.append(chunk)
+            except ssl.SSLWantReadError:
+                pass
+            frames = self._decoder.feed(b"".join(chunks))
+            on_frame = self._on_frame
+            if on_frame is None:
+                self._queue_frames(frames)
+            else:
+                for frame in frames:
+                    if self.close_reason is None:
+                        on_frame(frame)
+            if self.is_established:
+                self._silent_ticks = self._ping_ticks = 0
+                self._has_sent = False
+            if self._decoder.is_pinged and not self._is_congested:
+                self._decoder.is_pinged = False
+                self._write_plaintext(_HEADER.pack(_PONG))
+        except Exception as error:
+            self._handle_error(error)
+
+    def pause_writing(self) -> None:
+        self._is_congested = True
+
+    def resume_writing(self) -> None:
+        has_dropped, self._has_dropped, self._is_congested = self._has_dropped, False, False
+        if has_dropped and self.on_drain is not None:
+            self.on_drain()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close_reason = self.close_reason or str(exc or "closed by the peer")
+        self._monitor.connections.discard(self)
+        self._wake_receiver()
+        callbacks, self._close_callbacks = self._close_callbacks, []
+        self._on_frame = self.on_drain = None
+        for callback in callbacks:
+            callback(self)
+
+    def _continue_handshake(self) -> bool:
+        try:
+            self._tls.do_handshake()
+        except ssl.SSLWantReadError:
+            self._write_ciphertext()
+            return False
+        if self._tls.version() != "TLSv1.3":
+            raise PeerProtocolError(f"peer negotiated {self._tls.version()}, expected TLSv1.3")
+        self._is_handshaking = False
+        self.peer_certificate = self._tls.getpeercert(binary_form=True) or b""
+        self._write_plaintext(_HEADER.pack(len(PREFACE)) + PREFACE)
+        return True
+
+    def _queue_frames(self, frames: list[bytes]) -> None:
+        assert self._unread is not None
+        self._unread += frames
+        if len(self._unread) > _MAX_UNREAD_FRAMES:
+            raise PeerProtocolError(f"more than {_MAX_UNREAD_FRAMES} frames before the opening exchange")
+        if self._unread and not self.is_established:
+            preface = self._unread.popleft()
+            if preface != PREFACE:
+                raise PeerProtocolError(f"peer's protocol is {preface[:32]!r}, expected {PREFACE!r}")
+            self.is_established = True
+            self._on_established(self)
+        self._wake_receiver()
+
+    def _wake_receiver(self) -> None:
+        if self._waiter is not None and not self._waiter.done():
+            self._waiter.set_result(None)
+
+    def _write_plaintext(self, data: bytes) -> None:
+        if self.close_reason is None:
+            self._tls.write(data)
+            self._write_ciphertext()
+
+    def _write_ciphertext(self) -> None:
+        if self._outgoing.pending and not self._transport.is_closing():
+            self._transport.write(self._outgoing.read())
+
+    def _handle_error(self, error: Exception) -> None:
+        if isinstance(error, OSError):
+            # OpenSSL forbids further writes after a fatal error, but has queued an alert for the peer.
+            self._unsent = []
+            self._write_ciphertext()
+        elif isinstance(error, PeerProtocolError):
+            logger.warning("closing connection", extra={"peer": self.peer_host, "error": str(error)})
+        else:
+            logger.error("frame handler failed", exc_info=error, extra={"peer": self.peer_host})
+        self.close(str(error))
+
+
+async def connect(
+    address: str,
+    context: ssl.SSLContext,
+    options: ConnectionOptions = ConnectionOptions(),
+    server_hostname: str | None = None,
+) -> Connection:
+    """Return once the server has accepted our certificate and version. Raises OSError otherwise."""
+    loop = asyncio.get_running_loop()
+    settled = asyncio.Event()
+    connection = Connection(
+        context, options, lambda _: settled.set(), lambda _: settled.set(), False, server_hostname
+    )
+    async with asyncio.timeout(options.handshake_timeout_s):
+        await loop.create_connection(lambda: connection, *parse_address(address))
+    try:
+        await settled.wait()
+    except asyncio.CancelledError:
+        connection.close()
+        raise
+    if not connection.is_established:
+        raise ConnectionError(f"handshake with {address} failed: {connection.close_reason}")
+    return connection
+
+
+class _RefusedProtocol(asyncio.Protocol):
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        transport.close()
+
+
+class Listener:
+    """Accepts connections and passes each to `on_connection` after its handshake.
+
+    Assign `context` to use a renewed certificate for later connections.
+    """
+
+    def __init__(
+        self,
+        context: ssl.SSLContext,
+        on_connection: Callable[[Connection], None],
+        options: ConnectionOptions = ConnectionOptions(),
+        max_connections: int = 16384,
+    ) -> None:
+        self.context = context
+        self.address = ""
+        self.connections: set[Connection] = set()
+        self.refused_count = 0
+        """Connections above `max_connections`, and failed handshakes."""
+        self._on_connection = on_connection
+        self._options = options
+        self._max_connections = max_connections
+        self._server: asyncio.Server | None = None
+
+    async def listen(self, address: str) -> None:
+        """Bind `address`. With port 0, `self.address` holds the port that was chosen."""
+        host, port = parse_address(address)
+        loop = asyncio.get_running_loop()
+        self._server = await loop.create_server(self._create_protocol, host, port, backlog=4096)
+        self.address = format_address(host, self._server.sockets[0].getsockname()[1])
+
+    def close(self) -> None:
+        if self._server is not None:
+            self._server.close()
+        for connection in list(self.connections):
+            if hasattr(connection, "_transport"):
+                connection.close()
+
+    def _create_protocol(self) -> asyncio.Protocol:
+        if len(self.connections) >= self._max_connections:
+            self.refused_count += 1
+            return _RefusedProtocol()
+        connection = Connection(self.context, self._options, self._on_connection, self._forget, True)
+        self.connections.add(connection)
+        return connection
+
+    def _forget(self, connection: Connection) -> None:
+        self.connections.discard(connection)
+        if not connection.is_established:
+            self.refused_count += 1
+            logger.debug(
+                "handshake failed", extra={"peer": connection.peer_host, "error": connection.close_reason}
+            )
