@@ -1,0 +1,377 @@
+"""The cooperative's certificate authority, operators' credentials and TLS contexts.
+
+Every key is Ed25519. A certificate names a role and a holder, and its serial number carries the holder's
+*generation*: the time of enrolment, which a renewal keeps. Revocation and re-enrolment raise the lowest
+generation that the coordinator accepts for that name.
+
+A host process presents the certificate of one of its operators in TLS, and that certificate's public key
+is its *host id*. It proves to the coordinator that it holds each other operator's key by signing a
+challenge. The directory then maps each operator to a host id, so two hosts need one handshake and no
+further signatures, however many operators they run.
+"""
+
+import os
+import secrets
+import ssl
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from enum import StrEnum
+from ipaddress import ip_address
+from pathlib import Path
+from typing import Self
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from chanmesh.errors import ChanmeshError, InputError
+
+AUTHORITY_FILE = "ca.pem"
+AUTHORITY_KEY_FILE = "ca-key.pem"
+IDENTITY_FILE = "identity.pem"
+"""A private key followed by its certificate. One file, so that a renewal is one atomic rename."""
+COORDINATORS_FILE = "coordinators.txt"
+
+COORDINATOR_SERVER_NAME = "coordinator.chanmesh.internal"
+"""Only coordinators' certificates hold this name, so an operator cannot pose as a coordinator."""
+
+DAY_S = 86_400
+AUTHORITY_LIFETIME_S = 20 * 365 * DAY_S
+CERTIFICATE_LIFETIME_S = 365 * DAY_S
+CLOCK_SKEW_S = DAY_S
+"""Certificates are valid from this long before they are issued."""
+
+_SERIAL_RANDOM_BITS = 64
+_PROOF_PREFIX = b"chanmesh host proof 1\0"
+
+
+class CertificateError(ChanmeshError):
+    """A certificate or a proof of key possession is malformed, expired or forged."""
+
+
+class Role(StrEnum):
+    OPERATOR = "operator"
+    COORDINATOR = "coordinator"
+    ETCD = "etcd"
+
+
+@dataclass(frozen=True, slots=True)
+class Identity:
+    """What a certificate states."""
+
+    role: Role
+    name: str
+    public_key: bytes
+    generation: int
+    expires_at: float
+
+
+def create_generation() -> int:
+    """Return the generation of an enrolment made now, in microseconds since the Unix epoch."""
+    return time.time_ns() // 1000
+
+
+def write_private_file(path: Path, content: bytes, is_durable: bool = True) -> None:
+    """Replace `path` atomically with a file that only its owner can read."""
+    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}")
+    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+        file.write(content)
+        if is_durable:
+            file.flush()
+            os.fsync(file.fileno())
+    temporary_path.replace(path)
+    if is_durable:
+        descriptor = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def _encode_key(key: Ed25519PrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def _decode_key(pem: bytes) -> Ed25519PrivateKey:
+    key = serialization.load_pem_private_key(pem, password=None)
+    if not isinstance(key, Ed25519PrivateKey):
+        raise ValueError("the private key is not an Ed25519 key")
+    return key
+
+
+def encode_identity_file(key: Ed25519PrivateKey, certificate: bytes) -> bytes:
+    """Return the PEM form of `key` followed by the DER `certificate`."""
+    return _encode_key(key) + ssl.DER_cert_to_PEM_cert(certificate).encode()
+
+
+def parse_identity(certificate: bytes) -> Identity:
+    """Read a DER certificate without verifying it, as after a TLS handshake that did."""
+    try:
+        parsed = x509.load_der_x509_certificate(certificate)
+        public_key = parsed.public_key()
+        if not isinstance(public_key, Ed25519PublicKey):
+            raise ValueError("the public key is not an Ed25519 key")
+        subject = {attribute.oid: str(attribute.value) for attribute in parsed.subject}
+        return Identity(
+            Role(subject[NameOID.ORGANIZATIONAL_UNIT_NAME]),
+            subject[NameOID.USER_ID],
+            public_key.public_bytes_raw(),
+            parsed.serial_number >> _SERIAL_RANDOM_BITS,
+            parsed.not_valid_after_utc.timestamp(),
+        )
+    except (ValueError, KeyError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
+        raise CertificateError(f"malformed certificate: {error}") from error
+
+
+def _start_certificate(
+    subject: x509.Name, issuer: x509.Name, public_key: Ed25519PublicKey, generation: int, lifetime_s: float
+) -> x509.CertificateBuilder:
+    now = time.time()
+    return x509.CertificateBuilder(
+        issuer,
+        subject,
+        public_key,
+        generation << _SERIAL_RANDOM_BITS | secrets.randbits(_SERIAL_RANDOM_BITS),
+        datetime.fromtimestamp(now - CLOCK_SKEW_S, UTC),
+        datetime.fromtimestamp(now + lifetime_s, UTC),
+    )
+
+
+class Authority:
+    """A certificate authority with its private key."""
+
+    def __init__(self, key: Ed25519PrivateKey, certificate: x509.Certificate) -> None:
+        self._key = key
+        self._certificate = certificate
+        self._subject = certificate.subject
+        self._key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key())
+        self.certificate_pem = certificate.public_bytes(serialization.Encoding.PEM)
+
+    @classmethod
+    def create(cls, common_name: str = "chanmesh cooperative") -> Self:
+        key = Ed25519PrivateKey.generate()
+        subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+        key_usage = x509.KeyUsage(
+            digital_signature=False,
+            content_commitment=False,
+            key_encipherment=False,
+            data_encipherment=False,
+            key_agreement=False,
+            key_cert_sign=True,
+            crl_sign=True,
+            encipher_only=False,
+            decipher_only=False,
+        )
+        certificate = (
+            _start_certificate(subject, subject, key.public_key(), create_generation(), AUTHORITY_LIFETIME_S)
+            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+            .add_extension(key_usage, critical=True)
+            .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+            .sign(key, None)
+        )
+        return cls(key, certificate)
+
+    @classmethod
+    def load(cls, directory: Path) -> Self:
+        try:
+            key = _decode_key((directory / AUTHORITY_KEY_FILE).read_bytes())
+            return cls(key, x509.load_pem_x509_certificate((directory / AUTHORITY_FILE).read_bytes()))
+        except (OSError, ValueError) as error:
+            raise InputError(
+                f"{directory}: cannot load the certificate authority ({error}); "
+                "create it with `chanmesh cooperative init`"
+            ) from error
+
+    def save(self, directory: Path) -> None:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_private_file(directory / AUTHORITY_FILE, self.certificate_pem)
+        write_private_file(directory / AUTHORITY_KEY_FILE, _encode_key(self._key))
+
+    def issue_certificate(
+        self,
+        role: Role,
+        name: str,
+        public_key: bytes,
+        generation: int,
+        lifetime_s: float = CERTIFICATE_LIFETIME_S,
+        server_names: Sequence[str] = (),
+    ) -> bytes:
+        """Return a DER certificate for both TLS roles. `server_names` are DNS names or IP addresses."""
+        subject = x509.Name(
+            [
+                x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, role.value),
+                x509.NameAttribute(NameOID.USER_ID, name),
+            ]
+        )
+        key = Ed25519PublicKey.from_public_bytes(public_key)
+        usages = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
+        builder = (
+            _start_certificate(subject, self._subject, key, generation, lifetime_s)
+            .add_extension(usages, critical=False)
+            .add_extension(self._key_identifier, critical=False)
+        )
+        if server_names:
+            alternative_names = x509.SubjectAlternativeName(map(_parse_server_name, server_names))
+            builder = builder.add_extension(alternative_names, critical=False)
+        return builder.sign(self._key, None).public_bytes(serialization.Encoding.DER)
+
+    def issue_identity_file(
+        self,
+        path: Path,
+        role: Role,
+        name: str,
+        server_names: Sequence[str] = (),
+        lifetime_s: float = CERTIFICATE_LIFETIME_S,
+    ) -> None:
+        """Write a new key and its certificate to `path`, for a server that the cooperative runs."""
+        key = Ed25519PrivateKey.generate()
+        certificate = self.issue_certificate(
+            role, name, key.public_key().public_bytes_raw(), create_generation(), lifetime_s, server_names
+        )
+        write_private_file(path, encode_identity_file(key, certificate))
+
+    def verify_certificate(self, certificate: bytes) -> Identity:
+        """Check the issuer and the expiry of a DER certificate that arrived outside a TLS handshake."""
+        identity = parse_identity(certificate)
+        try:
+            x509.load_der_x509_certificate(certificate).verify_directly_issued_by(self._certificate)
+        except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm) as error:
+            raise CertificateError("the certificate was not issued by this cooperative") from error
+        if identity.expires_at < time.time():
+            raise CertificateError("the certificate has expired")
+        return identity
+
+
+def _parse_server_name(name: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ip_address(name))
+    except ValueError:
+        return x509.DNSName(name)
+
+
+class Credentials:
+    """An operator's key and certificate, as stored in its data directory."""
+
+    __slots__ = ("_key", "certificate", "directory", "identity")
+
+    def __init__(self, directory: Path, key: Ed25519PrivateKey, certificate: bytes) -> None:
+        self.directory = directory
+        self._key = key
+        self.certificate = certificate
+        self.identity = parse_identity(certificate)
+
+    @property
+    def operator(self) -> str:
+        return self.identity.name
+
+    @classmethod
+    def load(cls, directory: Path) -> Self:
+        try:
+            pem = (directory / IDENTITY_FILE).read_bytes()
+            certificate = x509.load_pem_x509_certificate(pem).public_bytes(serialization.Encoding.DER)
+            return cls(directory, _decode_key(pem), certificate)
+        except (OSError, ValueError) as error:
+            raise InputError(
+                f"{directory}: cannot load the operator's credentials ({error}); "
+                "enrol with `chanmesh join TOKEN`"
+            ) from error
+
+    def save(self, authority_pem: bytes, coordinators: Sequence[str], is_durable: bool = True) -> None:
+        """Create the data directory. The identity file is written last and marks it as enrolled."""
+        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_private_file(self.directory / AUTHORITY_FILE, authority_pem, is_durable)
+        write_coordinators(self.directory, coordinators, is_durable)
+        self.replace_certificate(self.certificate, is_durable)
+
+    def replace_certificate(self, certificate: bytes, is_durable: bool = True) -> None:
+        identity = parse_identity(certificate)
+        if identity.public_key != self._key.public_key().public_bytes_raw():
+            raise CertificateError(f"the certificate of {identity.name!r} does not match the private key")
+        content = encode_identity_file(self._key, certificate)
+        write_private_file(self.directory / IDENTITY_FILE, content, is_durable)
+        self.certificate = certificate
+        self.identity = identity
+
+    def sign_proof(self, challenge: bytes, host_id: bytes) -> bytes:
+        """Prove that the host `host_id` holds this operator's key, on the connection that got `challenge`."""
+        return self._key.sign(_PROOF_PREFIX + host_id + challenge)
+
+
+def verify_proof(identity: Identity, proof: bytes, challenge: bytes, host_id: bytes) -> None:
+    try:
+        public_key = Ed25519PublicKey.from_public_bytes(identity.public_key)
+        public_key.verify(proof, _PROOF_PREFIX + host_id + challenge)
+    except InvalidSignature as error:
+        raise CertificateError(f"the host does not hold the key of {identity.name!r}") from error
+
+
+def read_coordinators(directory: Path) -> list[str]:
+    """Return the `host:port` addresses of the coordinator replicas, which the file lists one per line."""
+    path = directory / COORDINATORS_FILE
+    try:
+        return path.read_text().split()
+    except (OSError, ValueError) as error:
+        raise InputError(f"{path}: cannot read the coordinator addresses ({error})") from error
+
+
+def write_coordinators(directory: Path, addresses: Sequence[str], is_durable: bool = True) -> None:
+    content = "".join(f"{address}\n" for address in addresses).encode()
+    write_private_file(directory / COORDINATORS_FILE, content, is_durable)
+
+
+def provision_operator(
+    authority: Authority, operator: str, directory: Path, coordinators: Sequence[str]
+) -> Credentials:
+    """Enrol an operator without a token, a running coordinator or an fsync. For test clusters only.
+
+    The key is made where the authority's key is. The coordinator records the member at its first connection.
+    """
+    key = Ed25519PrivateKey.generate()
+    certificate = authority.issue_certificate(
+        Role.OPERATOR, operator, key.public_key().public_bytes_raw(), create_generation()
+    )
+    credentials = Credentials(directory, key, certificate)
+    credentials.save(authority.certificate_pem, coordinators, is_durable=False)
+    return credentials
+
+
+def create_tls_context(authority_pem: bytes, is_server: bool) -> ssl.SSLContext:
+    """Return a TLS 1.3 context that requires a peer certificate from this authority, under any name."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.load_verify_locations(cadata=authority_pem.decode())
+    if is_server:
+        context.num_tickets = 0
+    return context
+
+
+class HostIdentity:
+    """The TLS identity of a host process: the certificate of one of its operators.
+
+    The contexts verify only that the peer is certified by the cooperative. The caller compares
+    `parse_identity(peer_certificate).public_key` with the host id in the directory.
+    """
+
+    def __init__(self, credentials: Credentials) -> None:
+        try:
+            authority_pem = (credentials.directory / AUTHORITY_FILE).read_bytes()
+            self.server_context = create_tls_context(authority_pem, is_server=True)
+            self.client_context = create_tls_context(authority_pem, is_server=False)
+        except (OSError, ValueError) as error:
+            raise InputError(f"{credentials.directory / AUTHORITY_FILE}: cannot load ({error})") from error
+        self.use_credentials(credentials)
+
+    def use_credentials(self, credentials: Credentials) -> None:
+        """Present this certificate in later handshakes, after a renewal or a revocation."""
+        for context in (self.server_context, self.client_context):
+            context.load_cert_chain(credentials.directory / IDENTITY_FILE)
+        self.credentials = credentials
+        self.host_id = credentials.identity.public_key
