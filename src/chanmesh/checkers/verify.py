@@ -1,0 +1,157 @@
+"""Checks a result against its scenario and change stream, all as plain JSON.
+
+The documents and patches must be well formed. Nothing in the results is trusted.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Literal, NamedTuple
+
+from chanmesh.checkers.central_sat import solve_with_cadical
+from chanmesh.checkers.problem import JsonObject, Problem, build_problem, is_satisfied, merge_patch
+
+DEFAULT_TIMEOUT_S = 600.0
+
+
+class Verification(NamedTuple):
+    outcome: Literal["accepted", "rejected", "undecided"]
+    violations: list[str]
+    verdict: Literal["solved", "incomplete", "unsatisfiable"] | None = None
+    """What the results claim. None if they are rejected before their values are read."""
+    epoch: int | None = None
+    operator_count: int = 0
+    cell_count: int = 0
+    relation_count: int = 0
+
+
+def verify_results(
+    documents: Iterable[JsonObject],
+    results: Iterable[JsonObject],
+    changes: Iterable[JsonObject] = (),
+    timeout_s: float | None = DEFAULT_TIMEOUT_S,
+    allow_earlier_revisions: bool = False,
+) -> Verification:
+    """Check that `results` are one epoch's correct answers.
+
+    `timeout_s` bounds the central search that confirms "unsatisfiable". With `allow_earlier_revisions`,
+    each operator is checked at the revision that it reports instead of its last one.
+    """
+    results = list(results)
+    first_documents = {document["operator"]: document for document in documents}
+    patches: dict[str, list[JsonObject]] = {operator: [] for operator in first_documents}
+    for change in changes:
+        patches[change["operator"]].append(change["patch"])
+    if violations := [
+        *_check_operators(first_documents, results),
+        *_check_epoch(results),
+        *_check_revisions(patches, results, allow_earlier_revisions),
+    ]:
+        return Verification("rejected", violations)
+
+    covered_documents = []
+    for result in results:
+        document = first_documents[result["operator"]]
+        for patch in patches[result["operator"]][: result["revision"] - 1]:
+            document = merge_patch(document, patch)
+        covered_documents.append(document)
+    problem = build_problem(covered_documents)
+    summary = (results[0]["epoch"], len(results), len(problem.cells), len(problem.relations))
+
+    if any(result["status"] == "unsatisfiable" for result in results):
+        if violations := list(_check_refutation_results(results)):
+            return Verification("rejected", violations, "unsatisfiable", *summary)
+        status = solve_with_cadical(problem, timeout_s).status
+        if status == "solved":
+            violations = ["the status is 'unsatisfiable', but a central solver found a solution"]
+            return Verification("rejected", violations, "unsatisfiable", *summary)
+        outcome: Literal["accepted", "undecided"] = "accepted" if status == "unsatisfiable" else "undecided"
+        return Verification(outcome, [], "unsatisfiable", *summary)
+
+    violations = [*_check_statuses(problem, results), *_check_assignments(problem, results)]
+    return Verification(
+        "rejected" if violations else "accepted",
+        violations,
+        "incomplete" if problem.unbound else "solved",
+        *summary,
+    )
+
+
+def _check_operators(documents: dict[str, JsonObject], results: list[JsonObject]) -> Iterator[str]:
+    counts = Counter(result["operator"] for result in results)
+    if not documents:
+        yield "the scenario has no operators"
+    for operator in documents:
+        if counts[operator] != 1:
+            yield f"{operator}: expected 1 result, found {counts[operator]}"
+    for operator in counts:
+        if operator not in documents:
+            yield f"{operator}: has a result but is not in the scenario"
+
+
+def _check_epoch(results: list[JsonObject]) -> Iterator[str]:
+    for epoch, _ in Counter(result["epoch"] for result in results).most_common(1):
+        if epoch < 1:
+            yield f"epoch is {epoch}; the first decided epoch is 1"
+        for result in results:
+            if result["epoch"] != epoch:
+                yield f"{result['operator']}: epoch is {result['epoch']}, but most results have epoch {epoch}"
+
+
+def _check_revisions(
+    patches: dict[str, list[JsonObject]], results: list[JsonObject], allow_earlier_revisions: bool
+) -> Iterator[str]:
+    for result in results:
+        last_revision = 1 + len(patches.get(result["operator"], ()))
+        first_revision = 1 if allow_earlier_revisions else last_revision
+        if not first_revision <= result["revision"] <= last_revision:
+            yield (
+                f"{result['operator']}: revision is {result['revision']}, but the scenario and "
+                f"{last_revision - 1} changes end at revision {last_revision}"
+            )
+
+
+def _check_refutation_results(results: list[JsonObject]) -> Iterator[str]:
+    for result in results:
+        if result["status"] != "unsatisfiable":
+            yield f"{result['operator']}: status is {result['status']!r} in an unsatisfiable epoch"
+        elif result.get("assignment") is not None:
+            yield f"{result['operator']}: has an assignment with status 'unsatisfiable'"
+
+
+def _check_statuses(problem: Problem, results: list[JsonObject]) -> Iterator[str]:
+    for result in results:
+        operator = result["operator"]
+        unbound = sorted(problem.unbound.get(operator, ()))
+        expected = "incomplete" if unbound else "solved"
+        if result["status"] != expected:
+            yield f"{operator}: status is {result['status']!r}; expected {expected!r}"
+        if (reported := sorted(result.get("unbound", ()))) != unbound:
+            yield f"{operator}: unbound is {reported}; expected {unbound}"
+
+
+def _check_assignments(problem: Problem, results: list[JsonObject]) -> Iterator[str]:
+    assignments = {result["operator"]: dict(result.get("assignment") or {}) for result in results}
+    channels: list[int | None] = []
+    for (operator, cell), domain in zip(problem.cells, problem.domains, strict=True):
+        channel = assignments[operator].pop(cell, None)
+        if channel is None:
+            yield f"{operator}: cells.{cell}: has no channel"
+        elif type(channel) is not int or channel not in domain:
+            yield f"{operator}: cells.{cell}: channel {channel!r} is not in its domain"
+            channel = None
+        channels.append(channel)
+    for operator, remainder in assignments.items():
+        for cell in remainder:
+            yield f"{operator}: the assignment names {cell!r}, which is not one of its cells"
+    yield from check_relations(problem, channels)
+
+
+def check_relations(problem: Problem, channels: Sequence[int | None]) -> Iterator[str]:
+    """Describe each violated relation. One with an unassigned cell is skipped."""
+    for operator, entry, cells, definition in problem.relations:
+        values = [channel for cell in cells if (channel := channels[cell]) is not None]
+        if len(values) == len(cells) and not is_satisfied(definition, values):
+            assigned = ", ".join(
+                f"{name} = {value}" for name, value in zip(definition["cells"], values, strict=True)
+            )
+            yield f"{operator}: {entry}: {definition['type']} is violated by {assigned}"
