@@ -28,6 +28,10 @@ class ConflictError(ChanmeshError):
     """A valid request contradicts the current state, so nothing was changed."""
 
 
+class RevisionMismatchError(ConflictError):
+    """The saved revision is not the one that a conditional write named, so nothing was changed."""
+
+
 class UndecidedError(ChanmeshError):
     """No epoch was decided, or could be established, within the timeout."""
 

@@ -23,7 +23,7 @@ class Explanation(Struct, frozen=True):
     revision: int
     """The revision that the entries are from."""
     is_complete: bool
-    """False while the trace of the derivation has not reached every participant, so entries may be missing."""
+    """False until the trace of the derivation has reached every participant: entries may be missing."""
     cells: dict[str, Cell] = {}
     rules: dict[str, Rule] = {}
     constraints: dict[str, Constraint] = {}

@@ -118,12 +118,12 @@ def validate_operator_name(name: object) -> str:
 
 def validate_entry_name(name: object) -> str:
     is_valid = isinstance(name, str) and 0 < len(name) <= limits.MAX_NAME_LENGTH and name.isprintable()
-    if not is_valid or name != cast(str, name).strip():
+    if not is_valid or name != str(name).strip():
         raise InputError(
             f"invalid name {format_value(name)}: expected 1 to {limits.MAX_NAME_LENGTH} printable "
             "characters without leading or trailing spaces"
         )
-    return cast(str, name)
+    return str(name)
 
 
 def validate_cell_name(name: object) -> None:

@@ -1,0 +1,124 @@
+"""Routes and request handlers."""
+
+from collections.abc import Mapping
+from importlib import resources
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from chanmesh import limits
+from chanmesh.agent.api.admission import Admission
+from chanmesh.agent.api.backend import Backend
+from chanmesh.agent.api.requests import check_query, parse_assignment_query, read_write_request
+from chanmesh.agent.api.responses import create_json_response, translate_errors
+from chanmesh.errors import InputError, UndecidedError
+from chanmesh.model.parsing import parse_document
+
+OPERATOR_PATH = "/v1/operators/{operator}"
+
+# These files are the same for every operator and hold no data. The page's script sends the token.
+STATIC_FILES = {
+    "/": ("index.html", "text/html"),
+    "/page.css": ("page.css", "text/css"),
+    "/page.js": ("page.js", "text/javascript"),
+    "/graph.js": ("graph.js", "text/javascript"),
+    "/openapi.json": ("openapi.json", "application/json"),
+}
+STATIC_HEADERS = {
+    "Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
+    "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-cache",
+}
+
+
+async def get_document(request: web.Request, operator: str, service: Backend) -> web.Response:
+    check_query(request)
+    revision, document = await service.get_document()
+    return create_json_response(document, revision=revision)
+
+
+async def replace_document(request: web.Request, operator: str, service: Backend) -> web.Response:
+    write = await read_write_request(request)
+    document = await write.parse_body(parse_document)
+    if document.operator != operator:
+        raise InputError(f"operator is {document.operator!r}; expected {operator!r}, as in the URL")
+    revision = await service.replace_document(document, write.if_match, write.idempotency)
+    return create_json_response({"operator": operator, "revision": revision}, revision=revision)
+
+
+async def patch_document(request: web.Request, operator: str, service: Backend) -> web.Response:
+    write = await read_write_request(request)
+    patch = await write.parse_body(lambda data: data)
+    revision = await service.patch_document(patch, write.if_match, write.idempotency)
+    return create_json_response({"operator": operator, "revision": revision}, revision=revision)
+
+
+async def get_assignment(request: web.Request, operator: str, service: Backend) -> web.Response:
+    query = parse_assignment_query(request)
+    result = await service.read_assignment(
+        epoch=query.epoch, after=query.after, revision=query.revision, timeout_s=query.timeout_s
+    )
+    return create_json_response(result)
+
+
+async def get_explanation(request: web.Request, operator: str, service: Backend) -> web.Response:
+    check_query(request)
+    return create_json_response(await service.get_explanation())
+
+
+async def get_status(request: web.Request, operator: str, service: Backend) -> web.Response:
+    check_query(request)
+    return create_json_response(service.get_status())
+
+
+async def get_metrics(request: web.Request, operator: str, service: Backend) -> web.Response:
+    # Imported on demand: an agent that is never scraped saves the memory of prometheus_client.
+    from chanmesh.agent.api.metrics import CONTENT_TYPE, render_metrics
+
+    return web.Response(body=render_metrics(service.get_status()), headers={"Content-Type": CONTENT_TYPE})
+
+
+async def get_readiness(request: web.Request, operator: str, service: Backend) -> web.Response:
+    state = service.get_status().state
+    if state in ("connecting", "recovering"):
+        raise UndecidedError(f"the agent is {state}")
+    return create_json_response({"status": "ok"})
+
+
+async def get_liveness(request: web.Request) -> web.Response:
+    return create_json_response({"status": "ok"})
+
+
+def _create_static_handler(file_name: str, content_type: str) -> Handler:
+    async def get_file(request: web.Request) -> web.Response:
+        body = resources.files("chanmesh.agent.api").joinpath("static", file_name).read_bytes()
+        return web.Response(body=body, content_type=content_type, charset="utf-8", headers=STATIC_HEADERS)
+
+    return get_file
+
+
+def create_application(services: Mapping[str, Backend]) -> web.Application:
+    """Serve every operator in `services`, which is read at each request.
+
+    Run it with `handler_cancellation=True`, so that a long poll ends when its client disconnects.
+    """
+    protect = Admission(services).protect
+    application = web.Application(middlewares=[translate_errors], client_max_size=limits.MAX_DOCUMENT_BYTES)
+    application.add_routes(
+        [
+            web.get(f"{OPERATOR_PATH}/assignment", protect(get_assignment)),
+            web.get(f"{OPERATOR_PATH}/document", protect(get_document)),
+            web.put(f"{OPERATOR_PATH}/document", protect(replace_document)),
+            web.patch(f"{OPERATOR_PATH}/document", protect(patch_document)),
+            web.get(f"{OPERATOR_PATH}/explanation", protect(get_explanation)),
+            web.get(f"{OPERATOR_PATH}/status", protect(get_status)),
+            web.get(f"{OPERATOR_PATH}/metrics", protect(get_metrics)),
+            web.get(f"{OPERATOR_PATH}/healthz", protect(get_readiness)),
+            web.get("/metrics", protect(get_metrics)),
+            web.get("/healthz", get_liveness),
+            *(web.get(path, _create_static_handler(*file)) for path, file in STATIC_FILES.items()),
+        ]
+    )
+    return application

@@ -1,0 +1,54 @@
+"""Prometheus metrics. They hold protocol counters only: no cell, channel, rule or neighbour name."""
+
+from collections.abc import Iterator
+from typing import get_args, get_type_hints
+
+from prometheus_client import PROCESS_COLLECTOR, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from chanmesh.model.result import AgentStatus
+
+CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+_STATES: tuple[str, ...] = get_args(get_type_hints(AgentStatus)["state"])
+
+
+class StatusCollector(Collector):
+    def __init__(self, status: AgentStatus) -> None:
+        self._status = status
+
+    def collect(self) -> Iterator[Metric]:
+        status = self._status
+        offline_count = sum(presence != "online" for presence in status.neighbours.values())
+        gauges = (
+            ("epoch", "The last epoch that this agent applied.", status.epoch),
+            ("saved_revision", "The last saved revision of the document.", status.saved_revision),
+            ("covered_revision", "The last revision that an epoch covers.", status.covered_revision),
+            ("solved_revision", "The last revision that a solved epoch covers.", status.solved_revision),
+            ("neighbours", "Operators with a link to this one.", len(status.neighbours)),
+            ("offline_neighbours", "Neighbours that are offline or absent.", offline_count),
+            ("unbound_constraints", "Own constraints that wait for consent.", len(status.unbound)),
+            ("consent_requests", "Neighbours' constraints that need consent.", len(status.consent_requests)),
+        )
+        for name, description, value in gauges:
+            gauge = GaugeMetricFamily(f"chanmesh_agent_{name}", description, labels=["operator"])
+            gauge.add_metric([status.operator], value)
+            yield gauge
+        states = GaugeMetricFamily(
+            "chanmesh_agent_state", "1 for the current state.", labels=["operator", "state"]
+        )
+        for state in _STATES:
+            states.add_metric([status.operator, state], state == status.state)
+        yield states
+        events = CounterMetricFamily(
+            "chanmesh_agent_events", "Protocol events since the agent started.", labels=["operator", "event"]
+        )
+        for name, count in sorted(status.counters.items()):
+            events.add_metric([status.operator, name.removesuffix("_count")], count)
+        yield events
+        yield from PROCESS_COLLECTOR.collect()
+
+
+def render_metrics(status: AgentStatus) -> bytes:
+    return generate_latest(StatusCollector(status))
