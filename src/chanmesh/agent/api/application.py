@@ -1,6 +1,7 @@
 """Routes and request handlers."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 from importlib import resources
 
 from aiohttp import web
@@ -13,6 +14,8 @@ from chanmesh.agent.api.requests import check_query, parse_assignment_query, rea
 from chanmesh.agent.api.responses import create_json_response, translate_errors
 from chanmesh.errors import InputError, UndecidedError
 from chanmesh.model.parsing import parse_document
+
+HostMetrics = Callable[[], Mapping[str, float]]
 
 OPERATOR_PATH = "/v1/operators/{operator}"
 
@@ -73,21 +76,26 @@ async def get_status(request: web.Request, operator: str, service: Backend) -> w
     return create_json_response(service.get_status())
 
 
-async def get_metrics(request: web.Request, operator: str, service: Backend) -> web.Response:
+async def get_metrics(
+    get_host_metrics: HostMetrics, request: web.Request, operator: str, service: Backend
+) -> web.Response:
     # Imported on demand: an agent that is never scraped saves the memory of prometheus_client.
     from chanmesh.agent.api.metrics import CONTENT_TYPE, render_metrics
 
-    return web.Response(body=render_metrics(service.get_status()), headers={"Content-Type": CONTENT_TYPE})
+    body = render_metrics(service.get_status(), get_host_metrics())
+    return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE})
 
 
 async def get_readiness(request: web.Request, operator: str, service: Backend) -> web.Response:
-    state = service.get_status().state
-    if state in ("connecting", "recovering"):
-        raise UndecidedError(f"the agent is {state}")
+    if not service.is_ready:
+        raise UndecidedError("the agent has no session with the coordinator")
     return create_json_response({"status": "ok"})
 
 
-async def get_liveness(request: web.Request) -> web.Response:
+async def get_host_readiness(services: Mapping[str, Backend], request: web.Request) -> web.Response:
+    """The only dynamic route without a token, for probes. It discloses one bit."""
+    if not all(service.is_ready for service in services.values()):
+        raise UndecidedError("an agent has no session with the coordinator")
     return create_json_response({"status": "ok"})
 
 
@@ -99,12 +107,15 @@ def _create_static_handler(file_name: str, content_type: str) -> Handler:
     return get_file
 
 
-def create_application(services: Mapping[str, Backend]) -> web.Application:
+def create_application(
+    services: Mapping[str, Backend], get_host_metrics: HostMetrics = dict
+) -> web.Application:
     """Serve every operator in `services`, which is read at each request.
 
     Run it with `handler_cancellation=True`, so that a long poll ends when its client disconnects.
     """
     protect = Admission(services).protect
+    serve_metrics = protect(partial(get_metrics, get_host_metrics))
     application = web.Application(middlewares=[translate_errors], client_max_size=limits.MAX_DOCUMENT_BYTES)
     application.add_routes(
         [
@@ -114,10 +125,10 @@ def create_application(services: Mapping[str, Backend]) -> web.Application:
             web.patch(f"{OPERATOR_PATH}/document", protect(patch_document)),
             web.get(f"{OPERATOR_PATH}/explanation", protect(get_explanation)),
             web.get(f"{OPERATOR_PATH}/status", protect(get_status)),
-            web.get(f"{OPERATOR_PATH}/metrics", protect(get_metrics)),
+            web.get(f"{OPERATOR_PATH}/metrics", serve_metrics),
             web.get(f"{OPERATOR_PATH}/healthz", protect(get_readiness)),
-            web.get("/metrics", protect(get_metrics)),
-            web.get("/healthz", get_liveness),
+            web.get("/metrics", serve_metrics),
+            web.get("/healthz", partial(get_host_readiness, services)),
             *(web.get(path, _create_static_handler(*file)) for path, file in STATIC_FILES.items()),
         ]
     )

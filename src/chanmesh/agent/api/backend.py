@@ -14,6 +14,9 @@ class Backend(Protocol):
     @property
     def token(self) -> str: ...
 
+    @property
+    def is_ready(self) -> bool: ...
+
     async def get_document(self) -> tuple[int, Document]: ...
 
     async def replace_document(

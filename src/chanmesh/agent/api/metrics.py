@@ -1,6 +1,6 @@
 """Prometheus metrics. They hold protocol counters only: no cell, channel, rule or neighbour name."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import get_args, get_type_hints
 
 from prometheus_client import PROCESS_COLLECTOR, generate_latest
@@ -15,7 +15,8 @@ _STATES: tuple[str, ...] = get_args(get_type_hints(AgentStatus)["state"])
 
 
 class StatusCollector(Collector):
-    def __init__(self, status: AgentStatus) -> None:
+    def __init__(self, status: AgentStatus, host_metrics: Mapping[str, float]) -> None:
+        self._host_metrics = host_metrics
         self._status = status
 
     def collect(self) -> Iterator[Metric]:
@@ -47,8 +48,11 @@ class StatusCollector(Collector):
         for name, count in sorted(status.counters.items()):
             events.add_metric([status.operator, name.removesuffix("_count")], count)
         yield events
+        for name, total in sorted(self._host_metrics.items()):
+            family = CounterMetricFamily if name.endswith(("_count", "_seconds")) else GaugeMetricFamily
+            yield family(f"chanmesh_host_{name.removesuffix('_count')}", "For the whole process.", total)
         yield from PROCESS_COLLECTOR.collect()
 
 
-def render_metrics(status: AgentStatus) -> bytes:
-    return generate_latest(StatusCollector(status))
+def render_metrics(status: AgentStatus, host_metrics: Mapping[str, float]) -> bytes:
+    return generate_latest(StatusCollector(status, host_metrics))
