@@ -75,30 +75,39 @@ def create_generation() -> int:
     return time.time_ns() // 1000
 
 
+def sync_path(path: Path) -> None:
+    """Make a file's content, or a directory's entries, durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 def write_private_file(path: Path, content: bytes, is_durable: bool = True) -> None:
     """Replace `path` atomically with a file that only its owner can read."""
     temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}")
-    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        file.write(content)
-        if is_durable:
-            file.flush()
-            os.fsync(file.fileno())
-    temporary_path.replace(path)
+    try:
+        with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+            file.write(content)
+            if is_durable:
+                file.flush()
+                os.fsync(file.fileno())
+        temporary_path.replace(path)
+    except BaseException:
+        temporary_path.unlink(missing_ok=True)
+        raise
     if is_durable:
-        descriptor = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        sync_path(path.parent)
 
 
-def _encode_key(key: Ed25519PrivateKey) -> bytes:
+def encode_key(key: Ed25519PrivateKey) -> bytes:
     return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
 
 
-def _decode_key(pem: bytes) -> Ed25519PrivateKey:
+def decode_key(pem: bytes) -> Ed25519PrivateKey:
     key = serialization.load_pem_private_key(pem, password=None)
     if not isinstance(key, Ed25519PrivateKey):
         raise ValueError("the private key is not an Ed25519 key")
@@ -107,7 +116,7 @@ def _decode_key(pem: bytes) -> Ed25519PrivateKey:
 
 def encode_identity_file(key: Ed25519PrivateKey, certificate: bytes) -> bytes:
     """Return the PEM form of `key` followed by the DER `certificate`."""
-    return _encode_key(key) + ssl.DER_cert_to_PEM_cert(certificate).encode()
+    return encode_key(key) + ssl.DER_cert_to_PEM_cert(certificate).encode()
 
 
 def parse_identity(certificate: bytes) -> Identity:
@@ -180,7 +189,7 @@ class Authority:
     @classmethod
     def load(cls, directory: Path) -> Self:
         try:
-            key = _decode_key((directory / AUTHORITY_KEY_FILE).read_bytes())
+            key = decode_key((directory / AUTHORITY_KEY_FILE).read_bytes())
             return cls(key, x509.load_pem_x509_certificate((directory / AUTHORITY_FILE).read_bytes()))
         except (OSError, ValueError) as error:
             raise InputError(
@@ -191,7 +200,7 @@ class Authority:
     def save(self, directory: Path) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_private_file(directory / AUTHORITY_FILE, self.certificate_pem)
-        write_private_file(directory / AUTHORITY_KEY_FILE, _encode_key(self._key))
+        write_private_file(directory / AUTHORITY_KEY_FILE, encode_key(self._key))
 
     def issue_certificate(
         self,
@@ -275,7 +284,7 @@ class Credentials:
         try:
             pem = (directory / IDENTITY_FILE).read_bytes()
             certificate = x509.load_pem_x509_certificate(pem).public_bytes(serialization.Encoding.DER)
-            return cls(directory, _decode_key(pem), certificate)
+            return cls(directory, decode_key(pem), certificate)
         except (OSError, ValueError) as error:
             raise InputError(
                 f"{directory}: cannot load the operator's credentials ({error}); "
@@ -285,9 +294,12 @@ class Credentials:
     def save(self, authority_pem: bytes, coordinators: Sequence[str], is_durable: bool = True) -> None:
         """Create the data directory. The identity file is written last and marks it as enrolled."""
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.directory.chmod(0o700)
         write_private_file(self.directory / AUTHORITY_FILE, authority_pem, is_durable)
         write_coordinators(self.directory, coordinators, is_durable)
         self.replace_certificate(self.certificate, is_durable)
+        if is_durable:
+            sync_path(self.directory.absolute().parent)
 
     def replace_certificate(self, certificate: bytes, is_durable: bool = True) -> None:
         identity = parse_identity(certificate)
@@ -315,9 +327,12 @@ def read_coordinators(directory: Path) -> list[str]:
     """Return the `host:port` addresses of the coordinator replicas, which the file lists one per line."""
     path = directory / COORDINATORS_FILE
     try:
-        return path.read_text().split()
+        addresses = path.read_text().split()
     except (OSError, ValueError) as error:
         raise InputError(f"{path}: cannot read the coordinator addresses ({error})") from error
+    if not addresses:
+        raise InputError(f"{path}: no coordinator address")
+    return addresses
 
 
 def write_coordinators(directory: Path, addresses: Sequence[str], is_durable: bool = True) -> None:
@@ -356,7 +371,7 @@ def create_tls_context(authority_pem: bytes, is_server: bool) -> ssl.SSLContext:
 class HostIdentity:
     """The TLS identity of a host process: the certificate of one of its operators.
 
-    The contexts verify only that the peer is certified by the cooperative. The caller compares
+    The peer contexts verify only that the peer is certified by the cooperative. The caller compares
     `parse_identity(peer_certificate).public_key` with the host id in the directory.
     """
 
@@ -365,13 +380,15 @@ class HostIdentity:
             authority_pem = (credentials.directory / AUTHORITY_FILE).read_bytes()
             self.server_context = create_tls_context(authority_pem, is_server=True)
             self.client_context = create_tls_context(authority_pem, is_server=False)
+            self.coordinator_context = create_tls_context(authority_pem, is_server=False)
         except (OSError, ValueError) as error:
             raise InputError(f"{credentials.directory / AUTHORITY_FILE}: cannot load ({error})") from error
+        self.coordinator_context.check_hostname = True
         self.use_credentials(credentials)
 
     def use_credentials(self, credentials: Credentials) -> None:
         """Present this certificate in later handshakes, after a renewal or a revocation."""
-        for context in (self.server_context, self.client_context):
+        for context in (self.server_context, self.client_context, self.coordinator_context):
             context.load_cert_chain(credentials.directory / IDENTITY_FILE)
         self.credentials = credentials
         self.host_id = credentials.identity.public_key

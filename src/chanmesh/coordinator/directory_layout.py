@@ -1,0 +1,99 @@
+"""The files of a coordinator's data directory. The directory and every file are for the owner only."""
+
+import secrets
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from chanmesh.errors import InputError
+from chanmesh.net.pki import (
+    AUTHORITY_FILE,
+    AUTHORITY_KEY_FILE,
+    COORDINATORS_FILE,
+    Authority,
+    read_coordinators,
+    write_coordinators,
+    write_private_file,
+)
+
+_INIT_HINT = "create it with `chanmesh cooperative init`"
+
+
+@dataclass(frozen=True, slots=True)
+class CooperativeDirectory:
+    """Every replica has its own directory, with the same authority, API token and initial addresses."""
+
+    path: Path
+
+    @property
+    def token_path(self) -> Path:
+        return self.path / "api-token"
+
+    @property
+    def identity_path(self) -> Path:
+        """The replica's key and certificate, issued at each start."""
+        return self.path / "replica.pem"
+
+    @property
+    def registry_path(self) -> Path:
+        return self.path / "registry.sqlite"
+
+    @property
+    def revocations_path(self) -> Path:
+        """The replica's copy of the revocations, which outlives a lost or restored registry."""
+        return self.path / "revocations.json"
+
+    @property
+    def api_address_path(self) -> Path:
+        """Where the replica's HTTP API last listened."""
+        return self.path / "api-address"
+
+    def create(self, addresses: Sequence[str]) -> Authority:
+        """Create the authority and the API token. `addresses` go into invitations."""
+        self._create_directory()
+        authority = Authority.create()
+        write_private_file(self.token_path, secrets.token_urlsafe(32).encode() + b"\n")
+        write_coordinators(self.path, addresses)
+        authority.save(self.path)
+        return authority
+
+    def copy_to(self, path: Path) -> "CooperativeDirectory":
+        """Create the directory of another replica of this cooperative."""
+        self.load_authority()
+        copy = CooperativeDirectory(path)
+        copy._create_directory()
+        for name in (self.token_path.name, COORDINATORS_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE):
+            write_private_file(path / name, (self.path / name).read_bytes())
+        return copy
+
+    def load_authority(self) -> Authority:
+        return Authority.load(self.path)
+
+    def read_token(self) -> str:
+        token = self._read_text(self.token_path, _INIT_HINT)
+        if len(token) < 16:
+            raise InputError(f"{self.token_path}: the token has {len(token)} characters, expected 16 or more")
+        return token
+
+    def read_addresses(self) -> tuple[str, ...]:
+        return tuple(read_coordinators(self.path))
+
+    def read_api_address(self) -> str:
+        return self._read_text(self.api_address_path, "start `chanmesh coordinator` first")
+
+    def _create_directory(self) -> None:
+        if (self.path / AUTHORITY_FILE).exists():
+            raise InputError(f"{self.path}: the directory already holds {AUTHORITY_FILE}")
+        try:
+            self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self.path.chmod(0o700)
+        except OSError as error:
+            raise InputError(f"{self.path}: {error.strerror}") from error
+
+    @staticmethod
+    def _read_text(path: Path, hint: str) -> str:
+        try:
+            return path.read_text(errors="replace").strip()
+        except OSError as error:
+            suffix = f"; {hint}" if isinstance(error, FileNotFoundError) else ""
+            raise InputError(f"{path}: {error.strerror}{suffix}") from error

@@ -1,0 +1,143 @@
+"""Joining and leaving the cooperative, as seen from the operator's machine."""
+
+import asyncio
+import base64
+import hashlib
+import random
+import ssl
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+from typing import Self, TypeVar
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from chanmesh.coordinator import wire
+from chanmesh.errors import ChanmeshError, InputError, UndecidedError
+from chanmesh.net import pki
+from chanmesh.net.connection import connect
+
+Reply = TypeVar("Reply")
+
+_TOKEN_PREFIX = "chanmesh1-"
+_CHECKSUM_BYTES = 4
+_REPLICA_TIMEOUT_S = 10.0
+
+
+class Token(msgspec.Struct, frozen=True, array_like=True):
+    """A one-time invitation. It pins the authority, so that the secret reaches only a real coordinator."""
+
+    operator: str
+    secret: bytes
+    authority_hash: bytes
+    coordinators: tuple[str, ...]
+
+    def encode(self) -> str:
+        content = msgspec.msgpack.encode(self)
+        checksum = hashlib.sha256(content).digest()[:_CHECKSUM_BYTES]
+        return _TOKEN_PREFIX + base64.urlsafe_b64encode(content + checksum).decode().rstrip("=")
+
+    @classmethod
+    def decode(cls, text: str) -> Self:
+        """Line breaks and spaces, as a mail program inserts them, are ignored."""
+        text = "".join(text.split())
+        if not text.startswith(_TOKEN_PREFIX):
+            raise InputError(f"the token does not start with {_TOKEN_PREFIX!r}")
+        try:
+            data = base64.urlsafe_b64decode(text.removeprefix(_TOKEN_PREFIX) + "==")
+            content, checksum = data[:-_CHECKSUM_BYTES], data[-_CHECKSUM_BYTES:]
+            if hashlib.sha256(content).digest()[:_CHECKSUM_BYTES] != checksum:
+                raise ValueError("checksum mismatch")
+            return msgspec.msgpack.decode(content, type=cls)
+        except (ValueError, msgspec.DecodeError) as error:
+            raise InputError("the token is incomplete or mistyped; copy all of it") from error
+
+
+def hash_authority(authority_pem: bytes) -> bytes:
+    return hashlib.sha256(authority_pem).digest()
+
+
+async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) -> None:
+    """Make a key in `path`, exchange `token` for its certificate, and complete the data directory.
+
+    The key is saved before it is sent, and the coordinator accepts a used token again for the same key,
+    so an interrupted call can be repeated. An existing store is kept.
+    """
+    pending_path = path / "pending-key.pem"
+    try:
+        if (path / pki.IDENTITY_FILE).exists():
+            operator = pki.Credentials.load(path).operator
+            if operator != token.operator:
+                raise InputError(f"{path} belongs to {operator!r}, but the token is for {token.operator!r}")
+        authority_path = path / pki.AUTHORITY_FILE
+        if authority_path.exists() and hash_authority(authority_path.read_bytes()) != token.authority_hash:
+            raise InputError(f"{path} belongs to another cooperative than the token")
+        if (path / pki.AUTHORITY_KEY_FILE).exists():
+            raise InputError(f"{path} is a coordinator's directory")
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not pending_path.exists():
+            pki.write_private_file(pending_path, pki.encode_key(Ed25519PrivateKey.generate()))
+        key = pki.decode_key(pending_path.read_bytes())
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    request = wire.Enrol(token.secret, key.public_key().public_bytes_raw())
+
+    async def enrol_at(address: str) -> tuple[bytes, bytes]:
+        # This connection is unverified. It carries no secret, and its answer is checked against the token.
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        authority_pem = await _exchange_frames(address, context, wire.FetchAuthority())
+        if hash_authority(authority_pem) != token.authority_hash:
+            raise ConnectionError("the server belongs to another cooperative than the token")
+        context = pki.create_tls_context(authority_pem, is_server=False)
+        context.check_hostname = True
+        return authority_pem, await _exchange_frames(address, context, request)
+
+    authority_pem, certificate = await _try_replicas(token.coordinators, enrol_at, timeout_s)
+    pki.Credentials(path, key, certificate).save(authority_pem, token.coordinators)
+    pending_path.unlink()
+
+
+async def leave_cooperative(path: Path, timeout_s: float = 30.0) -> None:
+    """Revoke the operator's own certificate. Its files stay."""
+    context = pki.HostIdentity(pki.Credentials.load(path)).coordinator_context
+    coordinators = pki.read_coordinators(path)
+    await _try_replicas(
+        coordinators, lambda address: _exchange_frames(address, context, wire.Leave()), timeout_s
+    )
+
+
+async def _exchange_frames(address: str, context: ssl.SSLContext, request: wire.HostFrame) -> bytes:
+    connection = await connect(address, context, server_hostname=pki.COORDINATOR_SERVER_NAME)
+    try:
+        wire.send_frame(connection, request)
+        while True:
+            reply = wire.replica_frame_decoder.decode(await connection.receive())
+            if isinstance(reply, wire.Answer):
+                break
+    except msgspec.DecodeError as error:
+        raise ConnectionError(f"malformed reply: {error}") from error
+    finally:
+        connection.close()
+    if reply.error:
+        raise (ConnectionError if reply.is_retryable else ChanmeshError)(reply.error)
+    return reply.content
+
+
+async def _try_replicas(
+    addresses: Sequence[str], call: Callable[[str], Awaitable[Reply]], timeout_s: float
+) -> Reply:
+    deadline = time.monotonic() + timeout_s
+    errors: dict[str, str] = {}
+    while True:
+        for address in random.sample(addresses, len(addresses)):
+            try:
+                async with asyncio.timeout(min(timeout_s, _REPLICA_TIMEOUT_S)):
+                    return await call(address)
+            except OSError as error:
+                errors[address] = str(error) or "timeout"
+        if time.monotonic() + 1 > deadline:
+            details = "; ".join(f"{address}: {error}" for address, error in errors.items())
+            raise UndecidedError(f"no coordinator answered within {timeout_s:g} s ({details})")
+        await asyncio.sleep(1)

@@ -1,0 +1,1 @@
+"""The registry: fenced atomic key-value commits under a leader lease, in SQLite or etcd."""

@@ -1,0 +1,234 @@
+"""The replicated registry: a log of commits in etcd, under a leader lease.
+
+Keys, below the prefix:
+
+    leader                  the leader's address, attached to its lease
+    head                    the range of log entries that make up the state
+    log/SEQUENCE/CHUNK      one commit, as a msgpack map split into chunks
+
+etcd limits a transaction to 128 operations and a request to 1.5 MiB, so a commit is one value instead of
+one key per row. All its chunks but the last are written first. They take effect only when one transaction
+writes the last chunk and moves `head`. Every write compares the creation revision of `leader` (the fence)
+and the value of `head`, so it is idempotent: a late duplicate fails, and a retry can tell that the
+original succeeded. When the log outgrows the state, a commit holds the whole state and replaces the log.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from base64 import b64decode
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from chanmesh.coordinator.registry.etcd_gateway import EtcdGateway
+from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Lease, RegistryError
+
+logger = logging.getLogger(__name__)
+
+DEFAULT_LEASE_TTL_S = 4
+
+_CHUNK_BYTES = 512 * 2**10
+_MIN_SNAPSHOT_LOG_BYTES = 2**20
+_MAX_LOG_ENTRY_COUNT = 1_000
+_PAGE_KEY_COUNT = 256
+_RENEWAL_INTERVAL_S = 0.5
+_REQUEST_DEADLINE_S = 10.0
+
+_entry_decoder = msgspec.msgpack.Decoder(dict[str, bytes | None])
+
+
+class _Head(msgspec.Struct, frozen=True):
+    format_version: int = FORMAT_VERSION
+    first_sequence: int = 1
+    last_sequence: int = 0
+    fence: int = 0
+    """The writer's fence, which makes the value unique to one commit of one leader."""
+
+
+class EtcdRegistry:
+    def __init__(
+        self,
+        urls: Sequence[str],
+        tls_directory: Path,
+        prefix: str = "/chanmesh/",
+        lease_ttl_s: int = DEFAULT_LEASE_TTL_S,
+    ) -> None:
+        self.gateway = EtcdGateway(urls, tls_directory)
+        self._prefix = prefix.encode()
+        self._lease_ttl_s = lease_ttl_s
+
+    async def elect_leader(self, address: str) -> Lease | str:
+        key = self._prefix + b"leader"
+        reply = await self.gateway.call("kv/range", {"key": key}, 1.0)
+        if "kvs" not in reply:
+            # A lease that is granted but not used, or whose outcome is unknown, expires by itself.
+            grant = {"ID": secrets.randbits(62) + 1, "TTL": self._lease_ttl_s}
+            grant = await self.gateway.call("lease/grant", grant, 2.0)
+            transaction = {
+                "compare": [{"key": key, "target": "CREATE", "create_revision": 0}],
+                "success": [{"request_put": {"key": key, "value": address.encode(), "lease": grant["ID"]}}],
+                "failure": [{"request_range": {"key": key}}],
+            }
+            reply = await self.gateway.call("kv/txn", transaction, 2.0)
+            if reply.get("succeeded"):
+                return EtcdLease(self.gateway, self._prefix, grant["ID"], int(reply["header"]["revision"]))
+            reply = reply["responses"][0]["response_range"]
+        return b64decode(reply["kvs"][0].get("value", "")).decode()
+
+    async def close(self) -> None:
+        await self.gateway.close()
+
+
+class EtcdLease:
+    def __init__(self, gateway: EtcdGateway, prefix: bytes, lease_id: str, fence: int) -> None:
+        self._gateway = gateway
+        self._lease_id = lease_id
+        self._fence = fence
+        self._leader_key, self._head_key, self._log_key = (
+            prefix + b"leader",
+            prefix + b"head",
+            prefix + b"log/",
+        )
+        self._head = _Head()
+        self._head_value: bytes | None = None
+        self._rows: dict[str, bytes] | None = None
+        self._snapshot_bytes = self._log_bytes = 0
+        self._compaction: asyncio.Task[None] | None = None
+
+    async def read_rows(self) -> dict[str, bytes]:
+        if self._rows is None:
+            self._rows = await self._load_log()
+        return dict(self._rows)
+
+    async def commit(self, writes: Mapping[str, bytes | None]) -> None:
+        assert self._rows is not None
+        _apply_writes(self._rows, writes)
+        entry = msgspec.msgpack.encode(writes)
+        first_sequence, sequence = self._head.first_sequence, self._head.last_sequence + 1
+        self._log_bytes += len(entry)
+        is_snapshot = (
+            self._log_bytes > max(self._snapshot_bytes, _MIN_SNAPSHOT_LOG_BYTES)
+            or sequence - first_sequence >= _MAX_LOG_ENTRY_COUNT
+        )
+        if is_snapshot:
+            entry, first_sequence = msgspec.msgpack.encode(self._rows), sequence
+            self._snapshot_bytes, self._log_bytes = len(entry), 0
+        entry_key = self._get_entry_key(sequence)
+        puts = [
+            {
+                "request_put": {
+                    "key": b"%s%06d" % (entry_key, index),
+                    "value": entry[start : start + _CHUNK_BYTES],
+                }
+            }
+            for index, start in enumerate(range(0, len(entry), _CHUNK_BYTES))
+        ]
+        for put in puts[:-1]:
+            await self._write([put])
+        head = _Head(FORMAT_VERSION, first_sequence, sequence, self._fence)
+        head_value = msgspec.json.encode(head)
+        operations = [puts[-1], {"request_put": {"key": self._head_key, "value": head_value}}]
+        if is_snapshot:
+            operations.append({"request_delete_range": {"key": self._log_key, "range_end": entry_key}})
+        revision = await self._write(operations, head_value)
+        self._head, self._head_value = head, head_value
+        if is_snapshot:
+            self._compaction = asyncio.create_task(self._compact_history(revision))
+
+    async def confirm(self) -> None:
+        reply = await self._call("kv/range", {"key": self._leader_key, "keys_only": True})
+        if "kvs" not in reply or int(reply["kvs"][0]["create_revision"]) != self._fence:
+            raise RegistryError("the leader lease was lost")
+
+    async def keep_alive(self) -> None:
+        while True:
+            reply = await self._call("lease/keepalive", {"ID": self._lease_id})
+            if int(reply.get("result", {}).get("TTL", 0)) <= 0:
+                raise RegistryError("the leader lease expired")
+            await asyncio.sleep(_RENEWAL_INTERVAL_S)
+
+    async def release(self) -> None:
+        if self._compaction is not None:
+            self._compaction.cancel()
+        with contextlib.suppress(RegistryError):
+            deadline = asyncio.get_running_loop().time() + 1
+            await self._gateway.call_until(deadline, "lease/revoke", {"ID": self._lease_id})
+
+    def _get_entry_key(self, sequence: int) -> bytes:
+        return b"%s%020d/" % (self._log_key, sequence)
+
+    async def _load_log(self) -> dict[str, bytes]:
+        """Only this leader can write from now on. If it is deposed meanwhile, the final write fails."""
+        reply = await self._call("kv/range", {"key": self._head_key})
+        if "kvs" in reply:
+            self._head_value = b64decode(reply["kvs"][0]["value"])
+            self._head = msgspec.json.decode(self._head_value, type=_Head)
+        head = self._head
+        if head.format_version != FORMAT_VERSION:
+            raise RegistryError(f"the registry's format is {head.format_version}, expected {FORMAT_VERSION}")
+        chunks: dict[bytes, list[bytes]] = {}
+        key, end_key = self._get_entry_key(head.first_sequence), self._get_entry_key(head.last_sequence + 1)
+        while key < end_key:
+            request = {"key": key, "range_end": end_key, "limit": _PAGE_KEY_COUNT}
+            reply = await self._call("kv/range", request, timeout_s=3.0)
+            for pair in reply.get("kvs", ()):
+                key = b64decode(pair["key"])
+                chunks.setdefault(key.rpartition(b"/")[0], []).append(b64decode(pair["value"]))
+            key = key + b"\0" if reply.get("more") else end_key
+        # An earlier leader may have left the first chunks of a commit that never took effect.
+        await self._write([{"request_delete_range": {"key": end_key, "range_end": self._log_key + b"\xff"}}])
+        expected_count = head.last_sequence - head.first_sequence + 1
+        if len(chunks) != expected_count:
+            raise RegistryError(f"the registry's log has {len(chunks)} entries, expected {expected_count}")
+        rows: dict[str, bytes] = {}
+        entries = [b"".join(entry_chunks) for entry_chunks in chunks.values()]
+        for entry in entries:
+            _apply_writes(rows, _entry_decoder.decode(entry))
+        self._snapshot_bytes, self._log_bytes = sum(map(len, entries[:1])), sum(map(len, entries[1:]))
+        return rows
+
+    async def _write(
+        self, operations: Sequence[Mapping[str, Any]], new_head_value: bytes | None = None
+    ) -> int:
+        """Run a fenced transaction, and return a revision at which it had been applied."""
+        # A comparison of values fails for a missing key, whose creation revision compares as 0.
+        head_comparison: dict[str, Any] = (
+            {"key": self._head_key, "target": "CREATE", "create_revision": 0}
+            if self._head_value is None
+            else {"key": self._head_key, "target": "VALUE", "value": self._head_value}
+        )
+        fence_comparison = {"key": self._leader_key, "target": "CREATE", "create_revision": self._fence}
+        transaction = {
+            "compare": [fence_comparison, head_comparison],
+            "success": operations,
+            "failure": [{"request_range": {"key": self._head_key}}],
+        }
+        reply = await self._call("kv/txn", transaction)
+        if not reply.get("succeeded"):
+            pairs = reply["responses"][0]["response_range"].get("kvs")
+            if not pairs or b64decode(pairs[0]["value"]) != new_head_value:
+                raise RegistryError("the leader lease was lost")
+        return int(reply["header"]["revision"])
+
+    async def _compact_history(self, revision: int) -> None:
+        """etcd keeps every overwritten and deleted value until its history is compacted."""
+        try:
+            await self._call("kv/compaction", {"revision": revision})
+        except RegistryError as error:
+            logger.warning("etcd compaction failed", extra={"error": str(error)})
+
+    async def _call(self, method: str, request: dict[str, Any], timeout_s: float = 1.0) -> dict[str, Any]:
+        deadline = asyncio.get_running_loop().time() + _REQUEST_DEADLINE_S
+        return await self._gateway.call_until(deadline, method, request, timeout_s)
+
+
+def _apply_writes(rows: dict[str, bytes], writes: Mapping[str, bytes | None]) -> None:
+    for key, value in writes.items():
+        if value is None:
+            rows.pop(key, None)
+        else:
+            rows[key] = value

@@ -1,0 +1,90 @@
+"""A client for etcd's v3 JSON gateway, with failover between members.
+
+The gateway encodes bytes as base64 and 64-bit integers as strings, and omits fields that are zero or false.
+"""
+
+import asyncio
+import random
+import ssl
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from chanmesh.coordinator.registry.etcd_certificates import CLIENT_FILE
+from chanmesh.coordinator.registry.interface import RegistryError
+from chanmesh.errors import InputError
+from chanmesh.net.pki import AUTHORITY_FILE
+
+_HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
+"""With `hasleader`, a member that has lost its quorum fails at once instead of blocking."""
+
+_RETRYABLE_CODES = frozenset({1, 2, 4, 13, 14})
+"""gRPC's Cancelled, Unknown, DeadlineExceeded, Internal and Unavailable."""
+
+
+class EtcdRefusalError(RegistryError):
+    """etcd rejected the request itself, for example over its size or the storage quota."""
+
+
+class EtcdGateway:
+    def __init__(self, urls: Sequence[str], tls_directory: Path) -> None:
+        for url in urls:
+            if not url.startswith("https://"):
+                raise InputError(f"etcd URL {url!r} does not start with https://")
+        try:
+            context = ssl.create_default_context(cafile=tls_directory / AUTHORITY_FILE)
+            context.load_cert_chain(tls_directory / CLIENT_FILE)
+        except OSError as error:
+            raise InputError(
+                f"{tls_directory}: cannot load {AUTHORITY_FILE} and {CLIENT_FILE}: {error}"
+            ) from error
+        self._urls = [url.rstrip("/") for url in urls]
+        self._index = random.randrange(len(urls))
+        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context), headers=_HEADERS)
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def call(self, method: str, request: dict[str, Any], timeout_s: float) -> dict[str, Any]:
+        """Send one request. After a failure, whose outcome is unknown, the next call uses another member."""
+        index = self._index
+        url = f"{self._urls[index]}/v3/{method}"
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                self._session.post(url, data=msgspec.json.encode(request)) as response,
+            ):
+                reply: dict[str, Any] = msgspec.json.decode(await response.read(), type=dict)
+            if response.status == 200 and "error" not in reply:
+                return reply
+            if reply.get("code", 2) not in _RETRYABLE_CODES:
+                raise EtcdRefusalError(f"{url}: {reply.get('message')}")
+            reason = str(reply.get("message") or reply.get("error"))
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            reason = str(error) or f"no reply within {timeout_s:g} s"
+        self._index = (index + 1) % len(self._urls)
+        raise RegistryError(f"{url}: {reason}")
+
+    async def call_until(
+        self, deadline: float, method: str, request: dict[str, Any], timeout_s: float = 1.0
+    ) -> dict[str, Any]:
+        """Repeat an idempotent request until `deadline` on the event loop's clock.
+
+        `timeout_s` is for the first try and grows with each, so that a slow cluster still makes progress.
+        """
+        loop = asyncio.get_running_loop()
+        while True:
+            started_at = loop.time()
+            try:
+                return await self.call(method, request, timeout_s)
+            except EtcdRefusalError:
+                raise
+            except RegistryError:
+                if loop.time() > deadline:
+                    raise
+            if loop.time() - started_at > timeout_s / 2:
+                timeout_s *= 1.5
+            await asyncio.sleep(0.05)

@@ -1,0 +1,41 @@
+"""What a coordinator replica needs from a registry."""
+
+from collections.abc import Mapping
+from typing import Protocol
+
+from chanmesh.errors import ChanmeshError
+
+FORMAT_VERSION = 1
+
+
+class RegistryError(ChanmeshError):
+    """The registry is unreachable or failing, or the lease is lost.
+
+    After a failed commit, the transaction may or may not have been applied, so the leader must step down.
+    """
+
+
+class Lease(Protocol):
+    """One term of leadership. Calls to `commit`, `confirm` and `read_rows` must not overlap."""
+
+    async def read_rows(self) -> dict[str, bytes]:
+        """Return every row that this and earlier leaders committed. Call it before the first commit."""
+
+    async def commit(self, writes: Mapping[str, bytes | None]) -> None:
+        """Apply `writes` atomically and durably, unless a later lease exists. None deletes a key."""
+
+    async def confirm(self) -> None:
+        """Return only if no later lease existed at some instant during this call."""
+
+    async def keep_alive(self) -> None:
+        """Renew the lease until it is lost, then raise RegistryError."""
+
+    async def release(self) -> None:
+        """Let another replica lead at once. On failure the lease expires instead."""
+
+
+class Registry(Protocol):
+    async def elect_leader(self, address: str) -> Lease | str:
+        """Acquire the lease for the replica at `address`, or return the address of its holder."""
+
+    async def close(self) -> None: ...

@@ -1,0 +1,93 @@
+"""The registry of a single coordinator. The lease is SQLite's exclusive lock on the file."""
+
+import asyncio
+import sqlite3
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Lease, RegistryError
+from chanmesh.errors import ChanmeshError
+from chanmesh.net.pki import sync_path
+
+Value = TypeVar("Value")
+
+
+class SqliteRegistry:
+    """Both the registry and its only lease. One thread runs every statement, in the order of the calls."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        try:
+            path.touch(mode=0o600)
+            self._database = sqlite3.connect(path, timeout=0, check_same_thread=False)
+        except (OSError, sqlite3.Error) as error:
+            raise ChanmeshError(f"{path}: cannot open the registry: {error}") from error
+        try:
+            self._prepare_database()
+        except (sqlite3.Error, ValueError) as error:
+            self._database.close()
+            is_locked = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY
+            reason = "a running coordinator holds it" if is_locked else error
+            raise ChanmeshError(f"{path}: cannot open the registry: {reason}") from error
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="registry")
+
+    def _prepare_database(self) -> None:
+        execute = self._database.execute
+        # In this mode SQLite keeps the lock of the first write until the connection closes.
+        execute("PRAGMA locking_mode = EXCLUSIVE")
+        execute("PRAGMA journal_mode = WAL")
+        execute("PRAGMA synchronous = FULL")
+        (version,) = execute("PRAGMA user_version").fetchone()
+        if version not in (0, FORMAT_VERSION):
+            raise ValueError(f"format version is {version}, expected {FORMAT_VERSION}")
+        execute(
+            "CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID"
+        )
+        execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+        sync_path(self._path.parent)
+
+    async def elect_leader(self, address: str) -> Lease | str:
+        return self
+
+    async def close(self) -> None:
+        await self._run(self._database.close)
+        self._executor.shutdown()
+
+    async def read_rows(self) -> dict[str, bytes]:
+        return await self._run(lambda: dict(self._database.execute("SELECT key, value FROM entries")))
+
+    async def commit(self, writes: Mapping[str, bytes | None]) -> None:
+        await self._run(lambda: self._write_rows(writes))
+
+    async def confirm(self) -> None:
+        """The file lock lasts as long as the process, so no later lease can exist."""
+
+    async def keep_alive(self) -> None:
+        await asyncio.Event().wait()
+
+    async def release(self) -> None:
+        """The file lock is released by `close`."""
+
+    def _write_rows(self, writes: Mapping[str, bytes | None]) -> None:
+        # sqlite3 releases the GIL around each statement, and taking it back from a busy event loop costs
+        # up to 5 ms. Rows are therefore written many per statement, within SQLite's 999 parameters.
+        deleted = [key for key, value in writes.items() if value is None]
+        inserted = [field for row in writes.items() if row[1] is not None for field in row]
+        with self._database:
+            for start in range(0, len(deleted), 998):
+                keys = deleted[start : start + 998]
+                self._database.execute(
+                    f"DELETE FROM entries WHERE key IN ({','.join('?' * len(keys))})", keys
+                )
+            for start in range(0, len(inserted), 998):
+                fields = inserted[start : start + 998]
+                placeholders = ",".join(["(?,?)"] * (len(fields) // 2))
+                self._database.execute(f"INSERT OR REPLACE INTO entries VALUES {placeholders}", fields)
+
+    async def _run(self, function: Callable[[], Value]) -> Value:
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._executor, function)
+        except sqlite3.Error as error:
+            raise RegistryError(f"{self._path}: {error}") from error

@@ -1,0 +1,145 @@
+"""Frames between a host process and a coordinator replica. Each frame is one msgpack message.
+
+The replica opens with a `Challenge`. The host answers with a `Register` for its operators, and each
+operator gets a session once the leader has accepted its certificate. A client without a certificate
+may only send `FetchAuthority` or `Enrol`.
+"""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from chanmesh import limits
+from chanmesh.net.connection import Connection
+from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
+
+Name = Annotated[str, Meta(max_length=limits.MAX_OPERATOR_NAME_LENGTH)]
+Address = Annotated[str, Meta(max_length=300)]
+PublicKey = Annotated[bytes, Meta(min_length=32, max_length=32)]
+
+MAX_CLAIMS_PER_FRAME = 64
+MAX_ITEMS_PER_FRAME = 2_000
+
+
+class DirectoryEntry(Struct, frozen=True, array_like=True, gc=False):
+    """Where an operator's agent last listened. `address` and `host_id` are empty if that is unknown."""
+
+    address: str = ""
+    host_id: bytes = b""
+    """The public key in the TLS certificate of the only host that may speak for the operator."""
+    presence: Presence = Presence.ABSENT
+
+
+class Claim(Struct, frozen=True, array_like=True, gc=False):
+    """An operator's certificate and its signature over the challenge and the host id."""
+
+    operator: Name
+    certificate: Annotated[bytes, Meta(max_length=4096)]
+    proof: Annotated[bytes, Meta(max_length=64)]
+
+
+class Register(Struct, array_like=True, tag=0):
+    address: Address
+    """Where peers reach the host. The replica replaces a wildcard IP address by the connection's source."""
+    claims: Annotated[list[Claim], Meta(max_length=MAX_CLAIMS_PER_FRAME)]
+
+
+class Send(Struct, array_like=True, tag=1):
+    messages: Annotated[list[tuple[str, AgentMessage]], Meta(max_length=MAX_ITEMS_PER_FRAME)]
+
+
+class Watch(Struct, array_like=True, tag=2):
+    names: Annotated[list[Name], Meta(max_length=MAX_ITEMS_PER_FRAME)]
+
+
+class Load(Struct, array_like=True, tag=3):
+    """The host's event loop runs late, so its heartbeat timeout should be `extra_timeout_s` longer."""
+
+    extra_timeout_s: Annotated[int, Meta(ge=0, le=limits.MAX_EXTRA_HEARTBEAT_TIMEOUT_S)]
+
+
+class Renew(Struct, array_like=True, tag=4):
+    operator: Name
+
+
+class Leave(Struct, array_like=True, tag=5):
+    """The holder of the connection's certificate leaves the cooperative."""
+
+
+class FetchAuthority(Struct, array_like=True, tag=6):
+    """Ask for the authority's certificate, which the client compares with the hash in its token."""
+
+
+class Enrol(Struct, array_like=True, tag=7):
+    secret: Annotated[bytes, Meta(max_length=32)]
+    public_key: PublicKey
+
+
+HostFrame = Register | Send | Watch | Load | Renew | Leave | FetchAuthority | Enrol
+
+
+class Challenge(Struct, array_like=True, tag=0):
+    nonce: Annotated[bytes, Meta(min_length=32, max_length=32)]
+
+
+class Opened(Struct, array_like=True, tag=1):
+    """These operators have a new session, possibly to a new leader."""
+
+    operators: list[str]
+
+
+class LeaderLost(Struct, array_like=True, tag=2):
+    """Every session has ended. The replica opens new ones when it reaches a leader."""
+
+
+class Rejected(Struct, array_like=True, tag=3):
+    operator: str
+    reason: str
+    is_permanent: bool
+    """Whether the certificate is refused. Otherwise the host may register the operator again."""
+
+
+class Deliver(Struct, array_like=True, tag=4):
+    messages: list[tuple[str, LeaderMessage]]
+
+
+class DirectoryChanges(Struct, array_like=True, tag=5):
+    entries: dict[str, DirectoryEntry]
+
+
+class Renewed(Struct, array_like=True, tag=6):
+    operator: str
+    certificate: bytes
+
+
+class Addresses(Struct, array_like=True, tag=7):
+    """The coordinator addresses that the cooperative has published."""
+
+    coordinators: tuple[Address, ...]
+
+
+class Answer(Struct, array_like=True, tag=8):
+    """The reply to `Leave`, `FetchAuthority` or `Enrol`."""
+
+    content: bytes = b""
+    error: str = ""
+    is_retryable: bool = False
+
+
+ReplicaFrame = (
+    Challenge | Opened | LeaderLost | Rejected | Deliver | DirectoryChanges | Renewed | Addresses | Answer
+)
+
+encode_frame = msgspec.msgpack.Encoder().encode
+host_frame_decoder: msgspec.msgpack.Decoder[HostFrame] = msgspec.msgpack.Decoder(HostFrame)
+replica_frame_decoder: msgspec.msgpack.Decoder[ReplicaFrame] = msgspec.msgpack.Decoder(ReplicaFrame)
+
+
+def send_frame(connection: Connection, frame: Struct) -> None:
+    """Send `frame` or close the connection, because the receiver learns of a loss only by reconnecting."""
+    try:
+        if not connection.send(encode_frame(frame)):
+            connection.close("the send buffer is full")
+    except ValueError as error:
+        connection.close(str(error))
