@@ -1,0 +1,322 @@
+"""Drives one sans-I/O `Agent`: feeds it events, steps it, commits its writes and sends its messages.
+
+The core does not step while one of its commits is in flight. Any failure of a commit or of the core is
+handled as a crash of this agent alone: staged writes and held messages are dropped, waiting clients get
+an error, and a new core starts from the store.
+"""
+
+import asyncio
+import logging
+import random
+import time
+from collections import Counter, deque
+from collections.abc import Callable, Iterable
+from concurrent.futures import Executor
+from dataclasses import dataclass, field
+from typing import Protocol
+
+import msgspec
+
+from chanmesh.agent.scheduler import Job, Scheduler
+from chanmesh.agent.store import StorageError, Store
+from chanmesh.core.agent import Agent
+from chanmesh.core.io import AgentOutput
+from chanmesh.core.options import AgentOptions
+from chanmesh.errors import ChanmeshError
+from chanmesh.limits import MAX_INBOX_BYTES, MAX_INBOX_MESSAGE_COUNT
+from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
+from chanmesh.protocol.peer import PeerMessage
+
+logger = logging.getLogger(__name__)
+
+MAX_STEP_MESSAGE_COUNT = 256
+"""Peer messages per step. It bounds how long a hub's step holds up clients and co-hosted agents."""
+LAZY_COMMIT_DELAY_S = 4.0
+"""Writes that need no sync are committed after one to two times this, unless a sync takes them along."""
+MAX_STAGED_BYTES = 4 << 20
+MAX_RESTART_DELAY_S = 5.0
+
+_peer_decoder = msgspec.msgpack.Decoder(PeerMessage)
+_encoder = msgspec.msgpack.Encoder()
+
+
+class Transport(Protocol):
+    def send_peer(self, sender: str, receiver: str, payload: bytes) -> None: ...
+
+    def send_control(self, operator: str, message: AgentMessage) -> None: ...
+
+    def watch_peers(self, operator: str, peers: Iterable[str]) -> None: ...
+
+
+@dataclass(frozen=True, slots=True)
+class Runtime:
+    """What the agents of one process share. None of it holds problem state."""
+
+    transport: Transport
+    scheduler: Scheduler
+    commit_executor: Executor
+    options: AgentOptions
+    metrics: Counter[str] = field(default_factory=Counter)
+
+
+class AgentRunner:
+    def __init__(self, operator: str, store: Store, runtime: Runtime) -> None:
+        self.operator = operator
+        self.core: Agent | None = None
+        """None while the store cannot be read, and after `close`."""
+        self.inbox: deque[tuple[str, bytes]] = deque()
+        self._inbox_bytes = 0
+        self._store = store
+        self._runtime = runtime
+        self._step_job = Job(self._step)
+        self._lazy_commit_job = Job(self._commit_lazy_writes)
+        self._commit: asyncio.Future[None] | None = None
+        self._has_missed_step = self._is_closed = self._is_control_connected = False
+        self._sync_waiters: list[asyncio.Future[None]] = []
+        self._committing_waiters: list[asyncio.Future[None]] = []
+        self._progress: tuple[object, ...] = ()
+        self._progress_waiters: set[asyncio.Future[None]] = set()
+        self._follower_count = self._failure_count = 0
+        self._resume_at = 0.0
+        self._error = ChanmeshError("the agent is stopping")
+        self._retired_counters: Counter[str] = Counter()
+        self.core = Agent(operator, store, options=runtime.options)
+        self.request_step()
+
+    @property
+    def counters(self) -> Counter[str]:
+        """The core's counters, summed over its restarts in this process."""
+        counters = self._retired_counters.copy()
+        if self.core is not None:
+            counters.update(self.core.counters)
+        return counters
+
+    @property
+    def has_unsynced_request(self) -> bool:
+        return bool(self._sync_waiters or self._committing_waiters)
+
+    def get_core(self) -> Agent:
+        if self.core is None:
+            raise self._error
+        return self.core
+
+    def receive_peer(self, sender: str, payload: bytes) -> None:
+        """`sender` is authenticated. The core retransmits whatever a full inbox drops."""
+        if len(self.inbox) >= MAX_INBOX_MESSAGE_COUNT or self._inbox_bytes >= MAX_INBOX_BYTES:
+            self._runtime.metrics["inbox_dropped_message_count"] += 1
+            return
+        self.inbox.append((sender, payload))
+        self._inbox_bytes += len(payload)
+        self._runtime.scheduler.enqueue(self._step_job)
+
+    def receive_control(self, message: LeaderMessage) -> None:
+        self._notify_core(lambda core: core.receive_control(message), is_urgent=True)
+
+    def on_control_connected(self) -> None:
+        self._is_control_connected = True
+        self._notify_core(Agent.on_control_connected, is_urgent=True)
+
+    def on_control_lost(self) -> None:
+        self._is_control_connected = False
+        self._notify_core(Agent.on_control_lost, is_urgent=True)
+
+    def set_presence(self, peer: str, presence: Presence) -> None:
+        self._notify_core(lambda core: core.set_presence(peer, presence))
+
+    def on_peer_reconnected(self, peer: str) -> None:
+        self._notify_core(lambda core: core.on_peer_reconnected(peer))
+
+    def change_follower_count(self, change: int) -> None:
+        """While a long poll follows the epochs, the leader pushes each one to this agent."""
+        was_following = self._follower_count > 0
+        self._follower_count += change
+        if was_following != (self._follower_count > 0):
+            self._notify_core(lambda core: core.set_following(not was_following), is_urgent=True)
+
+    def request_step(self) -> None:
+        self._runtime.scheduler.enqueue(self._step_job, is_urgent=True)
+
+    async def wait_until_durable(self) -> None:
+        """Return once everything that the current core has accepted is on disk."""
+        waiter = asyncio.get_running_loop().create_future()
+        self._sync_waiters.append(waiter)
+        self.request_step()
+        await waiter
+
+    async def wait_for_progress(self) -> None:
+        """Return when the core's epoch, read index, revision or session changes, or the core is replaced."""
+        waiter = asyncio.get_running_loop().create_future()
+        self._progress_waiters.add(waiter)
+        try:
+            await waiter
+        finally:
+            self._progress_waiters.discard(waiter)
+
+    async def close(self) -> None:
+        """Refuse what was not yet stepped, finish the commit in flight, and close the store."""
+        self._is_closed = True
+        self._retire_core(ChanmeshError(f"the agent of {self.operator!r} is stopping"))
+        if self._commit is not None:
+            await asyncio.wait([self._commit])
+        await asyncio.get_running_loop().run_in_executor(self._runtime.commit_executor, self._close_store)
+
+    def _close_store(self) -> None:
+        try:
+            if self._store.has_staged_writes:
+                self._store.commit()
+        except StorageError as error:
+            logger.warning("final commit failed", extra={"operator": self.operator, "error": str(error)})
+        self._store.close()
+
+    def _notify_core(self, notify: Callable[[Agent], None], is_urgent: bool = False) -> None:
+        if self.core is not None:
+            try:
+                notify(self.core)
+            except Exception as error:
+                self._handle_failure(error)
+            self._runtime.scheduler.enqueue(self._step_job, is_urgent)
+
+    def _step(self) -> None:
+        if self._is_closed:
+            return
+        if self._commit is not None:
+            self._has_missed_step = True
+            return
+        now = time.monotonic()
+        runtime = self._runtime
+        try:
+            if self.core is None and now >= self._resume_at:
+                self._restart_core()
+            core = self.core
+            if core is None:
+                runtime.scheduler.set_timer(self._step_job, self._resume_at)
+                return
+            self._drain_inbox(core)
+            output = core.step(now)
+            self._carry_out(output, now)
+        except Exception as error:
+            self._handle_failure(error)
+            return
+        runtime.metrics["step_count"] += 1
+        if self.inbox or (output.wake_at is not None and output.wake_at <= now):
+            runtime.scheduler.enqueue(self._step_job)
+        else:
+            runtime.scheduler.set_timer(self._step_job, output.wake_at)
+        progress = (core.applied_epoch, core.completed_read, core.saved_revision, core.is_ready)
+        if progress != self._progress:
+            self._progress = progress
+            _resolve_waiters(self._progress_waiters)
+
+    def _drain_inbox(self, core: Agent) -> None:
+        inbox = self.inbox
+        for _ in range(min(len(inbox), MAX_STEP_MESSAGE_COUNT)):
+            sender, payload = inbox.popleft()
+            self._inbox_bytes -= len(payload)
+            try:
+                message = _peer_decoder.decode(payload)
+            except (msgspec.DecodeError, ChanmeshError, ValueError, RecursionError):
+                self._runtime.metrics["malformed_message_count"] += 1
+            else:
+                core.receive_peer(sender, message)
+
+    def _carry_out(self, output: AgentOutput, now: float) -> None:
+        store = self._store
+        if output.writes or output.deleted_prefixes:
+            store.stage(output.deleted_prefixes, output.writes)
+        if output.watched:
+            core = self.core
+            self._runtime.transport.watch_peers(self.operator, output.watched)
+            if self.core is not core:
+                return  # The core failed on a presence report, which discarded this output.
+        self._send_messages(output.peer_messages, output.control_messages)
+        needs_sync = output.needs_sync or self._sync_waiters or store.staged_bytes > MAX_STAGED_BYTES
+        if needs_sync and store.has_staged_writes:
+            self._committing_waiters, self._sync_waiters = self._sync_waiters, []
+            self._start_commit(output)
+            return
+        self._send_messages(output.synced_peer_messages, output.synced_control_messages)
+        if self._sync_waiters:
+            _resolve_waiters(self._sync_waiters)
+            self._sync_waiters = []
+        if store.has_staged_writes and self._lazy_commit_job.wake_at is None:
+            delay_s = LAZY_COMMIT_DELAY_S * (1 + random.random())
+            self._runtime.scheduler.set_timer(self._lazy_commit_job, now + delay_s)
+
+    def _send_messages(self, peer: list[tuple[str, PeerMessage]], control: list[AgentMessage]) -> None:
+        transport = self._runtime.transport
+        for receiver, peer_message in peer:
+            transport.send_peer(self.operator, receiver, _encoder.encode(peer_message))
+        for control_message in control:
+            transport.send_control(self.operator, control_message)
+
+    def _commit_lazy_writes(self) -> None:
+        if self._commit is None and not self._is_closed and self._store.has_staged_writes:
+            self._start_commit(AgentOutput())
+
+    def _start_commit(self, output: AgentOutput) -> None:
+        runtime = self._runtime
+        runtime.scheduler.set_timer(self._lazy_commit_job, None)
+        started_at = time.monotonic()
+        self._commit = asyncio.get_running_loop().run_in_executor(runtime.commit_executor, self._store.commit)
+        self._commit.add_done_callback(lambda commit: self._finish_commit(commit, output, started_at))
+
+    def _finish_commit(self, commit: asyncio.Future[None], output: AgentOutput, started_at: float) -> None:
+        self._commit = None
+        waiters, self._committing_waiters = self._committing_waiters, []
+        try:
+            commit.result()
+            self._runtime.metrics["commit_count"] += 1
+            self._runtime.metrics["commit_microseconds"] += round((time.monotonic() - started_at) * 1e6)
+            _resolve_waiters(waiters)
+            if self.core is not None:
+                self._failure_count = 0
+                self._send_messages(output.synced_peer_messages, output.synced_control_messages)
+        except Exception as error:
+            self._sync_waiters += waiters
+            self._handle_failure(error)
+        if self._has_missed_step or self.core is None:
+            self._has_missed_step = False
+            self._runtime.scheduler.enqueue(self._step_job, is_urgent=bool(self._sync_waiters))
+
+    def _handle_failure(self, error: Exception) -> None:
+        """The first restart is immediate. Further ones without a successful commit back off."""
+        fields = {"operator": self.operator}
+        if isinstance(error, StorageError):
+            self._runtime.metrics["storage_error_count"] += 1
+            logger.error("store failed", extra={**fields, "error": str(error)})
+            client_error: ChanmeshError = StorageError(f"the store failed, nothing was acknowledged: {error}")
+        else:
+            self._runtime.metrics["core_error_count"] += 1
+            logger.error("agent failed and restarts from its store", exc_info=error, extra=fields)
+            client_error = ChanmeshError("the agent restarts after an internal error; repeat the request")
+        self._retire_core(client_error)
+        if self._commit is None:
+            self._store.discard_staged_writes()
+        delay_s = min(0.05 * (2 ** min(self._failure_count, 10) - 1), MAX_RESTART_DELAY_S)
+        self._resume_at = time.monotonic() + delay_s
+        self._failure_count += 1
+        self.request_step()
+
+    def _retire_core(self, error: ChanmeshError) -> None:
+        self._retired_counters = self.counters
+        self.core, self._error, self._progress = None, error, ()
+        _resolve_waiters(self._sync_waiters, error)
+        self._sync_waiters = []
+        _resolve_waiters(self._progress_waiters)
+
+    def _restart_core(self) -> None:
+        self.core = Agent(self.operator, self._store, options=self._runtime.options)
+        if self._follower_count:
+            self.core.set_following(True)
+        if self._is_control_connected:
+            self.core.on_control_connected()
+
+
+def _resolve_waiters(waiters: Iterable[asyncio.Future[None]], error: Exception | None = None) -> None:
+    for waiter in waiters:
+        if waiter.done():
+            continue
+        if error is None:
+            waiter.set_result(None)
+        else:
+            waiter.set_exception(error)

@@ -1,0 +1,103 @@
+"""Shares one event loop among the agents of a process: a time-sliced run queue and one timer."""
+
+import asyncio
+import heapq
+import itertools
+import time
+from collections import deque
+from collections.abc import Callable
+
+TIME_SLICE_S = 0.005
+"""After this long, the event loop gets to read sockets and answer clients before more steps run."""
+
+_IDLE, _QUEUED, _URGENT = 0, 1, 2
+
+
+class Job:
+    """A callback that is in the run queue at most once and has at most one timer."""
+
+    __slots__ = ("heap_time", "run", "state", "wake_at")
+
+    def __init__(self, run: Callable[[], None]) -> None:
+        self.run = run
+        self.state = _IDLE
+        self.wake_at: float | None = None
+        self.heap_time: float | None = None
+        """The time of this job's live heap entry. A timer that is postponed keeps its entry."""
+
+
+class Scheduler:
+    """Urgent jobs, which have control or client events, run before the others. Times are `time.monotonic`."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._urgent: deque[Job] = deque()
+        self._queued: deque[Job] = deque()
+        self._is_slice_scheduled = False
+        self._heap: list[tuple[float, int, Job]] = []
+        self._sequence = itertools.count()
+        self._timer: asyncio.TimerHandle | None = None
+
+    @property
+    def queue_length(self) -> int:
+        return len(self._urgent) + len(self._queued)
+
+    def enqueue(self, job: Job, is_urgent: bool = False) -> None:
+        state = _URGENT if is_urgent else _QUEUED
+        if job.state >= state:
+            return
+        job.state = state
+        (self._urgent if is_urgent else self._queued).append(job)
+        if not self._is_slice_scheduled:
+            self._is_slice_scheduled = True
+            self._loop.call_soon(self._run_slice)
+
+    def set_timer(self, job: Job, wake_at: float | None) -> None:
+        """Enqueue `job` at `wake_at`, instead of at the time that was set before."""
+        job.wake_at = wake_at
+        if wake_at is None or (job.heap_time is not None and job.heap_time <= wake_at):
+            return
+        job.heap_time = wake_at
+        heapq.heappush(self._heap, (wake_at, next(self._sequence), job))
+        if self._heap[0][2] is job:
+            self._start_timer()
+
+    def _run_slice(self) -> None:
+        deadline = time.monotonic() + TIME_SLICE_S
+        try:
+            # Each queue runs at least one job per slice, so that urgent jobs cannot starve the search.
+            for queue, state in ((self._urgent, _URGENT), (self._queued, _QUEUED)):
+                for _ in range(len(queue)):
+                    job = queue.popleft()
+                    if job.state == state:
+                        job.state = _IDLE
+                        job.run()
+                        if time.monotonic() >= deadline:
+                            break
+        finally:
+            self._is_slice_scheduled = bool(self._urgent or self._queued)
+            if self._is_slice_scheduled:
+                self._loop.call_soon(self._run_slice)
+
+    def _start_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+        if self._heap:
+            # The event loop rounds to milliseconds, and an early wake-up would find nothing due.
+            delay_s = max(self._heap[0][0] - time.monotonic(), 0.0) + 0.001
+            self._timer = self._loop.call_later(delay_s, self._expire_timers)
+
+    def _expire_timers(self) -> None:
+        now = time.monotonic()
+        while self._heap and self._heap[0][0] <= now:
+            heap_time, _, job = heapq.heappop(self._heap)
+            if job.heap_time != heap_time:
+                continue
+            job.heap_time = None
+            if job.wake_at is not None and job.wake_at <= now:
+                job.wake_at = None
+                self.enqueue(job)
+            else:
+                self.set_timer(job, job.wake_at)
+        self._start_timer()

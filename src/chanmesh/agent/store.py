@@ -1,0 +1,197 @@
+"""An agent's key-value store: one SQLite file in WAL mode, where every commit is fsynced.
+
+`stage` keeps writes in memory, and reads see them. `commit` makes all staged writes durable in one
+transaction. It blocks, so the driver calls it on a worker thread and does not use the store meanwhile.
+"""
+
+import contextlib
+import fcntl
+import json
+import os
+import sqlite3
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+
+from chanmesh.agent.directory import sync_path
+from chanmesh.errors import ChanmeshError, ConflictError
+
+APPLICATION_ID = 0x43484D41
+STORE_VERSION = 1
+
+_PUT, _DELETE, _DELETE_PREFIX = 0, 1, 2
+
+# A transaction is a single INSERT into the view `changes`. The sqlite3 module releases the GIL around
+# each statement, and a worker thread then waits for the busy event loop to yield it (journal/storage.md).
+_SCHEMA = f"""
+PRAGMA journal_mode = OFF;
+PRAGMA synchronous = OFF;
+PRAGMA application_id = {APPLICATION_ID};
+PRAGMA user_version = {STORE_VERSION};
+CREATE TABLE entries (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
+CREATE TABLE owner (operator TEXT NOT NULL);
+CREATE VIEW changes (action, key, value) AS SELECT 0, x'', x'';
+CREATE TRIGGER apply_change INSTEAD OF INSERT ON changes BEGIN
+    INSERT INTO entries SELECT new.key, new.value WHERE new.action = {_PUT}
+        ON CONFLICT (key) DO UPDATE SET value = excluded.value;
+    DELETE FROM entries WHERE new.action = {_DELETE} AND key = new.key;
+    DELETE FROM entries WHERE new.action = {_DELETE_PREFIX} AND key >= new.key AND key < new.value;
+END;
+"""
+_APPLY_CHANGES = """
+INSERT INTO changes SELECT json_extract(value, '$[0]'),
+    substr(?1, json_extract(value, '$[1]'), json_extract(value, '$[2]')),
+    substr(?1, json_extract(value, '$[3]'), json_extract(value, '$[4]'))
+FROM json_each(?2)
+"""
+_SETTINGS = """
+PRAGMA synchronous = FULL;
+PRAGMA fullfsync = ON;
+PRAGMA temp_store = MEMORY;
+PRAGMA cache_size = 32;
+PRAGMA wal_autocheckpoint = 100;
+PRAGMA journal_size_limit = 1048576;
+"""
+
+
+class StorageError(ChanmeshError):
+    """The disk refused a read or a write, or the file is not a usable store."""
+
+
+def _get_prefix_end(prefix: bytes) -> bytes:
+    """No UTF-8 text holds the byte 0xff, so this sorts after every key with `prefix`."""
+    return prefix + b"\xff"
+
+
+def lock_directory(path: Path) -> int:
+    """Return a descriptor that holds the exclusive lock on the data directory `path` until it is closed."""
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(descriptor)
+        raise ConflictError(f"{path} is in use by a running agent; stop that agent first") from None
+    return descriptor
+
+
+def read_store_owner(connection: sqlite3.Connection, path: Path) -> str:
+    """Check that `connection` is an agent's store of this version, and return its operator."""
+    application_id, version = connection.execute(
+        "SELECT * FROM pragma_application_id, pragma_user_version"
+    ).fetchone()
+    if application_id != APPLICATION_ID:
+        raise StorageError(f"{path} is not an agent's store")
+    if version != STORE_VERSION:
+        raise StorageError(f"{path} has store version {version}; this release reads version {STORE_VERSION}")
+    return str(connection.execute("SELECT operator FROM owner").fetchone()[0])
+
+
+def remove_wal_files(path: Path) -> None:
+    """SQLite would apply a leftover log to a different database file of the same name."""
+    for suffix in ("-wal", "-shm"):
+        Path(f"{path}{suffix}").unlink(missing_ok=True)
+
+
+def _create_store(path: Path, operator: str) -> None:
+    """The file must be durable before its first commit: SQLite deletes the log of an empty database."""
+    temporary_path = path.with_name(f".{path.name}.new")
+    os.close(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600))
+    with contextlib.closing(sqlite3.connect(temporary_path, isolation_level=None)) as connection:
+        connection.executescript(_SCHEMA)
+        connection.execute("INSERT INTO owner VALUES (?)", (operator,))
+        connection.execute("PRAGMA journal_mode = WAL")
+    sync_path(temporary_path)
+    remove_wal_files(path)
+    temporary_path.replace(path)
+    sync_path(path.parent)
+
+
+class Store:
+    """Implements `core.io.StoreReader`. It holds the lock on the directory of `path` until `close`."""
+
+    def __init__(self, path: Path, operator: str) -> None:
+        self.path = path
+        self.staged_bytes = 0
+        self._staged_prefixes: list[str] = []
+        self._staged: dict[str, bytes | None] = {}
+        with self._translate_errors(), contextlib.ExitStack() as resources:
+            resources.callback(os.close, lock_directory(path.parent))
+            if not path.exists():
+                _create_store(path, operator)
+            else:
+                # SQLite gives the log and the shared-memory file the mode of the database.
+                path.chmod(0o600)
+                # A process that was killed before its fsync leaves a commit that is readable, not durable.
+                with contextlib.suppress(FileNotFoundError):
+                    sync_path(Path(f"{path}-wal"))
+            self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+            resources.callback(self._connection.close)
+            self._connection.executescript(_SETTINGS)
+            owner = read_store_owner(self._connection, path)
+            if owner != operator:
+                raise StorageError(f"{path} is the store of operator {owner!r}, expected {operator!r}")
+            if self._connection.execute("PRAGMA journal_mode = WAL").fetchone()[0] != "wal":
+                raise StorageError(f"{path}: the file system does not support SQLite's WAL mode")
+            self._resources = resources.pop_all()
+
+    @property
+    def has_staged_writes(self) -> bool:
+        return bool(self._staged or self._staged_prefixes)
+
+    def get(self, key: str) -> bytes | None:
+        if key in self._staged:
+            return self._staged[key]
+        if key.startswith(tuple(self._staged_prefixes)):
+            return None
+        with self._translate_errors():
+            query = "SELECT value FROM entries WHERE key = ?"
+            rows = self._connection.execute(query, (key.encode(),)).fetchall()
+        return rows[0][0] if rows else None
+
+    def scan(self, prefix: str) -> list[tuple[str, bytes]]:
+        start = prefix.encode()
+        with self._translate_errors():
+            query = "SELECT key, value FROM entries WHERE key >= ? AND key < ?"
+            stored = self._connection.execute(query, (start, _get_prefix_end(start))).fetchall()
+        deleted = tuple(self._staged_prefixes)
+        rows = {key: value for raw_key, value in stored if not (key := raw_key.decode()).startswith(deleted)}
+        rows.update((key, value) for key, value in self._staged.items() if key.startswith(prefix))
+        return sorted((key, value) for key, value in rows.items() if value is not None)
+
+    def stage(self, deleted_prefixes: Iterable[str], writes: Mapping[str, bytes | None]) -> None:
+        for prefix in deleted_prefixes:
+            self._staged = {key: value for key, value in self._staged.items() if not key.startswith(prefix)}
+            if prefix not in self._staged_prefixes:
+                self._staged_prefixes.append(prefix)
+        self._staged.update(writes)
+        self.staged_bytes += sum(len(value) for value in writes.values() if value)
+
+    def discard_staged_writes(self) -> None:
+        self._staged, self._staged_prefixes, self.staged_bytes = {}, [], 0
+
+    def commit(self) -> None:
+        """Make the staged writes durable, all or none. They are no longer staged, also after a failure."""
+        prefixes = [prefix.encode() for prefix in self._staged_prefixes]
+        changes = [(_DELETE_PREFIX, prefix, _get_prefix_end(prefix)) for prefix in prefixes]
+        changes += [
+            (_DELETE if value is None else _PUT, key.encode(), value or b"")
+            for key, value in self._staged.items()
+        ]
+        self.discard_staged_writes()
+        # `substr` counts from 1, and returns NULL instead of an empty blob if its input is empty.
+        parts, positions, offset = [b"\0"], [], 2
+        for action, key, value in changes:
+            positions.append((action, offset, len(key), offset + len(key), len(value)))
+            parts += (key, value)
+            offset += len(key) + len(value)
+        with self._translate_errors():
+            self._connection.execute(_APPLY_CHANGES, (b"".join(parts), json.dumps(positions)))
+
+    def close(self) -> None:
+        self._resources.close()
+
+    @contextlib.contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (sqlite3.Error, OSError) as error:
+            raise StorageError(f"{self.path}: {error}") from error
