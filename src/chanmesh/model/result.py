@@ -7,6 +7,7 @@ from msgspec import Struct
 from chanmesh.model.rules import Constraint
 
 ResultStatus = Literal["solved", "unsatisfiable", "incomplete", "pending"]
+AgentState = Literal["connecting", "idle", "waiting", "searching", "deferred", "blocked", "recovering"]
 
 
 class Result(Struct, frozen=True, omit_defaults=True):
@@ -34,7 +35,7 @@ class ConsentRequest(Struct, frozen=True):
 
 class AgentStatus(Struct, frozen=True):
     operator: str
-    state: Literal["connecting", "idle", "waiting", "searching", "deferred", "blocked", "recovering"]
+    state: AgentState
     epoch: int
     saved_revision: int
     covered_revision: int

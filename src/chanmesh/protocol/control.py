@@ -29,6 +29,14 @@ class Revision(Struct, frozen=True, array_like=True, gc=False):
     identifier: Identifier = b""
 
 
+class Request(Struct, frozen=True, array_like=True, gc=False):
+    """An agent's need for an epoch that covers `revision`."""
+
+    revision: Revision
+    is_rejoining: bool = False
+    """The agent lost its links, and the epoch resets them at its neighbours."""
+
+
 class Mail(Struct, frozen=True, array_like=True, gc=False):
     """A neighbour's end of a link that it committed alone, sealed under the link's secret."""
 
@@ -74,11 +82,11 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     applied_epoch: Counter
     vote_epoch: Counter
     highest_attempt: Counter
-    request: Revision | None
-    """The saved revision, while the agent needs an epoch."""
-    is_rejoining: bool
+    request: Request | None
     is_available: bool
     """False while the agent waits for a lost document."""
+    is_following: bool = False
+    """The leader pushes every epoch to this agent."""
 
 
 class Vote(Struct, frozen=True, array_like=True, tag=1, gc=False):
@@ -88,7 +96,7 @@ class Vote(Struct, frozen=True, array_like=True, tag=1, gc=False):
     """(incarnation, count). The leader keeps each agent's highest."""
     vote_id: Identifier
     """Empty when the candidate equals the committed state, so that nothing is stored."""
-    head_epoch: Counter
+    applied_epoch: Counter
     revision: Revision
     digest: Annotated[bytes, Meta(min_length=16, max_length=16)]
     bypassed: dict[str, bytes]
@@ -133,7 +141,7 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
 
     lineage: int
     version: tuple[int, int]
-    """(term, counter). An agent ignores an update below the highest that it has seen."""
+    """(term, counter). An agent orders updates by `sequence`, then by this."""
     boot_id: int
     sequence: int
     incarnation: int
@@ -147,9 +155,13 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """(epoch, operator) for operators that left, or rejoined without their links."""
     refutation: RefutationRecord | None
     record: MemberRecord
+    last_attempt: int
+    """Every attempt up to this number is over, except `open_attempt`."""
     open_attempt: OpenAttempt | None
-    initiator_revision: Revision | None
+    initiator: Request | None
+    """What the open attempt admitted from this agent."""
     requested_revision: int
+    """The highest revision that this agent has requested in this term."""
     vote_order: tuple[int, int] | None
     is_deferred: bool
     waiting_for: tuple[str, ...]

@@ -1,0 +1,480 @@
+"""One operator's protocol state machine. `core.io` says how a driver runs it.
+
+An agent saves its operator's revisions and asks for an epoch until a solved one covers the newest. It
+joins an attempt when the leader admits its request or a neighbour's frame reaches it, and learns each
+outcome from the leader's updates.
+
+Why joining on a frame alone is safe: an agent with an undecided vote or request waits for the leader
+first, so its own revision and values are right. Only mail or a reset can have changed its links without
+its knowledge. The leader ignores a vote that predates those, and the search derives no nogood until the
+leader has confirmed the attempt.
+"""
+
+import os
+from collections import Counter
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from chanmesh.core.attempt_rows import AttemptRows
+from chanmesh.core.committed import CommittedState
+from chanmesh.core.history import History
+from chanmesh.core.io import AgentOutput, StoreReader
+from chanmesh.core.leader_session import LeaderSession
+from chanmesh.core.links import find_unbound
+from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
+from chanmesh.core.participation import Admission, Participation, Resources
+from chanmesh.core.revisions import RevisionLog
+from chanmesh.core.search_feed import SearchFeed
+from chanmesh.core.transaction import Transaction
+from chanmesh.errors import ConflictError, EpochUnavailableError, PeerProtocolError, UndecidedError
+from chanmesh.model.document import Document, split_reference
+from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest, Result
+from chanmesh.protocol.control import (
+    AgentMessage,
+    LeaderMessage,
+    Presence,
+    Refuted,
+    Request,
+    Retry,
+    Sync,
+    Update,
+    Vote,
+)
+from chanmesh.protocol.peer import AttemptId, Frame, PeerMessage
+from chanmesh.search.engine import SearchEngine
+
+MAX_WAITING_FRAMES = 50_000
+"""Frames held for an attempt that this agent cannot join yet. Their senders retransmit the excess."""
+
+
+class Agent:
+    def __init__(
+        self,
+        operator: str,
+        store: StoreReader,
+        random_bytes: Callable[[int], bytes] = os.urandom,
+        options: AgentOptions = DEFAULT_AGENT_OPTIONS,
+    ) -> None:
+        self.operator = operator
+        self.completed_read = 0
+        self._options = options
+        self._counters: Counter[str] = Counter()
+        self._transaction = transaction = Transaction(store)
+        self._revisions = RevisionLog(operator, transaction, random_bytes)
+        self._history = History(operator, transaction, options.history_length)
+        self._committed = CommittedState(
+            operator, transaction, self._revisions, self._history, random_bytes, self._counters
+        )
+        self._rows = AttemptRows(transaction)
+        self._feed = SearchFeed(SearchEngine(operator, options.search, int.from_bytes(random_bytes(8))))
+        self._presence: dict[str, Presence] = {}
+        self._unreachable: dict[str, float] = {}
+        self._resources = Resources(
+            operator,
+            options,
+            self._committed,
+            self._rows,
+            self._feed,
+            self._presence,
+            self._unreachable,
+            self._counters,
+            random_bytes,
+        )
+        self._session = LeaderSession(int.from_bytes(random_bytes(7)), options)
+        self._update: Update | None = None
+        """The newest update that was applied."""
+        self._is_registry_behind = False
+        self._is_following = False
+        self._incarnation = 0
+        self._resumable: tuple[int, float] | None = None
+        """The attempt that was open when this agent started, and until when it waits for presence."""
+        self._participation: Participation | None = None
+        self._join_sequence = 0
+        self._sent_request: Request | None = None
+        self._sent_vote: tuple[Vote, int, int] | None = None
+        self._sent_report: Refuted | Retry | None = None
+        self._asked_attempt = 0
+        self._watched: set[str] = set()
+        self._new_watched: list[str] = []
+        self._updates: list[Update] = []
+        self._frames: list[tuple[str, Frame]] = []
+        self._presence_changes: dict[str, Presence] = {}
+        self._watch_document()
+
+    # Events
+
+    def on_control_connected(self) -> None:
+        self._session.is_connected = self._session.is_sync_due = True
+        self._sent_vote = self._sent_report = None
+
+    def on_control_lost(self) -> None:
+        self._session.is_connected = self._session.is_answered = False
+
+    def receive_control(self, message: LeaderMessage) -> None:
+        self._updates.append(message)
+
+    def receive_peer(self, sender: str, message: PeerMessage) -> None:
+        if sender != self.operator and len(self._frames) < MAX_WAITING_FRAMES:
+            self._frames.append((sender, message))
+
+    def set_presence(self, peer: str, presence: Presence) -> None:
+        self._presence_changes[peer] = presence
+
+    def on_peer_reconnected(self, peer: str) -> None:
+        if self._participation is not None:
+            self._participation.on_peer_reconnected(peer)
+
+    # The operator's requests
+
+    @property
+    def saved_revision(self) -> int:
+        return self._revisions.saved.number
+
+    @property
+    def document(self) -> Document:
+        return self._revisions.saved_document
+
+    @property
+    def applied_epoch(self) -> int:
+        return self._committed.header.applied_epoch
+
+    @property
+    def is_ready(self) -> bool:
+        return self._session.is_answered and not self._is_registry_behind
+
+    @property
+    def counters(self) -> dict[str, int]:
+        return {**self._feed.search.counters, **self._counters}
+
+    def save_document(
+        self, document: Document, idempotency: tuple[str, bytes] | None = None, is_replacement: bool = True
+    ) -> int:
+        """Return the new revision. It is saved once the next step's write is durable."""
+        lost_revision = self._committed.header.lost_revision
+        if lost_revision and not is_replacement:
+            raise ConflictError(self._describe_loss())
+        number = max(self.saved_revision, lost_revision) + 1
+        self._revisions.save(document, number, idempotency)
+        if lost_revision:
+            self._committed.accept_replacement(number)
+        self._watch_document()
+        return number
+
+    def find_idempotent_revision(self, key: str, fingerprint: bytes) -> int | None:
+        return self._revisions.find_idempotent_revision(key, fingerprint)
+
+    def request_read(self) -> int:
+        """Return a ticket. Once `completed_read` reaches it, every epoch decided before now is applied."""
+        self._session.is_sync_due = True
+        return self._session.sequence + 1
+
+    def set_following(self, is_following: bool) -> None:
+        """Ask the leader to push every epoch, not only those that concern this operator."""
+        self._session.is_sync_due = self._session.is_sync_due or is_following != self._is_following
+        self._is_following = is_following
+
+    def get_result(self, epoch: int | None = None) -> Result:
+        if epoch is not None:
+            if epoch > self.applied_epoch:
+                raise EpochUnavailableError(f"epoch {epoch} is after the latest known, {self.applied_epoch}")
+            return self._history.get_result(epoch)
+        if self._committed.is_missing_document:
+            raise UndecidedError(self._describe_loss())
+        if self._is_registry_behind:
+            raise UndecidedError(f"the registry is behind epoch {self.applied_epoch} and is recovering")
+        result = self._history.find_result(self.applied_epoch)
+        if result is not None and result.revision >= self.saved_revision:
+            return result
+        covered = self._committed.header.covered.number
+        return Result(
+            self.operator, self.applied_epoch, covered, "pending", saved_revision=self.saved_revision
+        )
+
+    def _describe_loss(self) -> str:
+        return (
+            f"the store of {self.operator!r} lacks revision {self._committed.header.lost_revision}, which the "
+            "registry names: restore a newer backup, or replace the whole document"
+        )
+
+    def get_status(self) -> AgentStatus:
+        committed, update = self._committed, self._update
+        header = committed.header
+        retuned_epoch, retuned = self._history.find_last_retuning()
+        lost = (min(self.saved_revision + 1, header.lost_revision), header.lost_revision)
+        return AgentStatus(
+            operator=self.operator,
+            state=self._get_state(),
+            epoch=header.applied_epoch,
+            saved_revision=self.saved_revision,
+            covered_revision=header.covered.number,
+            solved_revision=header.solved.number,
+            attempt=self._participation.attempt.number if self._participation else None,
+            neighbours={
+                peer: self._presence.get(peer, Presence.ONLINE).value
+                for peer in sorted(
+                    committed.get_sharing(self._revisions.saved).declarations | committed.links
+                )
+            },
+            waiting_for=update.waiting_for if update else (),
+            lost_revisions=lost if header.lost_revision else None,
+            unbound=committed.unbound,
+            consent_requests=tuple(
+                ConsentRequest(peer, name, split_reference(constraint.cells[1])[1], constraint)
+                for peer, link in committed.links.items()
+                for name, constraint in find_unbound(link.peer.declaration, link.own.declaration.cells)
+            ),
+            retuned=retuned,
+            retuned_epoch=retuned_epoch,
+            counters=self.counters,
+        )
+
+    def _get_state(self) -> AgentState:
+        if self._committed.is_missing_document or self._is_registry_behind:
+            return "recovering"
+        if not self._session.is_answered or self._update is None:
+            return "connecting"
+        if self._update.waiting_for:
+            return "blocked"
+        if self._participation is not None:
+            return "searching"
+        if self._update.is_deferred:
+            return "deferred"
+        return "waiting" if self._revisions.saved != self._committed.header.covered else "idle"
+
+    # Stepping
+
+    def step(self, now: float) -> AgentOutput:
+        output = AgentOutput()
+        if self._presence_changes:
+            self._apply_presence(now)
+        updates, self._updates = self._updates, []
+        for update in updates:
+            self._apply_update(update, now)
+        if self._committed.changed_peers:
+            self._apply_committed_changes()
+        wake_at = self._join_attempt(now, output)
+        if self._participation is not None:
+            self._deliver_frames(self._participation, now)
+            wake_at = self._participation.step(now, output)
+        messages = self._collect_control_messages(now)
+        is_polling = bool(self._participation or self._frames or self._sent_request or self._is_following)
+        retry_at = self._session.schedule_retry(now, is_polling or bool(self._committed.candidates))
+        output.wake_at = (
+            retry_at if wake_at is None else wake_at if retry_at is None else min(wake_at, retry_at)
+        )
+        output.watched, self._new_watched = self._new_watched, []
+        self._transaction.move_to(output)
+        (output.synced_control_messages if output.needs_sync else output.control_messages).extend(messages)
+        return output
+
+    def _watch_document(self) -> None:
+        for peer in self._committed.get_sharing(self._revisions.saved).declarations:
+            self._watch_peer(peer)
+
+    def _watch_peer(self, peer: str) -> None:
+        if peer not in self._watched:
+            self._watched.add(peer)
+            self._new_watched.append(peer)
+
+    def _apply_presence(self, now: float) -> None:
+        changes, self._presence_changes = self._presence_changes, {}
+        for peer, presence in changes.items():
+            previous, self._presence[peer] = self._presence.get(peer, Presence.ONLINE), presence
+            if presence is Presence.ONLINE:
+                self._unreachable.pop(peer, None)
+            else:
+                self._unreachable.setdefault(peer, now)
+            if self._participation is not None and presence is not previous:
+                self._participation.on_presence(peer, now)
+
+    def _apply_update(self, update: Update, now: float) -> None:
+        if not self._session.is_newest(update):
+            return
+        header = self._committed.header
+        lineage, rejoin_count = header.lineage, self._counters["rejoin_count"]
+        if not self._committed.apply_update(update):
+            # The leader sees the same in this agent's next sync, and starts a new lineage.
+            self._counters["registry_behind_count"] += 1
+            self._session.is_sync_due = self._session.is_sync_due or not self._is_registry_behind
+            self._is_registry_behind = True
+            return
+        self._session.accept(update)
+        self._update, self._is_registry_behind = update, False
+        self.completed_read = update.sequence
+        opened = update.open_attempt
+        if not self._incarnation or update.lineage != lineage:
+            self._incarnation = update.incarnation
+            resume_at = now + self._options.presence_timeout_s
+            self._resumable = (opened.attempt.number, resume_at) if opened else None
+        if update.lineage != lineage or self._counters["rejoin_count"] != rejoin_count:
+            self._leave_attempt()
+            self._rows.prune(max(self._rows.numbers, default=0), ())
+            self._sent_request, self._asked_attempt = None, 0
+            self._session.is_sync_due = self._session.is_sync_due or bool(lineage) or header.is_rejoining
+        participation = self._participation
+        if participation is not None and (opened is None or opened.attempt != participation.attempt):
+            is_over = participation.attempt.number <= update.last_attempt
+            if is_over or update.sequence > self._join_sequence:
+                self._leave_attempt()
+        retained = [known.attempt.number for known in (opened, update.refutation) if known is not None]
+        self._rows.prune(update.last_attempt, retained)
+
+    def _leave_attempt(self) -> None:
+        if self._participation is not None:
+            self._participation.end()
+            self._participation = None
+
+    def _apply_committed_changes(self) -> None:
+        committed = self._committed
+        peers, committed.changed_peers = committed.changed_peers, {}
+        if self._participation is None:
+            self._feed.set_document(committed.sharing.document)
+        for peer in peers:
+            self._watch_peer(peer)
+            if self._participation is None:
+                self._feed.restore_link(peer, committed)
+            else:
+                self._participation.on_committed_change(peer)
+
+    def _join_attempt(self, now: float, output: AgentOutput) -> float | None:
+        """Join the newest known attempt if it concerns this agent. Return when to try again, if ever."""
+        update = self._update
+        if update is None or self._is_registry_behind:
+            return None
+        attempt = self._find_newest_attempt(update)
+        if attempt is None:
+            return None
+        opened = update.open_attempt
+        confirmation = opened if opened is not None and opened.attempt == attempt else None
+        admitted = update.initiator if confirmation else None
+        if self._participation is None or self._participation.attempt != attempt:
+            if confirmation is None and (self._sent_request or self._has_undecided_vote(attempt)):
+                self._ask_about(attempt)
+                return None
+            resume_at = (
+                self._resumable[1] if self._resumable and self._resumable[0] == attempt.number else None
+            )
+            has_taken_part = attempt.number in self._rows.numbers or any(
+                candidate.attempt == attempt for candidate in self._committed.candidates.values()
+            )
+            if not (admitted or has_taken_part or self._frames) or not self._may_join(admitted):
+                return None
+            if resume_at is not None and now < resume_at and not self._watched <= self._presence.keys():
+                return resume_at
+            revision = admitted.revision if admitted else self._committed.header.solved
+            if self._revisions.find_document(revision) is None:
+                output.control_messages.append(Retry(attempt.number))
+                self._ask_about(attempt)
+                return None
+            self._leave_attempt()
+            participants = {sender for sender, _ in self._frames}
+            admission = Admission(
+                attempt,
+                self._incarnation,
+                revision,
+                is_provisional=revision != self._revisions.saved and not admitted,
+                is_resumed=resume_at is not None or has_taken_part,
+                participants=participants,
+            )
+            self._counters["resume_count" if has_taken_part else "join_count"] += 1
+            self._participation = Participation(self._resources, admission, now)
+            self._join_sequence = self._session.sequence
+            self._session.restart_backoff()
+        if confirmation is not None:
+            self._participation.confirm(confirmation, admitted is not None)
+        return None
+
+    def _find_newest_attempt(self, update: Update) -> AttemptId | None:
+        """Return the newest attempt that may still be open, and drop the waiting frames of all others."""
+        newest = update.open_attempt.attempt if update.open_attempt else None
+        if self._participation is not None and self._participation.attempt.number > update.last_attempt:
+            newest = self._participation.attempt
+        for _, frame in self._frames:
+            attempt = frame.attempt
+            is_newer = attempt.number > (newest.number if newest else update.last_attempt)
+            if is_newer and attempt.lineage == update.lineage and attempt.epoch > update.epoch:
+                newest = attempt
+        if self._frames:
+            self._frames = [entry for entry in self._frames if entry[1].attempt == newest]
+        return newest
+
+    def _has_undecided_vote(self, attempt: AttemptId) -> bool:
+        return any(candidate.attempt != attempt for candidate in self._committed.candidates.values())
+
+    def _may_join(self, admitted: Request | None) -> bool:
+        """An agent without links takes part only as an initiator that is known to have lost them."""
+        is_rejoining = self._committed.header.is_rejoining
+        if admitted is None:
+            return not is_rejoining
+        return admitted.is_rejoining == is_rejoining and not self._committed.is_missing_document
+
+    def _ask_about(self, attempt: AttemptId) -> None:
+        if attempt.number != self._asked_attempt:
+            self._asked_attempt = attempt.number
+            self._session.is_sync_due = True
+
+    def _deliver_frames(self, participation: Participation, now: float) -> None:
+        if not self._frames or self._frames[0][1].attempt != participation.attempt:
+            return
+        frames, self._frames = self._frames, []
+        self._counters["received_message_count"] += len(frames)
+        for sender, frame in frames:
+            try:
+                participation.receive(sender, frame, now)
+            except PeerProtocolError:
+                self._counters["bad_message_count"] += 1
+            if frame.offer is not None and frame.offer.declaration is not None:
+                self._watch_peer(sender)
+
+    def _get_request(self) -> Request | None:
+        committed, saved = self._committed, self._revisions.saved
+        header = committed.header
+        if header.lost_revision:
+            return None
+        if saved != header.solved or header.is_rejoining:
+            return Request(saved, header.is_rejoining)
+        # A neighbour that was absent has appeared, and has yet to see this operator's constraints.
+        if any(self._presence.get(peer) is Presence.ONLINE for peer in committed.unlinked):
+            return Request(saved)
+        return None
+
+    def _collect_control_messages(self, now: float) -> list[AgentMessage]:
+        session, participation, update = self._session, self._participation, self._update
+        request = self._get_request()
+        if request is not None and request != self._sent_request:
+            session.is_sync_due = True
+        self._sent_request = request
+        if not session.is_connected:
+            return []
+        if participation is not None and participation.needs_confirmation:
+            self._ask_about(participation.attempt)
+        messages: list[AgentMessage] = []
+        is_retry = session.is_retry_due(now)
+        if session.is_sync_due or is_retry:
+            header = self._committed.header
+            sync = Sync(
+                session.boot_id,
+                session.take_sequence(is_retry),
+                header.lineage,
+                header.applied_epoch,
+                header.vote_epoch,
+                update.last_attempt if update else 0,
+                request,
+                not header.lost_revision,
+                self._is_following,
+            )
+            messages.append(sync)
+        if participation is None or update is None:
+            return messages
+        vote = participation.vote
+        if vote is not None:
+            stamped = (vote, update.version[0], update.epoch)
+            is_acknowledged = update.vote_order == vote.order and participation.confirmation is not None
+            if not is_acknowledged and (stamped != self._sent_vote or is_retry):
+                self._sent_vote = stamped
+                messages.append(replace(vote, term=update.version[0], applied_epoch=update.epoch))
+        if participation.report is not None and (participation.report != self._sent_report or is_retry):
+            self._sent_report = participation.report
+            messages.append(participation.report)
+        return messages

@@ -1,0 +1,150 @@
+"""Reliable, ordered, coalescing delivery to one peer within one attempt.
+
+A channel carries state, not a log: a queued entry is replaced by a newer one with the same key, and a
+retransmission merges everything unacknowledged into one frame. A frame covers the sequence numbers
+(base, sequence], so the receiver can use any frame whose base it has reached.
+"""
+
+from collections.abc import Hashable
+from typing import Any
+
+from chanmesh.protocol.peer import Frame
+
+WINDOW_FRAMES = 64
+"""Unacknowledged frames after which new entries only coalesce in the queue."""
+ACK_AFTER_FRAMES = 16
+
+Payload = dict[Hashable, Any]
+
+
+def _merge_payload(target: Payload, source: Payload) -> None:
+    for key, entry in source.items():
+        target.pop(key, None)
+        target[key] = entry
+
+
+class Channel:
+    __slots__ = (
+        "_acknowledged",
+        "_early",
+        "_is_resending",
+        "_queued",
+        "_reported",
+        "_sequence",
+        "_unacknowledged",
+        "is_frame_due",
+        "peer_incarnation",
+        "received",
+        "received_at",
+        "retransmit_count",
+        "sent_at",
+    )
+
+    def __init__(self) -> None:
+        self.peer_incarnation = 0
+        self.received = 0
+        self.is_frame_due = False
+        self.received_at = 0.0
+        """When the oldest frame that this end has not acknowledged arrived."""
+        self.sent_at = 0.0
+        """When the retransmission timer last started."""
+        self.retransmit_count = 0
+        self._sequence = self._acknowledged = self._reported = 0
+        self._is_resending = False
+        self._queued: Payload = {}
+        self._unacknowledged: list[tuple[int, Payload]] = []
+        self._early: dict[int, Frame] | None = None
+
+    @property
+    def owes_ack(self) -> bool:
+        return self._reported < self.received
+
+    @property
+    def awaits_ack(self) -> bool:
+        return bool(self._unacknowledged)
+
+    @property
+    def has_queued(self) -> bool:
+        return bool(self._queued)
+
+    def enqueue(self, key: Hashable, entry: object) -> None:
+        self._queued.pop(key, None)
+        self._queued[key] = entry
+
+    def retransmit(self) -> None:
+        self._is_resending = True
+
+    def observe_incarnation(self, incarnation: int) -> bool:
+        """Return True if the peer restarted, so that it lost what it had acknowledged."""
+        if incarnation <= self.peer_incarnation:
+            return False
+        has_restarted = self.peer_incarnation != 0
+        self.peer_incarnation = incarnation
+        if has_restarted:
+            self.received = self._reported = self._acknowledged = 0
+            self._early = None
+            self._is_resending = True
+        return has_restarted
+
+    def accept(self, frame: Frame, own_incarnation: int, now: float) -> list[Frame]:
+        """Return the frames that `frame` makes deliverable, in order."""
+        if frame.incarnation < self.peer_incarnation:
+            return []
+        if frame.peer_incarnation == own_incarnation:
+            if self._acknowledged < frame.ack <= self._sequence:
+                self._acknowledged = frame.ack
+                self._unacknowledged = [entry for entry in self._unacknowledged if entry[0] > frame.ack]
+                self.sent_at, self.retransmit_count = now, 0
+        elif frame.peer_incarnation:
+            self.is_frame_due = True  # The peer has yet to learn of this end's restart.
+        if frame.base == frame.sequence:
+            return []
+        if frame.sequence <= self.received:
+            self.is_frame_due = True
+            return []
+        if frame.base > self.received:
+            if self._early is None:
+                self._early = {}
+            if len(self._early) < WINDOW_FRAMES:
+                self._early[frame.base] = frame
+            return []
+        if not self.owes_ack:
+            self.received_at = now
+        delivered = [frame]
+        self.received = frame.sequence
+        while self._early and (base := min(self._early)) <= self.received:
+            early = self._early.pop(base)
+            if early.sequence > self.received:
+                delivered.append(early)
+                self.received = early.sequence
+        if self.received - self._reported >= ACK_AFTER_FRAMES:
+            self.is_frame_due = True
+        return delivered
+
+    def take_frame(self, now: float) -> tuple[int, int, Payload] | None:
+        """Return (base, sequence, payload) of the frame to send now, if any. It acknowledges `received`."""
+        base = self._sequence
+        payload: Payload = {}
+        if self._is_resending:
+            self._is_resending = False
+            base = self._acknowledged
+            for _, earlier in self._unacknowledged:
+                _merge_payload(payload, earlier)
+            _merge_payload(payload, self._queued)
+            self._unacknowledged = []
+        elif self._queued and len(self._unacknowledged) < WINDOW_FRAMES:
+            payload = self._queued
+        elif self.is_frame_due:
+            self.is_frame_due = False
+            self._reported = self.received
+            return base, base, payload
+        else:
+            return None
+        self._queued = {}
+        if not self._unacknowledged:
+            self.sent_at = now
+        self._sequence += 1
+        self._unacknowledged.append((self._sequence, payload))
+        self.is_frame_due = False
+        self._reported = self.received
+        return base, self._sequence, payload

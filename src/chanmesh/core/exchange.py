@@ -1,0 +1,304 @@
+"""The exchange of link state and search items with every peer that one attempt involves.
+
+A session exists only for the peers that the attempt has reached, so its cost is what changed and not the
+agent's degree. Every other link is as committed.
+"""
+
+from collections import Counter
+from collections.abc import Hashable, Mapping
+from enum import Enum
+
+from chanmesh.core.channel import Channel
+from chanmesh.core.committed import CommittedState
+from chanmesh.core.links import Link, Sharing, map_values, select_values, validate_declaration
+from chanmesh.core.options import AgentOptions
+from chanmesh.core.search_feed import SearchFeed
+from chanmesh.errors import PeerProtocolError
+from chanmesh.protocol.control import Presence
+from chanmesh.protocol.peer import AttemptId, Declaration, Frame, Offer, PeerMessage
+from chanmesh.search.interface import Priority
+from chanmesh.search.messages import SearchItem
+
+# Channel keys of the link state. They cannot equal a key that the search chooses.
+_OFFER, _VALUES, _NEEDS_OFFER = object(), object(), object()
+
+
+class Standing(Enum):
+    """How a peer with a committed link counts for the whole attempt."""
+
+    ACTIVE = "active"
+    OFFLINE = "offline"
+    REMOVED = "removed"
+
+
+class Session:
+    """One peer in one attempt."""
+
+    __slots__ = (
+        "base",
+        "channel",
+        "declaration",
+        "is_heard",
+        "is_link",
+        "is_offered",
+        "is_resync",
+        "own",
+        "sent_values",
+        "standing",
+        "values",
+    )
+
+    def __init__(self, own: Declaration, standing: Standing) -> None:
+        self.channel = Channel()
+        self.own = own
+        self.standing = standing
+        self.base: Link | None = None
+        """The committed state, unless there is none or the two ends' copies differ."""
+        self.declaration: Declaration | None = None
+        self.values: tuple[int, ...] | None = None
+        self.sent_values: tuple[int, ...] | None = None
+        """The own values that the peer has, or will have once the channel drains."""
+        self.is_link = self.is_heard = self.is_offered = self.is_resync = False
+
+
+class Exchange:
+    def __init__(
+        self,
+        operator: str,
+        attempt: AttemptId,
+        incarnation: int,
+        sharing: Sharing,
+        committed: CommittedState,
+        feed: SearchFeed,
+        presence: Mapping[str, Presence],
+        standings: Mapping[str, Standing],
+        counters: Counter[str],
+    ) -> None:
+        self.operator = operator
+        self.attempt = attempt
+        self.sharing = sharing
+        self.presence = presence
+        self.sessions: dict[str, Session] = {}
+        self.awaited: dict[str, None] = {}
+        """Links whose other end is not known yet."""
+        self.unverified: dict[str, None] = {}
+        """Links that changed since the ballot last verified them."""
+        self.held_values: dict[str, int] = {}
+        """This agent's committed values, as neighbours that resynchronize a link hold them."""
+        self.values: Mapping[str, int] | None = None
+        self._incarnation = incarnation
+        self._committed = committed
+        self._feed = feed
+        self._standings = standings
+        self._counters = counters
+        self._outgoing: dict[str, None] = {}
+
+    def get_session(self, peer: str) -> Session:
+        session = self.sessions.get(peer)
+        if session is None:
+            standing = self._standings.get(peer, Standing.ACTIVE)
+            session = self.sessions[peer] = Session(self.sharing.get_declaration(peer), standing)
+            self._rebase(peer, session)
+        return session
+
+    def _rebase(self, peer: str, session: Session) -> None:
+        base = session.base = self._committed.links.get(peer)
+        session.is_link = base is not None or bool(session.own.cells)
+        session.declaration = base.peer.declaration if base else None
+        session.values = None
+        if base is not None:
+            if not self.attempt.is_cold or session.standing is not Standing.ACTIVE:
+                session.values = base.peer.values
+            if not session.is_offered and session.own == base.own.declaration:
+                session.sent_values = base.own.values
+        self._publish(peer, session)
+
+    def _publish(self, peer: str, session: Session) -> None:
+        """Pass the session's link state to the search and to the ballot."""
+        self.unverified[peer] = None
+        if not session.is_link or session.standing is Standing.REMOVED:
+            self.awaited.pop(peer, None)
+            self._feed.remove_link(peer)
+            return
+        if session.values is None:
+            self.awaited[peer] = None
+        else:
+            self.awaited.pop(peer, None)
+        if session.declaration is not None or not session.is_resync:
+            self._feed.set_link(peer, session.own, session.declaration, session.values)
+
+    def on_committed_change(self, peer: str) -> None:
+        """Mail or a reset changed the committed link. A peer that was heard has started a resync."""
+        session = self.get_session(peer)
+        if not session.is_heard:
+            self._rebase(peer, session)
+            self._outgoing[peer] = None
+            if peer in self.awaited:
+                self.offer(peer)
+
+    def on_presence(self, peer: str) -> None:
+        session = self.sessions.get(peer)
+        if session is None:
+            return
+        if self.is_online(peer):
+            self.probe(peer)
+        elif session.base is not None and not session.is_heard:
+            session.values = session.base.peer.values
+        self._publish(peer, session)
+
+    def is_online(self, peer: str) -> bool:
+        return self.presence.get(peer, Presence.ONLINE) is Presence.ONLINE
+
+    def probe(self, peer: str) -> None:
+        """Resend what `peer` may have lost. A restarted peer answers with its new incarnation."""
+        session = self.sessions.get(peer)
+        if session is not None and (session.is_offered or session.is_heard):
+            session.channel.retransmit()
+            self._outgoing[peer] = None
+
+    def offer(self, peer: str, needs_offer: bool = False) -> None:
+        """Send this end of the link, which makes `peer` join the attempt."""
+        session = self.get_session(peer)
+        if needs_offer:
+            session.channel.enqueue(_NEEDS_OFFER, True)
+        if not session.is_offered:
+            self._enqueue_offer(peer, session)
+        self._outgoing[peer] = None
+
+    def _enqueue_offer(self, peer: str, session: Session) -> None:
+        base, committed = session.base, self._committed.links.get(peer)
+        is_unchanged = not session.is_link or (base is not None and base.own.declaration == session.own)
+        offer = Offer(
+            committed.epoch if committed else 0,
+            None if is_unchanged else session.own,
+            session.is_resync,
+            map_values(committed.peer) if committed and session.is_resync else None,
+        )
+        session.channel.enqueue(_OFFER, offer)
+        session.is_offered, session.sent_values = True, None
+        self._outgoing[peer] = None
+
+    def send_item(self, peer: str, key: Hashable, item: SearchItem) -> None:
+        self.get_session(peer).channel.enqueue(key, item)
+        self._outgoing[peer] = None
+
+    def set_values(self, values: Mapping[str, int]) -> None:
+        previous, self.values = self.values, values
+        if previous is None:
+            previous = self._committed.header.values
+            self._outgoing.update(dict.fromkeys(self.sessions))
+        peers_by_cell = self.sharing.peers_by_cell
+        for cell, channel in values.items():
+            if previous.get(cell) != channel:
+                for peer in peers_by_cell.get(cell, ()):
+                    if peer in self.sessions or peer in self._committed.links:
+                        self.get_session(peer)
+                        self.unverified[peer] = self._outgoing[peer] = None
+
+    def receive(self, peer: str, frame: Frame, now: float) -> tuple[bool, list[Frame]]:
+        """Apply `frame`. Return whether the peer restarted, and the frames that it made deliverable."""
+        session = self.get_session(peer)
+        channel = session.channel
+        has_restarted = channel.observe_incarnation(frame.incarnation)
+        if has_restarted:
+            self._counters["peer_restart_count"] += 1
+            self._enqueue_offer(peer, session)
+        frames = channel.accept(frame, self._incarnation, now)
+        for delivered in frames:
+            if delivered.offer is not None:
+                self._apply_offer(peer, session, delivered.offer)
+            if delivered.values is not None and session.declaration is not None:
+                if len(delivered.values) != len(session.declaration.cells):
+                    raise PeerProtocolError(f"{peer!r} sent {len(delivered.values)} values for other cells")
+                session.values = delivered.values
+            if delivered.offer is not None or delivered.values is not None:
+                self._publish(peer, session)
+            if delivered.needs_offer:
+                self.offer(peer)
+        if channel.is_frame_due or channel.has_queued:
+            self._outgoing[peer] = None
+        return has_restarted, frames
+
+    def _apply_offer(self, peer: str, session: Session, offer: Offer) -> None:
+        if offer.declaration is not None:
+            validate_declaration(offer.declaration, self.operator)
+        session.is_heard = True
+        base = session.base
+        if not session.is_resync and (offer.is_resync or offer.link_epoch != (base.epoch if base else 0)):
+            self._counters["resync_count"] += 1
+            session.is_resync = session.is_link = True
+            session.base = base = None
+            self._enqueue_offer(peer, session)
+        elif offer.declaration is not None and base is None and not (session.is_link and session.is_offered):
+            session.is_link = True
+            self._enqueue_offer(peer, session)
+        elif session.is_link and base is None and not session.is_offered:
+            self._enqueue_offer(peer, session)
+        session.declaration = offer.declaration or (base.peer.declaration if base else None)
+        session.values = () if session.declaration is not None and not session.declaration.cells else None
+        if offer.held_values:
+            self.held_values.update(offer.held_values)
+
+    def check_timers(self, now: float, options: AgentOptions) -> bool:
+        """Queue overdue acknowledgements and retransmissions. Return whether any timer still runs."""
+        is_running = False
+        for peer, session in self.sessions.items():
+            channel = session.channel
+            if channel.awaits_ack:
+                is_running = True
+                timeout = options.retransmit_timeout_s * 2 ** min(channel.retransmit_count, 8)
+                if now - channel.sent_at >= min(timeout, options.max_retry_interval_s):
+                    self._counters["retransmit_count"] += 1
+                    channel.retransmit_count += 1
+                    self.probe(peer)
+            if channel.owes_ack:
+                is_running = True
+                if now - channel.received_at >= options.ack_delay_s:
+                    channel.is_frame_due = True
+                    self._outgoing[peer] = None
+        return is_running
+
+    def take_frames(self, now: float, priority: Priority, cause: str | None) -> list[tuple[str, PeerMessage]]:
+        frames: list[tuple[str, PeerMessage]] = []
+        values = self.values
+        for peer in self._outgoing:
+            session = self.sessions[peer]
+            if session.standing is not Standing.ACTIVE:
+                continue
+            channel = session.channel
+            own_values = (
+                select_values(session.own, values) if values is not None and session.is_link else None
+            )
+            has_new_values = own_values is not None and own_values != session.sent_values
+            if not session.is_offered and (has_new_values or channel.has_queued or channel.is_frame_due):
+                self._enqueue_offer(peer, session)
+                has_new_values = own_values is not None
+            if has_new_values:
+                session.sent_values = own_values
+                channel.enqueue(_VALUES, own_values)
+            taken = channel.take_frame(now)
+            if taken is None or (not session.is_heard and self.presence.get(peer) is Presence.ABSENT):
+                continue
+            base, sequence, payload = taken
+            items = [
+                entry
+                for key, entry in payload.items()
+                if key is not _VALUES and key is not _OFFER and key is not _NEEDS_OFFER
+            ]
+            frame = Frame(
+                self.attempt,
+                self._incarnation,
+                channel.peer_incarnation,
+                base,
+                sequence,
+                channel.received,
+                priority,
+                cause,
+                payload.get(_OFFER),
+                payload.get(_VALUES),
+                _NEEDS_OFFER in payload,
+                items,
+            )
+            frames.append((peer, frame))
+        self._outgoing = {}
+        return frames

@@ -1,0 +1,456 @@
+"""The leader's state machine for one term. `core.io` says how a driver runs it.
+
+The leader opens one attempt at a time and decides it on balanced votes or an empty nogood. Its timers only
+abandon attempts; none leads to a verdict. Every message leaves after the step's fenced registry
+transaction, so a deposed leader can neither decide nor answer a read.
+"""
+
+import os
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
+
+from chanmesh.core.io import LeaderOutput
+from chanmesh.core.leader_status import AttemptKind, AttemptStatus, LeaderStatus
+from chanmesh.core.ledger import Ledger
+from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
+from chanmesh.core.roster import MemberSession, Roster
+from chanmesh.core.scheduler import Scheduler
+from chanmesh.core.tally import Tally
+from chanmesh.protocol.control import (
+    AgentMessage,
+    Presence,
+    Progress,
+    RefutationRecord,
+    Refuted,
+    Request,
+    Sync,
+    Update,
+    Vote,
+)
+
+CONFLICT_TIMEOUT_S = 0.5
+"""How long a voter gets to notice that a neighbour which it bypassed is taking part."""
+SECONDS_PER_MEMBER = 0.0005
+"""What each initiator of a nightly run adds to its time slice."""
+
+
+class Leader:
+    def __init__(
+        self,
+        stored: Mapping[str, bytes],
+        now: float,
+        random_bytes: Callable[[int], bytes] = os.urandom,
+        options: LeaderOptions = DEFAULT_LEADER_OPTIONS,
+    ) -> None:
+        self.counters: Counter[str] = Counter()
+        self._options = options
+        self._ledger = ledger = Ledger(stored, random_bytes, options.history_length)
+        self._roster = Roster(ledger)
+        self._scheduler = Scheduler(options)
+        self._tally = Tally(ledger.open_attempt, ledger, now) if ledger.open_attempt else None
+        self._slice_s = options.max_slice_s if self._is_large_attempt() else options.slice_s
+        self._is_held = options.is_held and ledger.header.last_attempt == 0
+        self._has_new_removal = bool(ledger.header.removed)
+        self._is_recovering = ledger.header.base_epoch == ledger.header.epoch > 0
+        self._startup: tuple[float, float] | None = (now, now)
+        """While members reconnect: when that began, and when the last one did."""
+        self._abandon_count = 0
+        """Attempts abandoned since the last decision. Timeouts grow with it."""
+        self._provisional_count = 0
+        self._conflict_at: float | None = None
+        self._update_count = 0
+        self._events: list[tuple[str, AgentMessage | None]] = []
+        self._recipients: dict[str, None] = {}
+
+    def _is_large_attempt(self) -> bool:
+        return self._tally is not None and self._tally.description.changed is None
+
+    # Events
+
+    def receive(self, operator: str, message: AgentMessage) -> None:
+        self._events.append((operator, message))
+
+    def on_disconnected(self, operator: str) -> None:
+        self._events.append((operator, None))
+
+    def remove_member(self, operator: str) -> None:
+        """The member left or was revoked. The next solved epoch drops its links."""
+        self._events = [event for event in self._events if event[0] != operator]
+        self._end_session(operator)
+        self._roster.requested_revisions.pop(operator, None)
+        header = self._ledger.header
+        is_initiator = self._tally is not None and operator in self._tally.record.requests
+        is_voter = self._tally is not None and operator in self._tally.votes
+        if operator in self._ledger.records and operator not in header.removed:
+            self._set_removed((*header.removed, operator))
+        elif is_initiator or is_voter:
+            self._abandon_attempt("removal")
+
+    def request_solve(self, is_cold: bool) -> None:
+        header = self._ledger.header
+        header.pending_solve = "cold" if is_cold or header.pending_solve == "cold" else "nightly"
+        self._ledger.save_header()
+        self._is_held = False
+
+    # Queries
+
+    def get_presence(self, operator: str) -> Presence:
+        return self._roster.get_presence(operator)
+
+    def get_status(self, now: float) -> LeaderStatus:
+        ledger, roster, scheduler, tally = self._ledger, self._roster, self._scheduler, self._tally
+        attempt = (
+            None
+            if tally is None
+            else AttemptStatus(
+                tally.record.attempt.number,
+                tally.record.attempt.epoch,
+                tally.record.kind,
+                now - tally.opened_at,
+                len(tally.record.requests) + len(tally.record.others),
+                len(tally.votes),
+                len(tally.missing),
+                sum(now - time < 1.0 + (now - tally.opened_at) / 2 for time, _ in tally.progress.values()),
+            )
+        )
+        members = ledger.records.keys() - ledger.header.removed
+        return LeaderStatus(
+            epoch=ledger.header.epoch,
+            verdict=ledger.verdict,
+            history=tuple(ledger.history),
+            attempt=attempt,
+            online_count=len(roster.sessions),
+            offline=tuple(sorted(members - roster.sessions.keys())),
+            waiting_count=len(scheduler.fresh),
+            deferred_count=len(scheduler.deferred),
+            blocked_count=len(scheduler.blocked),
+            refuted=tuple(ledger.refuted),
+            is_starting=self._startup is not None,
+        )
+
+    # Stepping
+
+    def step(self, now: float) -> LeaderOutput:
+        events, self._events = self._events, []
+        for operator, message in events:
+            if isinstance(message, Sync):
+                self._handle_sync(operator, message, now)
+            elif message is None:
+                self._end_session(operator)
+            elif operator in self._roster.sessions:
+                self._handle_attempt_message(operator, message, now)
+        output = LeaderOutput()
+        output.wake_at = self._wait_for_members(now)
+        if self._startup is None:
+            self._advance_attempt(now)
+            output.wake_at = self._get_deadline() if self._tally else self._scheduler.get_next_retry()
+            if output.wake_at is not None and self._tally is None and output.wake_at <= now:
+                output.wake_at = None  # No attempt can open until an event changes that.
+            recipients, self._recipients = self._recipients, {}
+            sessions = self._roster.sessions
+            output.messages = [
+                (operator, self._build_update(operator, sessions[operator]))
+                for operator in recipients
+                if operator in sessions
+            ]
+        output.presence = self._roster.take_presence_changes()
+        output.writes, self._ledger.writes = self._ledger.writes, {}
+        output.needs_fence = bool(output.messages)
+        return output
+
+    def _wait_for_members(self, now: float) -> float | None:
+        """A new leader first hears from its members: one may prove that the registry is behind."""
+        if self._startup is None:
+            return None
+        options, roster = self._options, self._roster
+        started_at, heard_at = self._startup
+        ready_at = min(started_at + options.startup_timeout_s, heard_at + options.startup_quiet_s)
+        if not roster.sessions:
+            ready_at = started_at + options.startup_timeout_s
+        if (roster.unseen or self._is_recovering) and now < ready_at:
+            return ready_at
+        self._startup, self._is_recovering = None, False
+        for operator in list(roster.unseen):
+            self._end_session(operator)
+        if self._tally is not None:
+            self._tally.active_at = now
+        return None
+
+    def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
+        roster, ledger = self._roster, self._ledger
+        was_available = roster.is_available(operator)
+        if self._startup is not None and operator not in roster.sessions:
+            self._startup = (self._startup[0], now)
+        if not roster.accept_sync(operator, sync):
+            return
+        self._recipients[operator] = None
+        if self._is_registry_behind(operator, sync):
+            self._start_lineage(sync.applied_epoch, now)
+        if operator in ledger.header.removed:
+            self._set_removed(tuple(name for name in ledger.header.removed if name != operator))
+        self._handle_request(operator, sync)
+        if not was_available and self._scheduler.blocked and roster.is_available(operator):
+            self._scheduler.unblock(operator)
+
+    def _is_registry_behind(self, operator: str, sync: Sync) -> bool:
+        ledger, header = self._ledger, self._ledger.header
+        if sync.lineage != header.lineage:
+            return sync.lineage != 0 and sync.applied_epoch >= header.base_epoch
+        if sync.applied_epoch > header.epoch or sync.highest_attempt > header.last_attempt:
+            return True
+        if sync.vote_epoch <= ledger.get_record(operator).vote_epoch:
+            return False
+        return not any(name == operator for _, name in ledger.get_resets_after(sync.applied_epoch))
+
+    def _start_lineage(self, highest_epoch: int, now: float) -> None:
+        self.counters["lineage_count"] += 1
+        self._roster.stale.update(dict.fromkeys(self._ledger.records))
+        self._ledger.start_lineage(highest_epoch)
+        self._tally, self._has_new_removal = None, False
+        self._startup, self._is_recovering = (now, now), True
+        self._scheduler = Scheduler(self._options)
+        self._recipients.update(dict.fromkeys(self._roster.sessions))
+
+    def _handle_request(self, operator: str, sync: Sync) -> None:
+        ledger, scheduler, request = self._ledger, self._scheduler, sync.request
+        record = ledger.get_record(operator)
+        if request is not None:
+            is_foreign = sync.lineage not in (0, ledger.header.lineage)
+            is_answered = sync.applied_epoch < record.vote_epoch and request.revision == record.solved
+            is_lost = request.revision.number <= record.covered.number and request.revision != record.covered
+            if is_foreign or is_answered or is_lost:
+                request = None
+            elif request.is_rejoining and sync.applied_epoch < record.vote_epoch:
+                return  # The agent may have rejoined in an epoch that it has yet to apply.
+        admitted = self._tally.record.requests.get(operator) if self._tally else None
+        if admitted and (
+            not sync.is_available or (request and request.is_rejoining != admitted.is_rejoining)
+        ):
+            self._abandon_attempt("rejoin")
+        elif self._tally is not None and not self._roster.is_available(operator):
+            self._tally.excuse(operator)
+        if request is None:
+            scheduler.remove_request(operator)
+        elif request != scheduler.requests.get(operator):
+            is_refuted = ledger.verdict == "unsatisfiable" and request.revision == record.covered
+            is_admitted = self._tally is not None and request == admitted
+            scheduler.add_request(operator, request, not is_refuted and not is_admitted)
+
+    def _end_session(self, operator: str) -> None:
+        self._roster.remove_session(operator)
+        self._scheduler.remove_request(operator)
+        if self._tally is not None:
+            self._tally.excuse(operator)
+
+    def _set_removed(self, removed: tuple[str, ...]) -> None:
+        self._ledger.header.removed = removed
+        self._ledger.save_header()
+        self._has_new_removal = True
+        if self._tally is not None:
+            self._abandon_attempt("removal")
+
+    def _handle_attempt_message(self, operator: str, message: AgentMessage, now: float) -> None:
+        assert not isinstance(message, Sync)
+        tally = self._tally
+        number = message.attempt.number if isinstance(message, Refuted) else message.attempt
+        if tally is None or number != tally.record.attempt.number:
+            self._recipients[operator] = None
+            return
+        tally.active_at = now
+        tally.listeners[operator] = None
+        if isinstance(message, Vote):
+            if message.term != self._ledger.header.term or tally.is_stale(operator, message):
+                self.counters["stale_vote_count"] += 1
+                self._recipients[operator] = None
+            elif tally.is_valid(operator, message):
+                tally.add_vote(operator, message)
+            else:
+                self.counters["invalid_vote_count"] += 1
+        elif isinstance(message, Progress):
+            tally.progress[operator] = (now, message.cause)
+        elif self._startup is not None:
+            pass  # The agent repeats its report.
+        elif not isinstance(message, Refuted):
+            self._expire_attempt(tally, now, is_stalled=True)
+        elif message.attempt == tally.record.attempt:
+            self._handle_refutation(tally, operator, message, now)
+
+    def _handle_refutation(self, tally: Tally, operator: str, message: Refuted, now: float) -> None:
+        scheduler, requests = self._scheduler, tally.record.requests
+        if message.offline:
+            # Only a lone initiator, or one that names itself, is known to be the blocked one.
+            is_certain = len(requests) == 1 or not message.nogood_id
+            suspects = [message.cause] if message.cause in requests else list(requests)
+            if any(suspect in self._ledger.refuted for suspect in suspects):
+                suspects, is_certain = list(requests), True  # No attempt may omit a refuted change.
+            for suspect in suspects:
+                scheduler.block(suspect, message.offline, now + self._options.blocked_retry_s * is_certain)
+            self._abandon_attempt("blocked")
+            return
+        behind = [
+            name for name in message.provisional if name not in requests and self._roster.is_available(name)
+        ]
+        if behind and self._provisional_count < self._options.max_provisional_retries:
+            self._provisional_count += 1
+            for name in (*behind, *requests):
+                if name in scheduler.requests and name not in scheduler.blocked:
+                    scheduler.add_request(name, scheduler.requests[name], is_fresh=True)
+            self._abandon_attempt("provisional")
+            return
+        refutation = RefutationRecord(tally.record.attempt, operator, message.nogood_id)
+        self._ledger.decide_unsatisfiable(refutation, now - tally.opened_at)
+        for name, request in requests.items():
+            if scheduler.requests.get(name) == request:
+                scheduler.add_request(name, request, is_fresh=False)
+        self._finish_decision(tally)
+
+    def _advance_attempt(self, now: float) -> None:
+        if self._tally is not None:
+            self._try_decision(self._tally, now)
+        if self._tally is not None and now >= self._get_deadline():
+            is_stalled = self._conflict_at is not None or now >= self._get_stall_deadline(self._tally)
+            self._expire_attempt(self._tally, now, is_stalled)
+        if self._tally is None and not self._is_held:
+            self._open_attempt(now)
+            if self._tally is not None and not self._tally.missing:
+                self._advance_attempt(now)
+
+    def _try_decision(self, tally: Tally, now: float) -> None:
+        if not tally.is_balanced:
+            self._conflict_at = None
+        elif tally.has_conflict:
+            self._conflict_at = now if self._conflict_at is None else self._conflict_at
+        else:
+            self._ledger.decide_solved(tally.votes, now - tally.opened_at)
+            for operator, request in tally.record.requests.items():
+                waiting = self._scheduler.requests.get(operator)
+                if waiting == request or (waiting and waiting.is_rejoining):
+                    self._scheduler.remove_request(operator)
+            self._scheduler.requeue(self._scheduler.requests)
+            for operator, vote in tally.votes.items():
+                self._recipients.update(dict.fromkeys(vote.bypassed))
+                if operator not in self._roster.sessions:
+                    self._roster.stale[operator] = None
+            self._finish_decision(tally)
+
+    def _finish_decision(self, tally: Tally) -> None:
+        self._abandon_count = self._provisional_count = 0
+        self._has_new_removal = False
+        self._recipients.update(self._roster.followers)
+        self._close_tally(tally)
+
+    def _close_tally(self, tally: Tally) -> None:
+        self._tally = self._conflict_at = None
+        self._recipients.update(tally.listeners)
+        self._recipients.update(dict.fromkeys(tally.record.others))
+        self._roster.stale.update(dict.fromkeys(tally.record.requests))
+
+    def _abandon_attempt(self, reason: str) -> None:
+        assert self._tally is not None
+        self.counters[f"{reason}_abandon_count"] += 1
+        self._scheduler.requeue(self._tally.record.requests)
+        self._ledger.close_attempt()
+        self._close_tally(self._tally)
+
+    def _get_stall_deadline(self, tally: Tally) -> float:
+        """The longer an attempt has been active, the more a retry loses, and the longer it may be quiet."""
+        options = self._options
+        timeout_s = options.cold_stall_timeout_s if tally.record.attempt.is_cold else options.stall_timeout_s
+        timeout_s += SECONDS_PER_MEMBER * (len(tally.record.others) + len(tally.record.requests))
+        return tally.active_at + timeout_s * (1 + self._abandon_count) + tally.active_at - tally.opened_at
+
+    def _get_deadline(self) -> float:
+        tally = self._tally
+        assert tally is not None
+        deadline = self._get_stall_deadline(tally)
+        if self._conflict_at is not None:
+            deadline = min(deadline, self._conflict_at + CONFLICT_TIMEOUT_S)
+        is_awaited = self._scheduler.fresh or self._ledger.header.pending_solve not in (
+            None,
+            tally.record.kind,
+        )
+        if is_awaited and not tally.record.attempt.is_cold:
+            deadline = min(deadline, tally.opened_at + self._slice_s)
+        return deadline
+
+    def _expire_attempt(self, tally: Tally, now: float, is_stalled: bool) -> None:
+        """Abandon an attempt that is stalled or has used its slice, and defer the likely causes."""
+        scheduler, requests = self._scheduler, list(tally.record.requests)
+        elapsed_s = now - tally.opened_at
+        self._abandon_count += 1
+        slow = [] if is_stalled else tally.find_slow_initiators(tally.opened_at + elapsed_s / 3)
+        if not slow and not tally.record.attempt.is_cold:
+            slow = [operator for operator in requests if operator in scheduler.deferred]
+            had_its_slice = is_stalled or elapsed_s >= self._options.slice_s
+            if had_its_slice and (slow or self._abandon_count > 2):
+                slow = requests[: (len(requests) + 1) // 2]  # Nothing names the cause, so bisect.
+        for operator in set(requests).difference(slow):
+            scheduler.deferred.pop(operator, None)
+        if slow:
+            self.counters["deferral_count"] += 1
+            scheduler.defer(slow, now, elapsed_s)
+        self._abandon_attempt("stall" if is_stalled else "slice")
+
+    def _open_attempt(self, now: float) -> None:
+        ledger, scheduler, roster = self._ledger, self._scheduler, self._roster
+        header = ledger.header
+        if not (scheduler.requests or header.pending_solve or self._has_new_removal):
+            return
+        required = [operator for operator in ledger.refuted if operator not in header.removed]
+        if any(operator not in scheduler.requests for operator in required):
+            return  # A solution without a refuted change would merely omit it.
+        is_blocked = any(operator in scheduler.blocked for operator in required)
+        kind: AttemptKind = "change" if is_blocked else header.pending_solve or "change"
+        selected = scheduler.select(now) if kind == "change" else scheduler.take_fresh()
+        if not (selected or kind != "change" or (self._has_new_removal and not is_blocked)):
+            return
+        if kind == "cold" or required:
+            # Any waiting change may be the one that lifts a refutation.
+            selected += scheduler.take_fresh()
+            selected += [operator for operator in scheduler.requests if operator not in scheduler.blocked]
+        requests = {operator: scheduler.requests[operator] for operator in (*selected, *required)}
+        others: Iterable[str] = () if kind == "change" else filter(roster.is_available, roster.sessions)
+        record = ledger.start_attempt(kind, requests, tuple(name for name in others if name not in requests))
+        self._tally = Tally(record, ledger, now)
+        self._slice_s = scheduler.slice_s + SECONDS_PER_MEMBER * len(record.others)
+        if required:
+            self._slice_s *= 2 ** min(self._abandon_count, 8)
+        self._recipients.update(dict.fromkeys((*requests, *record.others)))
+        roster.stale.update(dict.fromkeys(requests))
+
+    def _get_waiting_for(self, operator: str) -> tuple[str, ...]:
+        scheduler, ledger = self._scheduler, self._ledger
+        if operator in scheduler.blocked:
+            return scheduler.blocked[operator][1][:100]
+        if self._tally is not None or operator not in scheduler.fresh or not ledger.refuted:
+            return ()
+        absent = ledger.refuted.keys() - scheduler.requests.keys() - set(ledger.header.removed)
+        return tuple(sorted(absent)[:100])
+
+    def _build_update(self, operator: str, session: MemberSession) -> Update:
+        ledger, tally, sync = self._ledger, self._tally, session.sync
+        header = ledger.header
+        vote = tally.votes.get(operator) if tally else None
+        admission: Request | None = tally.get_admission(operator) if tally else None
+        self._update_count += 1
+        return Update(
+            header.lineage,
+            (header.term, self._update_count),
+            sync.boot_id,
+            sync.sequence,
+            session.incarnation,
+            sync.applied_epoch,
+            header.epoch,
+            header.first_epoch,
+            ledger.get_ranges_after(sync.applied_epoch),
+            ledger.get_resets_after(sync.applied_epoch),
+            header.refutation,
+            ledger.get_record(operator),
+            header.last_attempt,
+            tally.description if tally else None,
+            admission,
+            self._roster.requested_revisions.get(operator, 0),
+            vote.order if vote else None,
+            operator in self._scheduler.deferred,
+            self._get_waiting_for(operator),
+        )

@@ -1,0 +1,166 @@
+"""Link state: what two neighbours agree on, and the secrets and digests derived from it."""
+
+from collections.abc import Mapping
+from hashlib import blake2b
+
+import msgspec
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+from msgspec import Struct
+from msgspec.msgpack import encode
+
+from chanmesh.errors import PeerProtocolError
+from chanmesh.model.document import Document, split_reference
+from chanmesh.model.rules import Allowed, Constraint, Forbidden
+from chanmesh.protocol.peer import Declaration
+from chanmesh.search.interface import BoundConstraint
+
+DIGEST_MODULUS = 1 << 128
+MAIL_BLOCK_BYTES = 256
+
+
+class LinkEnd(Struct, frozen=True, array_like=True, gc=False):
+    declaration: Declaration
+    values: tuple[int, ...]
+
+
+class Link(Struct, frozen=True, array_like=True, gc=False):
+    """Both ends of a link, as verified for `epoch`."""
+
+    epoch: int
+    own: LinkEnd
+    peer: LinkEnd
+
+    @property
+    def is_empty(self) -> bool:
+        """A declaration with a constraint also shares its cell, so no cells means no content."""
+        return not self.own.declaration.cells and not self.peer.declaration.cells
+
+
+class Sharing:
+    """What one revision of a document discloses to each neighbour."""
+
+    __slots__ = ("_secret", "declarations", "document", "peers_by_cell")
+
+    def __init__(self, document: Document, secret: bytes) -> None:
+        self.document = document
+        self._secret = secret
+        cells: dict[str, set[str]] = {}
+        constraints: dict[str, list[tuple[str, Constraint]]] = {}
+        for name, cell in document.cells.items():
+            for peer in cell.shared_with:
+                cells.setdefault(peer, set()).add(name)
+        for name, constraint in sorted(document.constraints.items()):
+            peer, _ = split_reference(constraint.cells[1])
+            cells.setdefault(peer, set()).add(constraint.cells[0])
+            constraints.setdefault(peer, []).append((name, constraint))
+        self.declarations = {
+            peer: Declaration(
+                self._derive_nonce(peer), tuple(sorted(names)), tuple(constraints.get(peer, ()))
+            )
+            for peer, names in cells.items()
+        }
+        self.peers_by_cell: dict[str, list[str]] = {}
+        for peer, declaration in self.declarations.items():
+            for name in declaration.cells:
+                self.peers_by_cell.setdefault(name, []).append(peer)
+
+    def _derive_nonce(self, peer: str) -> bytes:
+        return blake2b(peer.encode(), key=self._secret, digest_size=16).digest()
+
+    def get_declaration(self, peer: str) -> Declaration:
+        return self.declarations.get(peer) or Declaration(self._derive_nonce(peer), (), ())
+
+    def find_changed_peers(self, other: "Sharing") -> list[str]:
+        if other is self:
+            return []
+        own, others = self.declarations, other.declarations
+        changed = [peer for peer, declaration in own.items() if others.get(peer) != declaration]
+        return changed + [peer for peer in others if peer not in own]
+
+
+def validate_declaration(declaration: Declaration, receiver: str) -> None:
+    cells = set(declaration.cells)
+    if len(cells) != len(declaration.cells):
+        raise PeerProtocolError("declaration repeats a cell")
+    for name, constraint in declaration.constraints:
+        if isinstance(constraint, Allowed | Forbidden):
+            is_valid = all(len(row) == 2 and 0 <= min(row) <= max(row) < 2**31 for row in constraint.tuples)
+        else:
+            is_valid = 0 <= constraint.distance < 2**31
+        if not (
+            is_valid
+            and len(constraint.cells) == 2
+            and constraint.cells[0] in cells
+            and split_reference(constraint.cells[1])[0] == receiver
+        ):
+            raise PeerProtocolError(f"constraint {name!r} is not a binary constraint of this link")
+
+
+def bind_constraints(own: Declaration, peer: Declaration) -> list[BoundConstraint]:
+    """Return the constraints of either end whose second cell the other end shares."""
+    bound = []
+    for name, constraint in own.constraints:
+        _, cell = split_reference(constraint.cells[1])
+        if cell in peer.cells:
+            bound.append(BoundConstraint(constraint.cells[0], cell, constraint, name, True))
+    for name, constraint in peer.constraints:
+        _, cell = split_reference(constraint.cells[1])
+        if cell in own.cells:
+            bound.append(BoundConstraint(cell, constraint.cells[0], constraint, name, False))
+    return bound
+
+
+def find_unbound(declarer: Declaration, shared_cells: tuple[str, ...]) -> list[tuple[str, Constraint]]:
+    return [
+        (name, constraint)
+        for name, constraint in declarer.constraints
+        if split_reference(constraint.cells[1])[1] not in shared_cells
+    ]
+
+
+def select_values(declaration: Declaration, values: Mapping[str, int]) -> tuple[int, ...]:
+    return tuple([values[cell] for cell in declaration.cells])
+
+
+def map_values(end: LinkEnd) -> dict[str, int]:
+    return dict(zip(end.declaration.cells, end.values, strict=True))
+
+
+def derive_key(first: Declaration, second: Declaration, purpose: bytes) -> bytes:
+    """Derive a key that only the link's two ends know. It does not depend on the argument order."""
+    a, b = first.nonce, second.nonce
+    return blake2b(purpose, key=a + b if a < b else b + a, digest_size=32).digest()
+
+
+def derive_literal_key(first: Declaration, second: Declaration) -> bytes:
+    return derive_key(first, second, b"literal")
+
+
+def compute_digest(link: Link, attempt_tag: bytes, is_first: bool) -> int:
+    """Return this end's term of the vote digest. The other end's term is its negation."""
+    a, b = (link.own, link.peer) if is_first else (link.peer, link.own)
+    key = a.declaration.nonce + b.declaration.nonce
+    digest = blake2b(encode((attempt_tag, a, b)), key=key, digest_size=16, person=b"digest").digest()
+    return int.from_bytes(digest) if is_first else -int.from_bytes(digest)
+
+
+def seal_mail(link: Link, sender: str) -> bytes:
+    """Seal `link.own` for the offline other end, padded to a multiple of `MAIL_BLOCK_BYTES`."""
+    content = encode(link.own) + b"\x80"
+    padded = content + bytes(-len(content) % MAIL_BLOCK_BYTES)
+    cipher = AESSIV(derive_key(link.own.declaration, link.peer.declaration, b"mail"))
+    return cipher.encrypt(padded, [encode((link.epoch, sender))])
+
+
+def open_mail(link: Link, sender: str, receiver: str, epoch: int, sealed: bytes) -> LinkEnd:
+    cipher = AESSIV(derive_key(link.own.declaration, link.peer.declaration, b"mail"))
+    try:
+        padded = cipher.decrypt(sealed, [encode((epoch, sender))])
+        end = msgspec.msgpack.decode(padded.rstrip(b"\0")[:-1], type=LinkEnd)
+    except (InvalidTag, ValueError, msgspec.MsgspecError) as error:
+        raise PeerProtocolError(f"mail of epoch {epoch} from {sender!r} cannot be opened") from error
+    validate_declaration(end.declaration, receiver)
+    if len(end.values) != len(end.declaration.cells):
+        raise PeerProtocolError(f"mail of epoch {epoch} from {sender!r} has the wrong number of values")
+    return end

@@ -1,0 +1,337 @@
+"""One agent's part in one attempt: it feeds the search, and votes or reports what the search finds."""
+
+from collections import Counter
+from collections.abc import Callable, Container, Mapping
+from dataclasses import dataclass
+
+from msgspec.msgpack import encode
+
+from chanmesh.core.attempt_rows import AttemptRows
+from chanmesh.core.ballot import Ballot
+from chanmesh.core.committed import CommittedState
+from chanmesh.core.exchange import Exchange, Standing
+from chanmesh.core.io import AgentOutput
+from chanmesh.core.options import AgentOptions
+from chanmesh.core.search_feed import SearchFeed
+from chanmesh.protocol.control import OpenAttempt, Presence, Progress, Refuted, Retry, Revision, Vote
+from chanmesh.protocol.peer import AttemptId, Frame
+from chanmesh.search.interface import AttemptContext
+
+TIMER_INTERVAL_S = 1.0
+FIRST_PROGRESS_S = 0.5
+
+
+@dataclass(frozen=True, slots=True)
+class Resources:
+    """The parts of an agent that outlive attempts."""
+
+    operator: str
+    options: AgentOptions
+    committed: CommittedState
+    rows: AttemptRows
+    feed: SearchFeed
+    presence: Mapping[str, Presence]
+    unreachable: Mapping[str, float]
+    """The neighbours that are not online, each with the time at which that became known."""
+    counters: Counter[str]
+    random_bytes: Callable[[int], bytes]
+
+
+@dataclass(frozen=True, slots=True)
+class Admission:
+    """The terms on which an agent joins an attempt."""
+
+    attempt: AttemptId
+    incarnation: int
+    revision: Revision
+    is_provisional: bool
+    is_resumed: bool
+    """An earlier incarnation of this agent may have taken part."""
+    participants: Container[str]
+    """Operators known to take part, whatever the directory says."""
+
+
+def get_attempt_tag(attempt: AttemptId) -> bytes:
+    return encode(attempt)
+
+
+class Participation:
+    def __init__(self, resources: Resources, admission: Admission, now: float) -> None:
+        self.attempt = attempt = admission.attempt
+        self.revision = admission.revision
+        self.confirmation: OpenAttempt | None = None
+        self.needs_confirmation = False
+        self.vote: Vote | None = None
+        self.report: Refuted | Retry | None = None
+        """Why the attempt should end, once that is known here."""
+        self._resources = resources
+        self._admission = admission
+        self._search = resources.feed.search
+        self._started_at = self._disturbed_at = now
+        self._timer_at: float | None = now + TIMER_INTERVAL_S
+        self._progress_at = now + FIRST_PROGRESS_S
+        self._search_wake_at: float | None = None
+        self._needs_search_step = True
+        self._is_vote_required = admission.is_resumed
+        self._vote_count = 0
+        self._cause: str | None = None
+        self._asked: set[str] = set()
+        self._postponed: list[tuple[str, Frame]] | None = []
+        """Frames received before the search began. None afterwards."""
+
+        committed = resources.committed
+        sharing = committed.get_sharing(admission.revision)
+        resources.feed.set_document(sharing.document)
+        self._standings = {
+            peer: Standing.OFFLINE if resources.presence[peer] is Presence.OFFLINE else Standing.REMOVED
+            for peer in resources.unreachable
+            if peer in committed.links and peer not in admission.participants
+        }
+        self._exchange = exchange = Exchange(
+            resources.operator,
+            attempt,
+            admission.incarnation,
+            sharing,
+            committed,
+            resources.feed,
+            resources.presence,
+            self._standings,
+            resources.counters,
+        )
+        self._ballot = Ballot(
+            exchange, committed, self.revision, get_attempt_tag(attempt), resources.counters
+        )
+        for peer in sharing.find_changed_peers(committed.sharing):
+            exchange.offer(peer)
+        if attempt.is_cold or admission.is_resumed:
+            for peer in committed.links:
+                exchange.offer(peer)
+        for peer, standing in self._standings.items():
+            if standing is Standing.REMOVED:
+                exchange.get_session(peer)
+
+    def confirm(self, confirmation: OpenAttempt, is_initiator: bool) -> None:
+        """Take the leader's word that the attempt is open. The agent has applied every earlier epoch."""
+        if self.confirmation is not None:
+            return
+        self.confirmation, self.needs_confirmation = confirmation, False
+        self._needs_search_step = True
+        if not is_initiator:
+            return
+        committed, operator = self._resources.committed, self._resources.operator
+        self._is_vote_required = True
+        if self.revision != committed.header.solved or operator in (confirmation.changed or ()):
+            self._cause = operator
+        for peer in committed.unlinked:
+            if self._exchange.is_online(peer):
+                self._exchange.offer(peer)
+        if confirmation.is_full and not self.attempt.is_cold and not self._ballot.recheck_committed():
+            self._resources.counters["recheck_failure_count"] += 1
+            for peer in committed.links:
+                self._exchange.offer(peer)
+
+    def receive(self, peer: str, frame: Frame, now: float) -> None:
+        if peer in self._standings:
+            # The search has fixed this peer's values, so only a new attempt can include it.
+            self._request_retry()
+            return
+        has_restarted, frames = self._exchange.receive(peer, frame, now)
+        if self._timer_at is None:
+            self._timer_at = now + TIMER_INTERVAL_S
+        if self._postponed is not None:
+            self._postponed += [(peer, delivered) for delivered in frames]
+            return
+        if has_restarted:
+            self._search.reset_peer(peer)
+            self._needs_search_step = True
+        for delivered in frames:
+            self._deliver(peer, delivered, now)
+
+    def _deliver(self, peer: str, frame: Frame, now: float) -> None:
+        self._cause = self._cause or frame.cause
+        self._needs_search_step = True
+        if frame.values is not None:
+            self._disturbed_at = now
+        self._search.receive(peer, frame.priority, frame.items)
+
+    def on_presence(self, peer: str, now: float) -> None:
+        self._exchange.on_presence(peer)
+        self._needs_search_step = True
+        if self._timer_at is None:
+            self._timer_at = now + TIMER_INTERVAL_S
+
+    def on_peer_reconnected(self, peer: str) -> None:
+        self._exchange.probe(peer)
+
+    def on_committed_change(self, peer: str) -> None:
+        """A record changed a link after this agent joined, so that its vote has the wrong base."""
+        self._resources.counters["rebase_count"] += 1
+        self._exchange.on_committed_change(peer)
+        self._needs_search_step = self._ballot.is_revised = True
+        self._is_vote_required = self._is_vote_required or self.vote is not None
+        self.vote = None
+
+    def _may_derive(self) -> bool:
+        self.needs_confirmation = self.confirmation is None
+        return self.confirmation is not None
+
+    def _is_current(self, peer: str) -> bool:
+        """Whether the constraints installed for `peer` are those of this attempt's problem."""
+        if not self._may_derive():
+            return False
+        assert self.confirmation is not None
+        changed = self.confirmation.changed
+        if peer in self._standings:
+            return True
+        if changed is not None and peer not in changed and peer in self._resources.committed.links:
+            return True
+        session = self._exchange.get_session(peer)
+        if session.is_heard and session.declaration is not None:
+            return True
+        if peer not in self._asked:
+            self._resources.counters["stale_link_count"] += 1
+            self._asked.add(peer)
+            self._exchange.offer(peer, needs_offer=True)
+        return False
+
+    def _begin_search(self, now: float) -> None:
+        resources, attempt = self._resources, self.attempt
+        committed, exchange = resources.committed, self._exchange
+        preferred = {} if attempt.is_cold else committed.header.values
+        if committed.header.is_rejoining and not attempt.is_cold:
+            if any(
+                exchange.is_online(peer) and not exchange.sessions[peer].is_heard for peer in exchange.awaited
+            ):
+                return  # A rejoining agent starts from the values that its neighbours hold.
+            preferred = preferred | exchange.held_values
+        voted = [candidate for candidate in committed.candidates.values() if candidate.attempt == attempt]
+        if voted:
+            preferred = max(voted, key=lambda candidate: candidate.order).values
+        context = AttemptContext(
+            tag=get_attempt_tag(attempt),
+            is_cold=attempt.is_cold,
+            preferred=preferred,
+            offline={peer for peer, standing in self._standings.items() if standing is Standing.OFFLINE},
+            is_provisional=self._admission.is_provisional,
+            may_derive=self._may_derive,
+            is_current=self._is_current,
+            saved=resources.rows.load_state(attempt.number),
+        )
+        self._search.begin_attempt(context, now)
+        postponed, self._postponed = self._postponed or [], None
+        for peer, frame in postponed:
+            self._deliver(peer, frame, now)
+
+    def step(self, now: float, output: AgentOutput) -> float | None:
+        """Add this step's frames to `output`, and return when to step again."""
+        if self._timer_at is not None and now >= self._timer_at:
+            self._check_timers(now)
+        if self._postponed is not None:
+            self._begin_search(now)
+        has_writes = False
+        vote_at = None
+        if self._postponed is None:
+            if self._needs_search_step or (self._search_wake_at is not None and now >= self._search_wake_at):
+                has_writes = self._step_search(now, output)
+            vote_at = self._try_vote(now)
+        frames = self._exchange.take_frames(now, self._search.priority, self._cause)
+        if frames:
+            self._resources.counters["message_count"] += len(frames)
+            (output.synced_peer_messages if has_writes else output.peer_messages).extend(frames)
+            if self._timer_at is None:
+                self._timer_at = now + TIMER_INTERVAL_S
+        times = (self._timer_at, self._search_wake_at, vote_at)
+        return min((time for time in times if time is not None), default=None)
+
+    def _step_search(self, now: float, output: AgentOutput) -> bool:
+        self._needs_search_step = False
+        result = self._search.step(now)
+        self._search_wake_at = result.wake_at
+        exchange, values = self._exchange, self._search.values
+        has_moved = values is not None and values is not exchange.values
+        if values is not None and has_moved:
+            exchange.set_values(values)
+            self._disturbed_at = now
+        for peer, key, item in result.items:
+            exchange.send_item(peer, key, item)
+        if result.writes:
+            self._resources.rows.write(self.attempt.number, result.writes)
+        if result.refutation is not None and not isinstance(self.report, Refuted):
+            nogood_id, offline, provisional = result.refutation
+            self.report = Refuted(self.attempt, nogood_id, self._cause, offline, provisional)
+        if now >= self._progress_at and (has_moved or result.items or result.wake_at == now):
+            self._progress_at = now + min(max(FIRST_PROGRESS_S, (now - self._started_at) / 3), 10.0)
+            output.control_messages.append(Progress(self.attempt.number, self._cause))
+        return bool(result.writes)
+
+    def _try_vote(self, now: float) -> float | None:
+        """Vote if the candidate is consistent and has settled. Otherwise return when it will have."""
+        values, ballot = self._exchange.values, self._ballot
+        if values is None or not self._search.is_consistent:
+            return None
+        vote_at = self._disturbed_at + self._get_vote_delay()
+        if now < vote_at:
+            return vote_at
+        if not ballot.verify(values):
+            self._report_blockers(now)
+        elif ballot.is_revised and (self._is_vote_required or self.vote is not None or not ballot.is_empty):
+            self._vote_count += 1
+            order = (self._admission.incarnation, self._vote_count)
+            self.vote = ballot.cast_vote(order, self._resources.random_bytes)
+        return None
+
+    def _get_vote_delay(self) -> float:
+        """A vote costs a durable write, so an agent that keeps being disturbed waits longer for each."""
+        age_s = self._disturbed_at - self._started_at
+        if self.attempt.is_cold:
+            return self._resources.options.cold_vote_delay_s + 0.02 * age_s
+        return min(0.005 * self._vote_count**2, 0.02 + 0.04 * age_s)
+
+    def _report_blockers(self, now: float) -> None:
+        """A new link cannot be verified alone, so this revision waits for its offline other ends."""
+        if not self._ballot.blockers or self.report is not None or self.confirmation is None:
+            return
+        changed = self.confirmation.changed
+        blockers = tuple(
+            peer
+            for peer in self._ballot.blockers
+            if (changed is not None and peer not in changed) or self._has_timed_out(peer, now)
+        )
+        if blockers:
+            self._resources.counters["blocked_link_count"] += 1
+            self.report = Refuted(self.attempt, b"", self._resources.operator, blockers, ())
+
+    def _has_timed_out(self, peer: str, now: float) -> bool:
+        """The longer the attempt had run, the more a retry loses, and the longer `peer` gets to return."""
+        options = self._resources.options
+        since = max(self._resources.unreachable[peer], self._started_at)
+        timeout_s = options.cold_peer_timeout_s if self.attempt.is_cold else options.peer_timeout_s
+        return now - since >= max(timeout_s, since - self._started_at)
+
+    def _check_timers(self, now: float) -> None:
+        exchange = self._exchange
+        is_running = exchange.check_timers(now, self._resources.options)
+        for peer in self._resources.unreachable:
+            session = exchange.sessions.get(peer)
+            if session is None or session.standing is not Standing.ACTIVE:
+                continue
+            is_running = True
+            is_needed = session.is_heard and (peer in exchange.awaited or session.channel.awaits_ack)
+            is_stuck = session.declaration is not None and not self._search.is_consistent
+            if (is_needed or is_stuck) and self._has_timed_out(peer, now):
+                self._request_retry()
+        self._timer_at = now + TIMER_INTERVAL_S if is_running else None
+
+    def _request_retry(self) -> None:
+        if self.report is None:
+            self._resources.counters["retry_count"] += 1
+            self.report = Retry(self.attempt.number)
+
+    def end(self) -> None:
+        """Return the search to the committed state, which may include this attempt's vote by now."""
+        if self._postponed is None:
+            self._search.end_attempt()
+        feed, committed = self._resources.feed, self._resources.committed
+        feed.set_document(committed.sharing.document)
+        for peer in self._exchange.sessions:
+            feed.restore_link(peer, committed)

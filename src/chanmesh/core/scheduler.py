@@ -1,0 +1,89 @@
+"""Chooses which requests share the next attempt, so that a hard or blocked change does not hold up the rest.
+
+Requests are fresh, deferred or blocked. Fresh ones run together. When an attempt outlasts its time slice
+while others wait, the initiators that caused the search are deferred. Deferred requests run together with
+a slice that doubles, then yield for several times as long, and run without limit while nobody waits.
+A blocked request waits for the offline operators that it needs, and is then tried alone.
+"""
+
+from collections.abc import Iterable
+
+from chanmesh.core.options import LeaderOptions
+from chanmesh.protocol.control import Request
+
+YIELD_FACTOR = 3.0
+SHORT_SLICE_S = 0.25
+"""The slice of deferred requests that start early, because nobody was waiting."""
+
+
+class Scheduler:
+    def __init__(self, options: LeaderOptions) -> None:
+        self._options = options
+        self.requests: dict[str, Request] = {}
+        self.fresh: dict[str, None] = {}
+        self.deferred: dict[str, None] = {}
+        self.blocked: dict[str, tuple[float, tuple[str, ...]]] = {}
+        """Operator to (time of its next try, operators that it waits for)."""
+        self.slice_s = options.slice_s
+        """The time slice of the last selection."""
+        self._deferred_slice_s = options.slice_s
+        self._deferred_at = 0.0
+
+    def add_request(self, operator: str, request: Request, is_fresh: bool) -> None:
+        """A request that is not fresh cannot change the last verdict, so it only accompanies others."""
+        self.remove_request(operator)
+        self.requests[operator] = request
+        if is_fresh:
+            self.fresh[operator] = None
+
+    def remove_request(self, operator: str) -> None:
+        for queue in (self.requests, self.fresh, self.deferred, self.blocked):
+            queue.pop(operator, None)
+
+    def requeue(self, operators: Iterable[str]) -> None:
+        """Return the initiators of an abandoned attempt to the queue."""
+        for operator in operators:
+            if operator in self.requests and operator not in self.deferred and operator not in self.blocked:
+                self.fresh[operator] = None
+
+    def defer(self, operators: Iterable[str], now: float, elapsed_s: float) -> None:
+        if not self.deferred:
+            self._deferred_slice_s = self._options.slice_s
+        if elapsed_s >= self._deferred_slice_s:
+            self._deferred_slice_s = min(2 * self._deferred_slice_s, self._options.max_slice_s)
+            self._deferred_at = now + YIELD_FACTOR * min(elapsed_s, self._deferred_slice_s)
+        for operator in operators:
+            if operator in self.requests and operator not in self.fresh:
+                self.blocked.pop(operator, None)
+                self.deferred[operator] = None
+
+    def block(self, operator: str, waiting_for: tuple[str, ...], retry_at: float) -> None:
+        if operator in self.requests and operator not in self.fresh:
+            self.deferred.pop(operator, None)
+            self.blocked[operator] = (retry_at, waiting_for)
+
+    def unblock(self, returned: str) -> None:
+        for operator, (_, waiting_for) in self.blocked.items():
+            if returned in waiting_for:
+                self.blocked[operator] = (0.0, waiting_for)
+
+    def get_next_retry(self) -> float | None:
+        return min((retry_at for retry_at, _ in self.blocked.values()), default=None)
+
+    def select(self, now: float) -> list[str]:
+        """Take the operators whose requests form the next attempt."""
+        options = self._options
+        self.slice_s = options.slice_s
+        for operator, (retry_at, _) in self.blocked.items():
+            if retry_at <= now:
+                del self.blocked[operator]
+                return [operator]
+        if self.deferred and (now >= self._deferred_at or not self.fresh):
+            self.slice_s = self._deferred_slice_s if now >= self._deferred_at else SHORT_SLICE_S
+            return list(self.deferred)
+        return self.take_fresh()
+
+    def take_fresh(self) -> list[str]:
+        selected, self.fresh = list(self.fresh), {}
+        self.slice_s = self._options.slice_s + 0.02 * len(selected)
+        return selected

@@ -1,0 +1,87 @@
+"""The votes of the open attempt, and the rule that decides it."""
+
+from chanmesh.core.ledger import AttemptRecord, Ledger
+from chanmesh.core.links import DIGEST_MODULUS
+from chanmesh.protocol.control import OpenAttempt, Request, Vote
+
+MAX_LISTED_CHANGES = 64
+"""Above this, agents are told that any neighbour may have changed, and ask each one that matters."""
+
+
+class Tally:
+    def __init__(self, record: AttemptRecord, ledger: Ledger, now: float) -> None:
+        self.record = record
+        self.opened_at = self.active_at = now
+        self.votes: dict[str, Vote] = {}
+        self.missing = set(record.requests) | set(record.others)
+        self.progress: dict[str, tuple[float, str | None]] = {}
+        """Each searching agent's last report: (time, cause)."""
+        self.listeners: dict[str, None] = dict.fromkeys(record.requests)
+        """The agents that are told when the attempt ends."""
+        self._ledger = ledger
+        self._others = set(record.others)
+        self._digest_sum = 0
+        self._solitary: dict[str, Vote] = {}
+        """The votes that verified some link without its other end."""
+        changed = (*record.requests, *record.removed)
+        is_listed = len(changed) <= MAX_LISTED_CHANGES
+        self.description = OpenAttempt(
+            record.attempt, record.kind != "change", changed if is_listed else None
+        )
+
+    def get_admission(self, operator: str) -> Request | None:
+        if operator in self._others:
+            return Request(self._ledger.get_record(operator).solved)
+        return self.record.requests.get(operator)
+
+    def excuse(self, operator: str) -> None:
+        """An initiator without a change has gone offline. The decision does not need its vote."""
+        if operator in self._others:
+            self.missing.discard(operator)
+
+    def is_stale(self, operator: str, vote: Vote) -> bool:
+        """Whether mail or a reset may have changed the voter's links without its knowledge."""
+        ledger = self._ledger
+        return vote.applied_epoch < max(ledger.get_record(operator).head_epoch, ledger.last_reset_epoch)
+
+    def is_valid(self, operator: str, vote: Vote) -> bool:
+        record, request = self._ledger.get_record(operator), self.record.requests.get(operator)
+        if vote.revision != (request.revision if request else record.solved):
+            return False
+        if not vote.vote_id:
+            is_unchanged = vote.revision == record.solved and not (request and request.is_rejoining)
+            return is_unchanged and not (any(vote.digest) or vote.bypassed or vote.skipped)
+        return all(map(self._has_solution, vote.bypassed)) and not any(map(self._has_solution, vote.skipped))
+
+    def _has_solution(self, operator: str) -> bool:
+        return self._ledger.get_record(operator).vote_epoch > 0 and operator not in self.record.removed
+
+    def add_vote(self, operator: str, vote: Vote) -> None:
+        previous = self.votes.get(operator)
+        if previous is not None:
+            if previous.order >= vote.order:
+                return
+            self._digest_sum -= int.from_bytes(previous.digest)
+            self._solitary.pop(operator, None)
+        self.votes[operator] = vote
+        self._digest_sum += int.from_bytes(vote.digest)
+        self.missing.discard(operator)
+        if vote.bypassed or vote.skipped:
+            self._solitary[operator] = vote
+
+    @property
+    def is_balanced(self) -> bool:
+        return not self.missing and self._digest_sum % DIGEST_MODULUS == 0
+
+    @property
+    def has_conflict(self) -> bool:
+        """Whether a vote relies on the committed state of an operator whose own vote changes that state."""
+        return any(
+            peer in self.votes and self.votes[peer].vote_id
+            for vote in self._solitary.values()
+            for peer in (*vote.bypassed, *vote.skipped)
+        )
+
+    def find_slow_initiators(self, since: float) -> list[str]:
+        causes = {cause for time, cause in self.progress.values() if time >= since}
+        return [operator for operator in self.record.requests if operator in causes]
