@@ -193,8 +193,8 @@ class Agent:
 
     def _describe_loss(self) -> str:
         return (
-            f"the store of {self.operator!r} lacks revision {self._committed.header.lost_revision}, which the "
-            "registry names: restore a newer backup, or replace the whole document"
+            f"the store of {self.operator!r} lacks revision {self._committed.header.lost_revision}, "
+            "which the registry names: restore a newer backup, or replace the whole document"
         )
 
     def get_status(self) -> AgentStatus:
