@@ -1,0 +1,24 @@
+"""One checker per promise. Each reads a `History` and shares no logic with the core or the search."""
+
+from chanmesh.simulator.checkers.availability import check_availability
+from chanmesh.simulator.checkers.completeness import check_completeness
+from chanmesh.simulator.checkers.durability import check_durability
+from chanmesh.simulator.checkers.linearizability import check_linearizability
+from chanmesh.simulator.checkers.refutation import check_refutations
+from chanmesh.simulator.checkers.retuning import check_retuning
+from chanmesh.simulator.checkers.validity import check_validity
+from chanmesh.simulator.history import History
+
+_EPOCH_CHECKERS = {"P1": check_validity, "P2": check_linearizability, "P3": check_refutations}
+_OTHER_CHECKERS = {
+    "P4": check_durability,
+    "P6": check_completeness,
+    "P8": check_availability,
+    "P9": check_retuning,
+}
+
+
+def check_history(history: History) -> list[str]:
+    """Return every violation, each prefixed with its promise."""
+    checkers = _OTHER_CHECKERS if history.is_forked else _EPOCH_CHECKERS | _OTHER_CHECKERS
+    return [f"{promise}: {violation}" for promise, check in checkers.items() for violation in check(history)]

@@ -1,0 +1,78 @@
+"""What one simulated run did and answered: the only input of the checkers."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from chanmesh.checkers.problem import JsonObject
+from chanmesh.model.result import Result
+
+
+class SavedRevision(NamedTuple):
+    number: int
+    document: JsonObject
+
+
+class Epoch(NamedTuple):
+    """A decision, as the registry committed it."""
+
+    number: int
+    lineage: int
+    time: float
+    is_solved: bool
+    covered: dict[str, SavedRevision]
+
+
+class Read(NamedTuple):
+    """A read of the latest epoch."""
+
+    started_at: float
+    ended_at: float
+    result: Result
+    acknowledged_revision: int
+    """The operator's last acknowledged revision when the read started, or 0 if its disk lost that."""
+
+
+class Restart(NamedTuple):
+    """An agent started on the disk that it had before."""
+
+    operator: str
+    time: float
+    acknowledged: SavedRevision
+    found: SavedRevision
+    """The store's newest revision."""
+    later: list[SavedRevision]
+    """The saves after `acknowledged`, whose acknowledgements the crash prevented."""
+
+
+class Snapshot(NamedTuple):
+    """The latest result of each running agent, with the newest revision that each had saved."""
+
+    results: dict[str, Result]
+    saved: dict[str, SavedRevision]
+
+
+class Probe(NamedTuple):
+    """One action on a settled cooperative, with the results before and after it."""
+
+    action: str
+    offline: str | None
+    before: Snapshot
+    after: Snapshot
+    may_retune: bool
+
+
+@dataclass(slots=True)
+class History:
+    epochs: list[Epoch] = field(default_factory=list)
+    results: dict[tuple[str, int], list[Result]] = field(default_factory=dict)
+    """(operator, epoch) to each distinct answer that the operator's agent gave for the epoch."""
+    reads: list[Read] = field(default_factory=list)
+    restarts: list[Restart] = field(default_factory=list)
+    settled: list[Snapshot] = field(default_factory=list)
+    """Taken with every agent up and connected, when the results were final or the timeout had passed."""
+    probes: list[Probe] = field(default_factory=list)
+    is_forked: bool = False
+    """The registry lost state and resumed before any member that knew better reached it.
+
+    No protocol can keep the promises about epoch numbers then. The checkers still require convergence.
+    """

@@ -1,0 +1,165 @@
+"""Builds a `History` from the events of a cluster. It is the one module that reads the stores' rows."""
+
+from collections.abc import Callable, Mapping
+
+from msgspec import msgpack
+
+from chanmesh.checkers.problem import JsonObject
+from chanmesh.core.io import AgentOutput, LeaderOutput
+from chanmesh.core.leader_status import EpochSummary
+from chanmesh.core.ledger import AttemptRecord, LedgerHeader
+from chanmesh.core.transaction import format_number
+from chanmesh.errors import EpochUnavailableError
+from chanmesh.model.result import Result
+from chanmesh.protocol.control import AgentMessage, LeaderMessage, MemberRecord, Revision, Sync
+from chanmesh.protocol.peer import PeerMessage
+from chanmesh.simulator.agent_driver import AgentDriver
+from chanmesh.simulator.history import Epoch, History, SavedRevision
+from chanmesh.simulator.network import COORDINATOR
+from chanmesh.simulator.observer import Observer
+from chanmesh.simulator.scheduler import Scheduler
+
+Trace = Callable[[str], None]
+
+
+def decode_message(sender: str, receiver: str, payload: bytes) -> PeerMessage | AgentMessage | LeaderMessage:
+    if sender == COORDINATOR:
+        return msgpack.decode(payload, type=LeaderMessage)
+    if receiver == COORDINATOR:
+        message: AgentMessage = msgpack.decode(payload, type=AgentMessage)
+        return message
+    return msgpack.decode(payload, type=PeerMessage)
+
+
+class Recorder(Observer):
+    def __init__(self, scheduler: Scheduler, trace: Trace | None = None) -> None:
+        self.history = History()
+        self.on_start: Callable[[AgentDriver], None] = lambda driver: None
+        self.on_epoch: Callable[[], None] = lambda: None
+        self._scheduler = scheduler
+        self._trace = trace
+        self._submitted: dict[tuple[str, int], JsonObject] = {}
+        self._revisions: dict[Revision, SavedRevision] = {}
+        self._applied_epochs: dict[str, int] = {}
+        self._header = LedgerHeader(0)
+        self._attempt: AttemptRecord | None = None
+        self._covered: dict[str, Revision] = {}
+        self._undetected_loss: LedgerHeader | None = None
+
+    def log(self, text: str) -> None:
+        if self._trace is not None:
+            self._trace(f"{self._scheduler.now:8.3f} {text}")
+
+    def record_submission(self, operator: str, revision: SavedRevision) -> None:
+        self._submitted[operator, revision.number] = revision.document
+
+    def record_result(self, result: Result) -> None:
+        answers = self.history.results.setdefault((result.operator, result.epoch), [])
+        if result not in answers:
+            self.log(f"{result}")
+            answers.append(result)
+
+    def read_past_epochs(self, driver: AgentDriver) -> None:
+        for epoch in self.history.epochs:
+            try:
+                self.record_result(driver.agent.get_result(epoch.number))
+            except EpochUnavailableError:
+                continue
+
+    def record_registry_loss(self, rows: Mapping[str, bytes], is_announced: bool) -> None:
+        """The registry went back to `rows`."""
+        header = msgpack.decode(rows["header"], type=LedgerHeader) if rows else LedgerHeader(0)
+        self._undetected_loss = None if is_announced else header
+        self._header = header
+        self._attempt = _decode_attempt(rows)
+        self._covered = {name: record.covered for name, record in _decode_records(rows).items()}
+
+    # Events
+
+    def on_agent_start(self, driver: AgentDriver) -> None:
+        self.log(f"{driver.operator} starts")
+        self._applied_epochs.pop(driver.operator, None)
+        self.on_start(driver)
+
+    def on_agent_step(self, driver: AgentDriver, output: AgentOutput) -> None:
+        operator = driver.operator
+        for key, data in output.writes.items():
+            table, _, name = key.partition("/")
+            if table == "revision" and data is not None:
+                revision = Revision(int(name), msgpack.decode(data))
+                self._revisions[revision] = SavedRevision(int(name), self._submitted[operator, int(name)])
+        if self._applied_epochs.get(operator) != driver.agent.applied_epoch:
+            self._applied_epochs[operator] = driver.agent.applied_epoch
+            self.read_past_epochs(driver)
+
+    def on_send(self, sender: str, receiver: str, payload: bytes) -> None:
+        if self._trace is not None:
+            message = decode_message(sender, receiver, payload)
+            self.log(f"{sender or 'leader'} -> {receiver or 'leader'}: {message}")
+
+    def on_leader_receive(self, sender: str, payload: bytes, holds_lease: bool) -> None:
+        restored = self._undetected_loss
+        if restored is not None and holds_lease:
+            message = decode_message(sender, COORDINATOR, payload)
+            if isinstance(message, Sync) and (
+                message.applied_epoch > restored.epoch
+                or (message.lineage == restored.lineage and message.highest_attempt > restored.last_attempt)
+            ):
+                self._undetected_loss = None
+
+    def on_leader_step(self, output: LeaderOutput, holds_lease: bool) -> None:
+        if (
+            self._undetected_loss is not None
+            and holds_lease
+            and (output.messages or "attempt" in output.writes)
+        ):
+            self.log("the registry resumes without evidence of its loss")
+            self.history.is_forked, self._undetected_loss = True, None
+
+    def on_registry_write(self, rows: Mapping[str, bytes]) -> None:
+        header = msgpack.decode(rows["header"], type=LedgerHeader)
+        if header.lineage != self._header.lineage:
+            self.log(f"lineage {header.lineage} starts after epoch {header.base_epoch}")
+            self._header, self._covered = LedgerHeader(header.lineage, epoch=header.base_epoch), {}
+        for number in range(self._header.epoch + 1, header.epoch + 1):
+            self._record_epoch(number, header, rows)
+        self._header, attempt = header, _decode_attempt(rows)
+        if attempt != self._attempt:
+            self.log(f"open attempt: {attempt}")
+            self._attempt = attempt
+
+    def _record_epoch(self, number: int, header: LedgerHeader, rows: Mapping[str, bytes]) -> None:
+        """One transaction can decide several epochs, so `rows` may be ahead of epoch `number`."""
+        records = _decode_records(rows)
+        for operator, record in records.items():
+            for epoch, revision in ((record.vote_epoch, record.solved), *record.refuted):
+                if epoch == number:
+                    self._covered[operator] = revision
+        for operator in msgpack.decode(rows.get(f"reset/{format_number(number)}", b"\x90")):
+            if operator not in records:
+                self._covered.pop(operator, None)
+        is_solved = (
+            msgpack.decode(rows[f"epoch/{format_number(number)}"], type=EpochSummary).verdict == "solved"
+        )
+        removed = self._attempt.removed if self._attempt and not is_solved else ()
+        covered = {
+            operator: self._revisions[revision]
+            for operator, revision in self._covered.items()
+            if revision.number and operator not in removed
+        }
+        self.history.epochs.append(Epoch(number, header.lineage, self._scheduler.now, is_solved, covered))
+        numbers = {operator: revision.number for operator, revision in covered.items()}
+        self.log(f"epoch {number} is {'solved' if is_solved else 'unsatisfiable'} and covers {numbers}")
+        self.on_epoch()
+
+
+def _decode_attempt(rows: Mapping[str, bytes]) -> AttemptRecord | None:
+    return msgpack.decode(rows["attempt"], type=AttemptRecord) if "attempt" in rows else None
+
+
+def _decode_records(rows: Mapping[str, bytes]) -> dict[str, MemberRecord]:
+    return {
+        key.removeprefix("member/"): msgpack.decode(data, type=MemberRecord)
+        for key, data in rows.items()
+        if key.startswith("member/")
+    }
