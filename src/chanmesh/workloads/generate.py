@@ -3,11 +3,12 @@
 from collections.abc import Callable
 from functools import partial
 from random import Random
-from typing import NamedTuple
 
 from chanmesh.errors import InputError
 from chanmesh.model.document import Document
-from chanmesh.workloads.network import PlantedNetwork, Solution
+from chanmesh.workloads.duplex import generate_duplex
+from chanmesh.workloads.geographic import generate_geographic
+from chanmesh.workloads.network import PlantedNetwork, Workload
 from chanmesh.workloads.scale_free import Level, generate_scale_free
 
 MIN_OPERATOR_COUNT = 2
@@ -18,13 +19,10 @@ SCENARIO_KINDS: dict[str, Callable[[int, Random], PlantedNetwork]] = {
     "medium": partial(generate_scale_free, Level(16, (6, 12), 3)),
     "tight": partial(generate_scale_free, Level(16, (2, 8), 4)),
     "very-tight": partial(generate_scale_free, Level(8, (6, 8), 3)),
+    "small-operators": partial(generate_scale_free, Level(6, (3, 4), 1, cell_scale=0.45)),
+    "duplex": generate_duplex,
+    "geographic": generate_geographic,
 }
-
-
-class Workload(NamedTuple):
-    documents: list[Document]
-    solution: Solution
-    """The planted solution. Change streams need it to stay satisfiable; no solver may read it."""
 
 
 def generate_workload(kind: str, operator_count: int, seed: int) -> Workload:

@@ -1,7 +1,9 @@
 """A whole network under construction, with cells numbered globally, and its conversion to documents."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
+from itertools import chain
 from random import Random
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -14,12 +16,24 @@ MAX_CELL_COUNT = 50
 Solution = dict[str, dict[str, int]]
 """Operator to cell to channel."""
 
-ProgressCallback = Callable[[str], None]
-"""Receives the name of the stage that starts."""
+
+class Workload(NamedTuple):
+    documents: list[Document]
+    solution: Solution
+    """The planted solution. Change streams need it to stay satisfiable; no solver may read it."""
+
+    def rank_operators(self) -> list[Document]:
+        """Return the documents by descending neighbour count."""
+        return sorted(self.documents, key=lambda document: -len(list_neighbours(document)))
+
+    def list_channels(self) -> list[int]:
+        domains = (cell.channels for document in self.documents for cell in document.cells.values())
+        return sorted(set(chain.from_iterable(domains)))
 
 
-def ignore_progress(stage: str) -> None:
-    """The default `ProgressCallback`."""
+def list_neighbours(document: Document) -> list[str]:
+    """Return the operators in `shared_with` lists, which in a generated document are all its neighbours."""
+    return list(dict.fromkeys(chain.from_iterable(cell.shared_with for cell in document.cells.values())))
 
 
 class Network:

@@ -1,7 +1,7 @@
 """Planted networks of separation constraints on a Chung-Lu graph with weights (rank + 3) ** -0.85."""
 
-from collections.abc import Callable
-from itertools import accumulate
+from collections.abc import Callable, Sequence
+from itertools import accumulate, product
 from random import Random
 from typing import NamedTuple
 
@@ -9,6 +9,7 @@ from chanmesh.model.rules import Separation
 from chanmesh.workloads.network import MAX_CELL_COUNT, PlantedNetwork
 
 CONSTRAINTS_PER_OPERATOR = 7.5
+CELL_SCALE = 1.33
 HUB_COUNT = 10
 REPEAT_PROBABILITY = 0.4
 """How often a constraint between two non-hubs goes to the smaller operator's previous neighbour instead.
@@ -21,7 +22,7 @@ class Level(NamedTuple):
     channel_count: int
     domain_sizes: tuple[int, int]
     max_distance: int
-    cell_scale: float = 1.3
+    cell_scale: float = CELL_SCALE
     """An operator has about cell_scale * sqrt(its expected constraint count) cells."""
 
 
@@ -37,9 +38,15 @@ def draw_cell_counts(operator_count: int, cell_scale: float, random: Random) -> 
 
 
 def connect_operators(
-    network: PlantedNetwork, constraint_count: int, try_constraint: Callable[[int, int], bool]
+    network: PlantedNetwork,
+    constraint_count: int,
+    try_constraint: Callable[[int, int], bool],
+    non_hub_probability: float = 1.0,
 ) -> None:
-    """Draw cell pairs of different operators until `try_constraint` accepted `constraint_count` of them."""
+    """Draw cell pairs of different operators until `try_constraint` accepted `constraint_count` of them.
+
+    A pair without a hub is kept with `non_hub_probability`, so that a smaller count leaves the hubs large.
+    """
     random = network.random
     operators = range(len(network.operator_cells))
     cumulative_weights = list(accumulate(compute_weights(len(operators))))
@@ -53,6 +60,8 @@ def connect_operators(
         if large == small:
             continue
         if large >= HUB_COUNT:
+            if random.random() >= non_hub_probability:
+                continue
             if random.random() < REPEAT_PROBABILITY:
                 large = previous_neighbours.get(small, large)
             previous_neighbours[small] = large
@@ -63,24 +72,42 @@ def connect_operators(
                 break
 
 
-def generate_scale_free(level: Level, operator_count: int, random: Random) -> PlantedNetwork:
-    network = PlantedNetwork(operator_count, random)
-    band = range(1, level.channel_count + 1)
-    templates = [Separation((), distance) for distance in range(1, level.max_distance + 1)]
+class SeparationSampler:
+    """Adds separations that the planted solution satisfies, with distances uniform in 1 to `max_distance`.
 
-    def try_separation(first: int, second: int) -> bool:
-        template = random.choice(templates)
+    Large distances are rejected more often, so each is drawn in inverse proportion to its acceptance rate.
+    """
+
+    def __init__(self, network: PlantedNetwork, band: Sequence[int], max_distance: int) -> None:
+        self._network = network
+        self._templates = [Separation((), distance) for distance in range(1, max_distance + 1)]
+        self._cumulative_weights = list(
+            accumulate(1 / sum(map(template.holds, product(band, band))) for template in self._templates)
+        )
+
+    def try_pair(self, first: int, second: int) -> bool:
+        network = self._network
+        (template,) = network.random.choices(self._templates, cum_weights=self._cumulative_weights)
         is_satisfied = network.get_gap(first, second) >= template.distance
         if is_satisfied:
             network.add_relation((first, second), template)
         return is_satisfied
 
+    def add_rules(self, cells: list[int]) -> None:
+        """Add up to two rules per cell among `cells`."""
+        choose_cells = self._network.random.choices
+        for first, second in dict.fromkeys(tuple(sorted(choose_cells(cells, k=2))) for _ in 2 * cells):
+            self.try_pair(first, second)
+
+
+def generate_scale_free(level: Level, operator_count: int, random: Random) -> PlantedNetwork:
+    network = PlantedNetwork(operator_count, random)
+    band = range(1, level.channel_count + 1)
+    separations = SeparationSampler(network, band, level.max_distance)
     for operator, cell_count in enumerate(draw_cell_counts(operator_count, level.cell_scale, random)):
-        cells = [
-            network.plant_cell(operator, band, random.randint(*level.domain_sizes)) for _ in range(cell_count)
-        ]
-        pairs = {tuple(sorted(random.choices(cells, k=2))): None for _ in range(2 * cell_count)}
-        for first, second in pairs:
-            try_separation(first, second)
-    connect_operators(network, round(CONSTRAINTS_PER_OPERATOR * operator_count), try_separation)
+        for _ in range(cell_count):
+            network.plant_cell(operator, band, random.randint(*level.domain_sizes))
+        separations.add_rules(network.operator_cells[operator])
+    constraint_count = round(CONSTRAINTS_PER_OPERATOR * operator_count)
+    connect_operators(network, constraint_count, separations.try_pair)
     return network
