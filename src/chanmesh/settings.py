@@ -12,6 +12,7 @@ from typing import Any
 
 import click
 
+from chanmesh.cli.defaults import DEFAULT_DATA_DIRECTORY
 from chanmesh.errors import InputError
 from chanmesh.logs import LOG_FORMATS, LOG_LEVELS, configure_logging
 from chanmesh.net.conditions import NetworkConditions
@@ -83,6 +84,15 @@ add_config_option = add_setting(
     expose_value=False,
     callback=_load_config_file,
     help="TOML file whose keys are these options' names. Paths are relative to the file.",
+)
+
+
+add_data_directory_option = add_setting(
+    "--data-dir",
+    "data_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    default=DEFAULT_DATA_DIRECTORY,
+    help="The operator's key, API token and store.",
 )
 
 

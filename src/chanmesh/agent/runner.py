@@ -63,7 +63,7 @@ class AgentRunner:
     def __init__(self, operator: str, store: Store, runtime: Runtime) -> None:
         self.operator = operator
         self.core: Agent | None = None
-        """None while the store cannot be read, and after `close`."""
+        """None before the first step, between a failure and the restart, and after `close`."""
         self.inbox: deque[tuple[str, bytes]] = deque()
         self._inbox_bytes = 0
         self._store = store
@@ -78,9 +78,8 @@ class AgentRunner:
         self._progress_waiters: set[asyncio.Future[None]] = set()
         self._follower_count = self._failure_count = 0
         self._resume_at = 0.0
-        self._error = ChanmeshError("the agent is stopping")
+        self._error = ChanmeshError(f"the agent of {operator!r} is starting")
         self._retired_counters: Counter[str] = Counter()
-        self.core = Agent(operator, store, options=runtime.options)
         self.request_step()
 
     @property
@@ -154,6 +153,8 @@ class AgentRunner:
 
     async def close(self) -> None:
         """Refuse what was not yet stepped, finish the commit in flight, and close the store."""
+        if self._is_closed:
+            return
         self._is_closed = True
         self._retire_core(ChanmeshError(f"the agent of {self.operator!r} is stopping"))
         if self._commit is not None:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 
+from chanmesh.agent.api.backend import Idempotency
 from chanmesh.agent.runner import AgentRunner
 from chanmesh.core.agent import Agent
 from chanmesh.errors import EpochUnavailableError, InputError, RevisionMismatchError, UndecidedError
@@ -14,9 +15,6 @@ from chanmesh.model.result import AgentStatus, Result
 
 READ_TIMEOUT_S = 10.0
 """How long a read that is no long poll waits for the registry. It covers a change of leader."""
-
-Idempotency = tuple[str, bytes]
-"""(key, fingerprint of the request)."""
 
 
 class AgentService:

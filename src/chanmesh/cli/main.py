@@ -9,6 +9,23 @@ from chanmesh.errors import ChanmeshError
 COMMANDS = {
     # Operators
     "agent": "agent:agent_command",
+    "validate": "operator.documents:validate_command",
+    "apply": "operator.documents:apply_command",
+    "patch": "operator.documents:patch_command",
+    "add": "operator.entries:add_command",
+    "remove": "operator.entries:remove_command",
+    "share": "operator.entries:share_command",
+    "unshare": "operator.entries:unshare_command",
+    "accept": "operator.entries:accept_command",
+    "get": "operator.assignments:get_command",
+    "watch": "operator.assignments:watch_command",
+    "diff": "operator.assignments:diff_command",
+    "export": "operator.assignments:export_command",
+    "status": "operator.inspection:status_command",
+    "explain": "operator.inspection:explain_command",
+    "page": "operator.inspection:page_command",
+    "backup": "agent:backup_command",
+    "restore": "agent:restore_command",
     # The cooperative
     "coordinator": "coordinator:coordinator_command",
     # Test clusters

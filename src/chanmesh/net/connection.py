@@ -9,6 +9,7 @@ import asyncio
 import logging
 import ssl
 import struct
+import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -24,7 +25,9 @@ PREFACE = b"chanmesh/%d" % PROTOCOL_VERSION
 _HEADER = struct.Struct(">I")
 _PING, _PONG = 0xFFFFFFFF, 0xFFFFFFFE
 _TLS_RECORD_BYTES = 16384
-_MAX_UNREAD_FRAMES = 4096
+_MAX_UNREAD_FRAMES = 65536
+_HANDSHAKE_SLICE_S = 0.01
+_UNCONNECTED = asyncio.Transport()
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -95,13 +98,18 @@ class FrameDecoder:
 
 
 class _Monitor:
-    """One timer for all connections of an event loop."""
+    """One heartbeat timer and one handshake queue for all connections of an event loop.
+
+    A handshake costs milliseconds of CPU time. Thousands at once, as after a hub's restart, would stall
+    the event loop for seconds, so they run in time slices, and those that have begun finish first.
+    """
 
     _instances: ClassVar[dict[asyncio.AbstractEventLoop, "_Monitor"]] = {}
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
         self.connections: set[Connection] = set()
+        self._handshakes: deque[Connection] = deque()
         loop.call_later(1, self._check_connections)
 
     @classmethod
@@ -109,6 +117,19 @@ class _Monitor:
         if loop not in cls._instances:
             cls._instances[loop] = cls(loop)
         return cls._instances[loop]
+
+    def queue_handshake(self, connection: "Connection", is_started: bool) -> None:
+        if not self._handshakes:
+            self._loop.call_soon(self._run_handshakes)
+        (self._handshakes.appendleft if is_started else self._handshakes.append)(connection)
+
+    def _run_handshakes(self) -> None:
+        deadline = time.monotonic() + _HANDSHAKE_SLICE_S
+        while self._handshakes:
+            if time.monotonic() > deadline:
+                self._loop.call_soon(self._run_handshakes)
+                return
+            self._handshakes.popleft().resume_handshake()
 
     def _check_connections(self) -> None:
         for connection in list(self.connections):
@@ -139,6 +160,7 @@ class Connection(asyncio.Protocol):
         self.on_drain: Callable[[], None] | None = None
         """Called when the buffer has room again after `send` dropped a frame."""
         self._loop = asyncio.get_running_loop()
+        self._transport = _UNCONNECTED
         self._options = options
         self._on_established = on_established
         self._close_callbacks = [on_close]
@@ -146,6 +168,7 @@ class Connection(asyncio.Protocol):
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, is_server, server_hostname)
         self._is_handshaking = True
+        self._has_started_handshake = not is_server
         self._decoder = FrameDecoder(options.max_frame_bytes)
         self._unread: deque[bytes] | None = deque()
         self._waiter: asyncio.Future[None] | None = None
@@ -208,7 +231,9 @@ class Connection(asyncio.Protocol):
 
     def close(self, reason: str = "closed locally") -> None:
         """Hand queued frames to the socket and close it. What the socket cannot take at once is lost."""
-        if self.close_reason is None:
+        if self._transport is _UNCONNECTED:
+            self.close_reason = reason
+        elif self.close_reason is None:
             self.flush()
             self.close_reason = reason
             if self._transport.get_write_buffer_size():
@@ -216,13 +241,12 @@ class Connection(asyncio.Protocol):
             else:
                 self._transport.close()
 
-    def pause_reading(self) -> None:
+    def set_options(self, options: ConnectionOptions) -> None:
+        """Change the limits and timeouts, for example after the peer has authenticated."""
+        self._options = options
+        self._decoder.max_frame_bytes = options.max_frame_bytes
         if self.close_reason is None:
-            self._transport.pause_reading()
-
-    def resume_reading(self) -> None:
-        if self.close_reason is None:
-            self._transport.resume_reading()
+            self._transport.set_write_buffer_limits(high=options.max_buffer_bytes)
 
     def check_liveness(self) -> None:
         """Advance the heartbeat by one tick."""
@@ -246,11 +270,27 @@ class Connection(asyncio.Protocol):
         self.peer_host = (transport.get_extra_info("peername") or ("",))[0]
         self._monitor = _Monitor.get_instance(self._loop)
         self._monitor.connections.add(self)
-        self.data_received(b"")
+        if self.is_closed:
+            transport.close()
+        elif not self._tls.server_side:
+            self.process_input()
 
     def data_received(self, data: bytes) -> None:
+        self._incoming.write(data)
+        if self._is_handshaking:
+            self._transport.pause_reading()
+            self._monitor.queue_handshake(self, is_started=self._has_started_handshake)
+            self._has_started_handshake = True
+        else:
+            self.process_input()
+
+    def resume_handshake(self) -> None:
+        if self.close_reason is None and not self._transport.is_closing():
+            self._transport.resume_reading()
+            self.process_input()
+
+    def process_input(self) -> None:
         incoming = self._incoming
-        incoming.write(data)
         try:
             if self._is_handshaking and not self._continue_handshake():
                 return
@@ -412,8 +452,7 @@ class Listener:
         if self._server is not None:
             self._server.close()
         for connection in list(self.connections):
-            if hasattr(connection, "_transport"):
-                connection.close()
+            connection.close()
 
     def _create_protocol(self) -> asyncio.Protocol:
         if len(self.connections) >= self._max_connections:

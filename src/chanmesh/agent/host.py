@@ -1,0 +1,210 @@
+"""A host process: the agents of one or many operators, with their mesh, coordinator session and HTTP API."""
+
+import asyncio
+import contextlib
+import logging
+import os
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+from aiohttp import web
+
+from chanmesh.agent.api import create_application
+from chanmesh.agent.directory import Endpoints, OperatorDirectory, find_operator_directories
+from chanmesh.agent.runner import AgentRunner, Runtime
+from chanmesh.agent.scheduler import Scheduler
+from chanmesh.agent.service import AgentService
+from chanmesh.agent.store import Store
+from chanmesh.coordinator.client import ControlClient
+from chanmesh.coordinator.wire import DirectoryEntry
+from chanmesh.core.options import AgentOptions
+from chanmesh.errors import ChanmeshError
+from chanmesh.net import pki
+from chanmesh.net.conditions import DelayQueue, NetworkConditions
+from chanmesh.net.connection import format_address, parse_address
+from chanmesh.net.mesh import Mesh
+from chanmesh.net.peer_host import MeshOptions
+from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
+
+logger = logging.getLogger(__name__)
+
+COMMIT_THREAD_COUNT = 4
+
+_LOOPBACK_HOSTS = {"0.0.0.0": "127.0.0.1", "::": "::1"}
+
+
+@dataclass(frozen=True, slots=True)
+class HostSettings:
+    data_directory: Path
+    """One operator's directory, or the parent of many."""
+    listen: str = "127.0.0.1:0"
+    advertise: str | None = None
+    api_listen: str = "127.0.0.1:0"
+    coordinators: tuple[str, ...] = ()
+    """In order of preference. If empty, the addresses in the data directory."""
+    conditions: NetworkConditions = field(default_factory=NetworkConditions)
+    agent: AgentOptions = field(default_factory=AgentOptions)
+    mesh: MeshOptions = field(default_factory=MeshOptions)
+
+
+class Host:
+    """Connects the runners to the mesh and to the coordinator. Use it as an asynchronous context manager."""
+
+    def __init__(self, settings: HostSettings) -> None:
+        self.runners: dict[str, AgentRunner] = {}
+        self.services: dict[str, AgentService] = {}
+        self._settings = settings
+        self._resources = contextlib.AsyncExitStack()
+
+    async def __aenter__(self) -> "Host":
+        try:
+            await self._start()
+        except BaseException:
+            await self._resources.aclose()
+            raise
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self._resources.aclose()
+
+    def get_metrics(self) -> dict[str, float]:
+        """Return totals over the process. Names that end in `_count` or `_seconds` are counters."""
+        totals: Counter[str] = self._mesh.get_metrics()
+        totals.update(self._runtime.metrics)
+        for runner in self.runners.values():
+            totals.update(runner.counters)
+        totals["agents"] = len(self.runners)
+        totals["ready_agents"] = sum(service.is_ready for service in self.services.values())
+        totals["refused_agents"] = len(self._control.rejections)
+        totals["inbox_messages"] = sum(len(runner.inbox) for runner in self.runners.values())
+        totals["run_queue_jobs"] = self._runtime.scheduler.queue_length
+        return {
+            name.replace("_microseconds", "_seconds"): total / 1e6
+            if name.endswith("_microseconds")
+            else total
+            for name, total in totals.items()
+        }
+
+    # runner.Transport
+
+    def send_peer(self, sender: str, receiver: str, payload: bytes) -> None:
+        self._mesh.send(sender, receiver, payload)
+
+    def send_control(self, operator: str, message: AgentMessage) -> None:
+        self._to_leader.push(operator, (operator, message))
+
+    def watch_peers(self, operator: str, peers: Iterable[str]) -> None:
+        self._mesh.watch(operator, peers)
+
+    # mesh.MeshListener
+
+    def on_peer_message(self, sender: str, receiver: str, payload: bytes) -> None:
+        runner = self.runners.get(receiver)
+        if runner is None:
+            self._runtime.metrics["misrouted_message_count"] += 1
+        else:
+            runner.receive_peer(sender, payload)
+
+    def on_presence_changed(self, operator: str, peer: str, presence: Presence) -> None:
+        self.runners[operator].set_presence(peer, presence)
+
+    def on_peer_reconnected(self, operator: str, peer: str) -> None:
+        self.runners[operator].on_peer_reconnected(peer)
+
+    # client.ControlListener
+
+    def on_session_opened(self, operator: str) -> None:
+        self._from_leader.push(operator, self.runners[operator].on_control_connected)
+
+    def on_session_lost(self, operator: str) -> None:
+        self._from_leader.push(operator, self.runners[operator].on_control_lost)
+
+    def on_leader_message(self, operator: str, message: LeaderMessage) -> None:
+        self._from_leader.push(operator, partial(self.runners[operator].receive_control, message))
+
+    def on_directory_changed(self, changes: dict[str, DirectoryEntry]) -> None:
+        for peer, entry in changes.items():
+            self._mesh.update_entry(peer, entry.address, entry.host_id, entry.presence)
+
+    def on_identity_changed(self) -> None:
+        self._mesh.reconnect_all()
+
+    async def _start(self) -> None:
+        settings, resources = self._settings, self._resources
+        directories = find_operator_directories(settings.data_directory)
+        credentials = [pki.Credentials.load(directory.path) for directory in directories]
+        self._control = control = ControlClient(credentials, self, settings.conditions, settings.coordinators)
+        self._to_leader: DelayQueue[tuple[str, AgentMessage]] = DelayQueue(
+            settings.conditions, lambda item: control.send(*item)
+        )
+        self._from_leader: DelayQueue[Callable[[], None]] = DelayQueue(
+            settings.conditions, lambda notify: notify()
+        )
+        executor = resources.enter_context(ThreadPoolExecutor(COMMIT_THREAD_COUNT, "commit"))
+        self._runtime = Runtime(self, Scheduler(), executor, settings.agent)
+        self._mesh = Mesh(control.identity, self, control.watch, settings.conditions, settings.mesh)
+        resources.callback(self._mesh.close)
+        resources.push_async_callback(self._close_runners)
+        await self._start_runners(credentials)
+        with _translate_bind_errors(settings.listen):
+            peer_address = await self._mesh.listen(settings.listen)
+        api_address = await self._start_api()
+        self.endpoints = Endpoints(api_address, settings.advertise or peer_address, os.getpid())
+        for directory in {OperatorDirectory(settings.data_directory), *directories}:
+            try:
+                directory.write_endpoints(self.endpoints)
+            except OSError as error:
+                logger.error("cannot write the endpoints file", extra={"error": str(error)})
+        control.start(self.endpoints.peer_address)
+        resources.push_async_callback(control.close)
+        # Closing the runners first ends long polls, which the API's shutdown would wait for.
+        resources.push_async_callback(self._close_runners)
+
+    async def _start_runners(self, credentials: list[pki.Credentials]) -> None:
+        """Every store that opened gets a runner, which closes it if another one failed."""
+        loop = asyncio.get_running_loop()
+        openings = [loop.run_in_executor(self._runtime.commit_executor, _open_files, c) for c in credentials]
+        results = await asyncio.gather(*openings, return_exceptions=True)
+        errors = [result for result in results if isinstance(result, BaseException)]
+        for entry, result in zip(credentials, results, strict=True):
+            if not isinstance(result, BaseException):
+                store, token = result
+                runner = self.runners[entry.operator] = AgentRunner(entry.operator, store, self._runtime)
+                self.services[entry.operator] = AgentService(runner, token)
+        if errors:
+            raise errors[0]
+
+    async def _close_runners(self) -> None:
+        await asyncio.gather(*(runner.close() for runner in self.runners.values()))
+
+    async def _start_api(self) -> str:
+        application = create_application(self.services, self.get_metrics)
+        runner = web.AppRunner(application, access_log=None, handler_cancellation=True, shutdown_timeout=2)
+        await runner.setup()
+        self._resources.push_async_callback(runner.cleanup)
+        host, port = parse_address(self._settings.api_listen)
+        with _translate_bind_errors(self._settings.api_listen):
+            await web.TCPSite(runner, host, port, backlog=4096).start()
+        return format_address(_LOOPBACK_HOSTS.get(host, host), runner.addresses[0][1])
+
+
+def _open_files(credentials: pki.Credentials) -> tuple[Store, str]:
+    directory = OperatorDirectory(credentials.directory)
+    try:
+        directory.path.chmod(0o700)
+        token = directory.create_token()
+    except OSError as error:
+        raise ChanmeshError(f"{directory.path}: {error}") from error
+    return Store(directory.store_path, credentials.operator), token
+
+
+@contextlib.contextmanager
+def _translate_bind_errors(address: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise ChanmeshError(f"cannot listen on {address}: {error.strerror}") from error

@@ -1,0 +1,122 @@
+"""`chanmesh agent`, `backup` and `restore`."""
+
+import asyncio
+import gc
+import logging
+import resource
+import signal
+from pathlib import Path
+
+import click
+import uvloop
+
+from chanmesh.agent.backup import create_backup, restore_backup
+from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.agent.host import Host, HostSettings
+from chanmesh.core.options import AgentOptions
+from chanmesh.net.conditions import NetworkConditions
+from chanmesh.search.options import SearchOptions
+from chanmesh.settings import (
+    ADDRESS,
+    add_conditions_options,
+    add_config_option,
+    add_data_directory_option,
+    add_logging_options,
+    add_setting,
+)
+
+logger = logging.getLogger(__name__)
+
+
+@click.command("agent")
+@add_config_option
+@add_data_directory_option
+@add_setting("--listen", type=ADDRESS, default="0.0.0.0:7401", help="Where other operators' agents connect.")
+@add_setting(
+    "--advertise",
+    type=ADDRESS,
+    help="The address that other agents dial, if it differs from --listen, as behind NAT.",
+)
+@add_setting(
+    "--api-listen",
+    type=ADDRESS,
+    default="127.0.0.1:7400",
+    help="The HTTP API and web page. It has no TLS, so keep it on loopback or a private network.",
+)
+@add_setting(
+    "--coordinator",
+    "coordinators",
+    type=ADDRESS,
+    multiple=True,
+    help="A coordinator replica, in order of preference. Overrides the addresses saved at enrolment.",
+)
+@add_setting(
+    "--search",
+    type=click.Choice(["default", "textbook"]),
+    default="default",
+    help="textbook is the slow benchmark baseline.",
+)
+@add_logging_options
+@add_conditions_options
+def agent_command(
+    data_directory: Path,
+    listen: str,
+    advertise: str | None,
+    api_listen: str,
+    coordinators: tuple[str, ...],
+    search: str,
+    conditions: NetworkConditions,
+) -> None:
+    """Run an operator's agent until SIGTERM or Ctrl-C.
+
+    If the data directory is the parent of several operators' directories, one process runs them all.
+    """
+    options = AgentOptions(search=SearchOptions.textbook() if search == "textbook" else SearchOptions())
+    settings = HostSettings(data_directory, listen, advertise, api_listen, coordinators, conditions, options)
+    _raise_descriptor_limit()
+    uvloop.run(_run_host(settings))
+
+
+def _raise_descriptor_limit() -> None:
+    """An agent holds four descriptors, and a hub one more per neighbour."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = 65_536 if hard_limit == resource.RLIM_INFINITY else hard_limit
+    if 0 < soft_limit < limit:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
+
+
+async def _run_host(settings: HostSettings) -> None:
+    is_stopping = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, is_stopping.set)
+    async with Host(settings) as host:
+        gc.freeze()
+        fields = {"api": f"http://{host.endpoints.api_address}", "peer_address": host.endpoints.peer_address}
+        logger.info("agent started", extra={**fields, "operator_count": len(host.runners)})
+        await is_stopping.wait()
+    logger.info("agent stopped")
+
+
+@click.command("backup")
+@click.argument("backup_path", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
+@add_data_directory_option
+def backup_command(backup_path: Path, data_directory: Path) -> None:
+    """Save the operator's store and credentials to FILE. The agent may be running.
+
+    FILE holds the private key and the private document, and only its owner can read it.
+    """
+    operator = create_backup(OperatorDirectory(data_directory), backup_path)
+    click.echo(f"Backed up {operator} to {backup_path}.")
+
+
+@click.command("restore")
+@click.argument("backup_path", metavar="FILE", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@add_data_directory_option
+@click.option("--force", is_flag=True, help="Replace an existing store, with the revisions that it holds.")
+def restore_command(backup_path: Path, data_directory: Path, force: bool) -> None:
+    """Restore an operator's data directory from FILE. The agent must be stopped.
+
+    At its next start the agent catches up, and `chanmesh status` names any revisions that FILE lacks.
+    """
+    operator = restore_backup(backup_path, OperatorDirectory(data_directory), force)
+    click.echo(f"Restored {operator} into {data_directory}. Start `chanmesh agent` to catch up.")

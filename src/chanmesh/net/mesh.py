@@ -1,0 +1,306 @@
+"""Carries encoded messages between operators' agents, over one TLS connection per pair of hosts.
+
+The directory maps each operator to the one host that proved to hold its key. A message is sent only to
+that host, and is accepted only from it, also between co-hosted agents. A revoked operator has no host.
+Messages may be lost. `MeshListener.on_peer_reconnected` follows whenever the mesh knows of a possible loss.
+"""
+
+import asyncio
+import logging
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+from typing import Annotated, NamedTuple, Protocol
+
+import msgspec
+
+from chanmesh import limits
+from chanmesh.net import pki
+from chanmesh.net.conditions import DelayQueue, NetworkConditions
+from chanmesh.net.connection import Connection, Listener
+from chanmesh.net.peer_host import MeshOptions, PeerHost, PeerHostEnvironment, get_host_id
+from chanmesh.protocol.control import Presence
+
+logger = logging.getLogger(__name__)
+
+_Name = Annotated[str, msgspec.Meta(max_length=limits.MAX_OPERATOR_NAME_LENGTH)]
+Envelope = tuple[str, str, bytes]
+"""(sender, receiver, payload)."""
+
+_encode_envelope = msgspec.msgpack.Encoder().encode
+_decode_envelope = msgspec.msgpack.Decoder(tuple[_Name, _Name, bytes]).decode
+
+_ENVELOPE_OVERHEAD_BYTES = 512
+_MAX_HELD_BYTES = 4 * limits.MAX_PEER_BUFFER_BYTES
+
+
+class MeshListener(Protocol):
+    def on_peer_message(self, sender: str, receiver: str, payload: bytes) -> None: ...
+
+    def on_presence_changed(self, operator: str, peer: str, presence: Presence) -> None: ...
+
+    def on_peer_reconnected(self, operator: str, peer: str) -> None: ...
+
+
+class _HeldMessage(NamedTuple):
+    """A message that waits for the directory's entry of its sender or its receiver."""
+
+    envelope: Envelope
+    source: PeerHost | None
+    """None if a local agent sent it."""
+    sweep_index: int
+
+
+class Mesh:
+    """`watch_directory` asks for operators' entries. The owner passes each answer to `update_entry`."""
+
+    def __init__(
+        self,
+        identity: pki.HostIdentity,
+        listener: MeshListener,
+        watch_directory: Callable[[list[str]], None],
+        conditions: NetworkConditions,
+        options: MeshOptions,
+    ) -> None:
+        self._identity = identity
+        self._listener = listener
+        self._watch_directory = watch_directory
+        self._options = options
+        self._environment = PeerHostEnvironment(
+            identity,
+            conditions,
+            options,
+            self._handle_frame,
+            self._report_recovery,
+            self._report_reachability,
+        )
+        self._metrics = self._environment.metrics
+        self._server = Listener(
+            identity.server_context, self._accept_connection, options.connection, options.max_connections
+        )
+        self._arrivals = DelayQueue(conditions, self._deliver)
+        self._hosts: dict[bytes, PeerHost] = {}
+        self._entries: dict[str, tuple[bytes, Presence]] = {}
+        self._routes: dict[str, PeerHost] = {}
+        """The host of each operator that is on another host."""
+        self._watchers: defaultdict[str, set[str]] = defaultdict(set)
+        self._senders: defaultdict[str, set[str]] = defaultdict(set)
+        """Peer to the local operators that have sent to it."""
+        self._held: dict[str, list[_HeldMessage]] = {}
+        self._held_bytes = self._sweep_index = 0
+        self._sweep_timer = asyncio.get_running_loop().call_later(options.sweep_interval_s, self._sweep)
+
+    async def listen(self, address: str) -> str:
+        """Return the bound address."""
+        await self._server.listen(address)
+        return self._server.address
+
+    def close(self) -> None:
+        self._sweep_timer.cancel()
+        self._arrivals.clear()
+        for host in self._hosts.values():
+            host.close("the host is stopping")
+        self._server.close()
+
+    def get_metrics(self) -> Counter[str]:
+        metrics = self._metrics.copy()
+        metrics["peer_connections"] = sum(host.connection_count for host in self._hosts.values())
+        metrics["unreachable_hosts"] = sum(host.is_unreachable for host in self._hosts.values())
+        metrics["unconnected_neighbour_hosts"] = sum(
+            host.connection is None and host.has_neighbour and bool(host.online_operators)
+            for host in self._hosts.values()
+        )
+        metrics["held_message_bytes"] = self._held_bytes
+        metrics["peer_refused_connection_count"] += self._server.refused_count
+        return metrics
+
+    def send(self, sender: str, receiver: str, payload: bytes) -> None:
+        if len(payload) + _ENVELOPE_OVERHEAD_BYTES > self._options.connection.max_frame_bytes:
+            logger.error("message exceeds the frame limit", extra={"operator": sender, "size": len(payload)})
+            return
+        self._senders[receiver].add(sender)
+        self._metrics["peer_sent_bytes_count"] += len(payload)
+        self._route((sender, receiver, payload))
+
+    def watch(self, operator: str, peers: Iterable[str]) -> None:
+        """Report the presence of `peers` to `operator` from now on, and keep connections to their hosts."""
+        unknown = []
+        for peer in peers:
+            self._watchers[peer].add(operator)
+            if peer not in self._entries:
+                unknown.append(peer)
+                continue
+            if (host := self._routes.get(peer)) is not None:
+                host.has_neighbour = True
+                host.ensure_connection()
+            self._listener.on_presence_changed(operator, peer, self._get_presence(peer))
+        if unknown:
+            self._watch_directory(unknown)
+
+    def update_entry(self, peer: str, address: str, host_id: bytes, presence: Presence) -> None:
+        """`host_id` is empty if `peer` is unknown or revoked."""
+        previous = self._entries.get(peer)
+        previous_presence = None if previous is None else self._get_presence(peer)
+        self._entries[peer] = host_id, presence
+        self._update_route(peer, address, host_id, presence)
+        if self._get_presence(peer) != previous_presence:
+            self._report_presence(peer)
+        for message in self._take_held_messages(peer):
+            if message.source is None:
+                self._route(message.envelope)
+            else:
+                self._authenticate(message.source, message.envelope)
+        if (
+            previous is not None
+            and host_id
+            and previous != (host_id, presence)
+            and presence == Presence.ONLINE
+        ):
+            self._report_reconnection(peer)
+
+    def reconnect_all(self) -> None:
+        """Replace every connection, because this host's id changed."""
+        for host in self._hosts.values():
+            host.disconnect("the host id changed")
+
+    def _update_route(self, peer: str, address: str, host_id: bytes, presence: Presence) -> None:
+        old_host = self._routes.get(peer)
+        if old_host is not None and old_host.host_id != host_id:
+            del self._routes[peer]
+            old_host.operators.discard(peer)
+            old_host.online_operators.discard(peer)
+            if not old_host.operators:
+                self._remove_host(old_host, "the directory maps no operator to the peer")
+        if not host_id or host_id == self._identity.host_id:
+            return
+        host = self._routes[peer] = self._get_host(host_id)
+        is_online = presence == Presence.ONLINE
+        if is_online or not host.operators:
+            host.set_address(address)
+        host.operators.add(peer)
+        if not is_online:
+            host.online_operators.discard(peer)
+        else:
+            if not host.online_operators:
+                host.clear_unreachable()  # Failures while the host was down say nothing about it now.
+            host.online_operators.add(peer)
+        host.has_neighbour |= peer in self._watchers
+        host.ensure_connection()
+
+    def _get_host(self, host_id: bytes) -> PeerHost:
+        if host_id not in self._hosts:
+            self._hosts[host_id] = PeerHost(host_id, self._environment)
+        return self._hosts[host_id]
+
+    def _remove_host(self, host: PeerHost, reason: str) -> None:
+        del self._hosts[host.host_id]
+        host.close(reason)
+
+    def _get_presence(self, peer: str) -> Presence:
+        presence = self._entries[peer][1]
+        host = self._routes.get(peer)
+        is_unreachable = presence == Presence.ONLINE and host is not None and host.is_unreachable
+        return Presence.OFFLINE if is_unreachable else presence
+
+    def _route(self, envelope: Envelope) -> None:
+        sender, receiver, _ = envelope
+        host = self._routes.get(receiver)
+        if host is not None:
+            host.send(_encode_envelope(envelope))
+        elif receiver not in self._entries:
+            self._hold(receiver, envelope, None)
+        elif self._entries[receiver][0] and (sender not in self._entries or self._entries[sender][0]):
+            self._arrivals.push((sender, receiver), envelope)
+        else:
+            self._metrics["peer_dropped_message_count"] += 1
+
+    def _accept_connection(self, connection: Connection) -> None:
+        try:
+            host_id = get_host_id(connection)
+        except pki.CertificateError as error:
+            self._metrics["peer_refused_connection_count"] += 1
+            connection.close(str(error))
+            return
+        self._get_host(host_id).add_connection(connection, is_outbound=False)
+
+    def _handle_frame(self, host: PeerHost, frame: bytes) -> None:
+        try:
+            envelope = _decode_envelope(frame)
+        except (msgspec.DecodeError, ValueError):
+            self._metrics["malformed_message_count"] += 1
+        else:
+            self._authenticate(host, envelope)
+
+    def _authenticate(self, host: PeerHost, envelope: Envelope) -> None:
+        sender = envelope[0]
+        if self._routes.get(sender) is host:
+            host.idle_sweep_count = 0
+            self._arrivals.push(envelope[:2], envelope)
+        else:
+            # The sender's entry is unknown, or an update is on its way, or the host is not the sender's.
+            self._hold(sender, envelope, host)
+
+    def _deliver(self, envelope: Envelope) -> None:
+        self._listener.on_peer_message(*envelope)
+
+    def _hold(self, peer: str, envelope: Envelope, source: PeerHost | None) -> None:
+        is_source_full = source is not None and source.unverified_bytes >= limits.MAX_PEER_BUFFER_BYTES
+        if is_source_full or self._held_bytes >= _MAX_HELD_BYTES:
+            self._count_discarded_message(source)
+            return
+        message = _HeldMessage(envelope, source, self._sweep_index)
+        self._account_held_message(message, 1)
+        self._held.setdefault(peer, []).append(message)
+        if peer not in self._entries:
+            self._watch_directory([peer])
+
+    def _take_held_messages(self, peer: str) -> list[_HeldMessage]:
+        messages = self._held.pop(peer, [])
+        for message in messages:
+            self._account_held_message(message, -1)
+        return messages
+
+    def _account_held_message(self, message: _HeldMessage, sign: int) -> None:
+        size = sign * (len(message.envelope[2]) + _ENVELOPE_OVERHEAD_BYTES)
+        self._held_bytes += size
+        if message.source is not None:
+            message.source.unverified_bytes += size
+
+    def _count_discarded_message(self, source: PeerHost | None) -> None:
+        self._metrics[
+            "peer_dropped_message_count" if source is None else "unauthenticated_message_count"
+        ] += 1
+
+    def _sweep(self) -> None:
+        """Discard messages that were held for a whole interval, and close unused connections."""
+        self._sweep_timer = asyncio.get_running_loop().call_later(self._options.sweep_interval_s, self._sweep)
+        for peer in list(self._held):
+            for message in self._take_held_messages(peer):
+                if message.sweep_index == self._sweep_index:
+                    self._account_held_message(message, 1)
+                    self._held.setdefault(peer, []).append(message)
+                else:
+                    self._count_discarded_message(message.source)
+        self._sweep_index += 1
+        for host in list(self._hosts.values()):
+            host.idle_sweep_count += 1
+            if not host.operators and host.idle_sweep_count > 1:
+                self._remove_host(host, "the directory maps no operator to the peer")
+            elif not host.has_neighbour and host.idle_sweep_count > self._options.idle_sweep_count:
+                host.disconnect("idle")
+
+    def _report_presence(self, peer: str) -> None:
+        presence = self._get_presence(peer)
+        for operator in self._watchers.get(peer, ()):
+            self._listener.on_presence_changed(operator, peer, presence)
+
+    def _report_reconnection(self, peer: str) -> None:
+        for operator in self._senders.get(peer, ()):
+            self._listener.on_peer_reconnected(operator, peer)
+
+    def _report_reachability(self, host: PeerHost) -> None:
+        for peer in host.online_operators:
+            self._report_presence(peer)
+
+    def _report_recovery(self, host: PeerHost) -> None:
+        for peer in host.operators:
+            self._report_reconnection(peer)

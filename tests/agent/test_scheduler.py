@@ -1,0 +1,51 @@
+import asyncio
+import time
+
+from chanmesh.agent.scheduler import TIME_SLICE_S, Job, Scheduler
+from tests.net.helpers import run_async, wait_until
+
+
+@run_async
+async def test_urgent_job_runs_first_and_no_job_runs_twice():
+    scheduler, order = Scheduler(), []
+    jobs = [Job(lambda index=index: order.append(index)) for index in range(3)]
+    for job in jobs + jobs:
+        scheduler.enqueue(job)
+    scheduler.enqueue(jobs[2], is_urgent=True)
+    await wait_until(lambda: scheduler.queue_length == 0)
+    assert order == [2, 0, 1]
+
+
+@run_async
+async def test_event_loop_runs_between_slices():
+    scheduler, order = Scheduler(), []
+
+    def run_long_step():
+        time.sleep(TIME_SLICE_S)
+        order.append("step")
+        asyncio.get_running_loop().call_soon(order.append, "callback")
+
+    for _ in range(2):
+        scheduler.enqueue(Job(run_long_step))
+    await wait_until(lambda: len(order) == 4)
+    assert order == ["step", "callback", "step", "callback"]
+
+
+@run_async
+async def test_timer_can_be_advanced_postponed_and_cancelled():
+    scheduler, run_times = Scheduler(), {}
+    jobs = {
+        name: Job(lambda name=name: run_times.setdefault(name, time.monotonic()))
+        for name in ("advanced", "postponed", "cancelled")
+    }
+    now = time.monotonic()
+    for name, first, second in (
+        ("advanced", 3600, 0.01),
+        ("postponed", 0.01, 0.1),
+        ("cancelled", 0.01, None),
+    ):
+        scheduler.set_timer(jobs[name], now + first)
+        scheduler.set_timer(jobs[name], second and now + second)
+    await wait_until(lambda: len(run_times) == 2)
+    assert run_times.keys() == {"advanced", "postponed"}
+    assert run_times["postponed"] >= now + 0.1

@@ -1,0 +1,215 @@
+import asyncio
+import contextlib
+import random
+import ssl
+import struct
+
+import pytest
+
+from chanmesh.errors import InputError, PeerProtocolError
+from chanmesh.net import pki
+from chanmesh.net.connection import (
+    ConnectionOptions,
+    FrameDecoder,
+    Listener,
+    connect,
+    format_address,
+    parse_address,
+)
+from tests.net.helpers import create_identity, run_async, wait_until
+
+
+def encode_frames(frames):
+    return b"".join(struct.pack(">I", len(frame)) + frame for frame in frames)
+
+
+def split_randomly(data, generator):
+    while data:
+        size = generator.choice([1, 2, 3, 5, 50, 500])
+        yield data[:size]
+        data = data[size:]
+
+
+@pytest.fixture
+def authority():
+    return pki.Authority.create()
+
+
+@pytest.fixture
+def client(authority, tmp_path):
+    return create_identity(authority, tmp_path, "client")
+
+
+@pytest.fixture
+def server(authority, tmp_path):
+    return create_identity(authority, tmp_path, "server")
+
+
+@contextlib.asynccontextmanager
+async def run_echo_server(identity, **arguments):
+    listener = Listener(
+        identity.server_context, lambda connection: connection.start(connection.send, list), **arguments
+    )
+    await listener.listen("127.0.0.1:0")
+    try:
+        yield listener
+    finally:
+        listener.close()
+
+
+def test_decoder_returns_the_same_frames_for_any_segmentation():
+    for seed in range(300):
+        generator = random.Random(seed)
+        frames = [generator.randbytes(generator.choice([0, 1, 4, 60, 256])) for _ in range(20)]
+        stream = encode_frames(frames[:10]) + b"\xff\xff\xff\xff" + encode_frames(frames[10:])
+        decoder = FrameDecoder(256)
+        decoded = [frame for chunk in split_randomly(stream, generator) for frame in decoder.feed(chunk)]
+        assert decoded == frames, f"seed {seed}"
+        assert decoder.is_pinged
+
+
+def test_decoder_fuzz_yields_bounded_frames_or_a_protocol_error():
+    refusal_count = frame_count = 0
+    for seed in range(3000):
+        generator = random.Random(seed)
+        stream = bytearray(encode_frames(generator.randbytes(generator.randrange(40)) for _ in range(10)))
+        for _ in range(generator.randrange(4)):
+            stream[generator.randrange(len(stream))] = generator.choice([0, 255, generator.randrange(256)])
+        decoder = FrameDecoder(64)
+        try:
+            for chunk in split_randomly(bytes(stream), generator):
+                frames = decoder.feed(chunk)
+                frame_count += len(frames)
+                assert all(len(frame) <= 64 for frame in frames), f"seed {seed}"
+                assert len(decoder._buffer) < 64 + 4, f"seed {seed}"
+        except PeerProtocolError:
+            refusal_count += 1
+    assert refusal_count > 100
+    assert frame_count > 10_000
+
+
+@pytest.mark.parametrize("address", ["host:1", "10.0.0.1:65535", "[::1]:0"])
+def test_address_round_trip(address):
+    assert format_address(*parse_address(address)) == address
+
+
+@pytest.mark.parametrize("address", ["host", ":1", "host:", "host:65536", "host:-1", "host:http"])
+def test_bad_address_is_named(address):
+    with pytest.raises(InputError, match=repr(address)):
+        parse_address(address)
+
+
+@run_async
+async def test_frames_arrive_in_order_and_peers_are_identified(server, client):
+    async with run_echo_server(server) as listener:
+        connection = await connect(listener.address, client.client_context)
+        assert pki.parse_identity(connection.peer_certificate).name == "server"
+        frames = [b"", b"a", random.Random(0).randbytes(3 << 20), *(b"%d" % index for index in range(1000))]
+        received = []
+        connection.start(received.append, list)
+        assert all(connection.send(frame) for frame in frames)
+        await wait_until(lambda: len(received) == len(frames))
+        assert received == frames
+        assert [pki.parse_identity(peer.peer_certificate).name for peer in listener.connections] == ["client"]
+
+
+@run_async
+async def test_client_of_another_authority_is_refused(server, authority, tmp_path):
+    outsider = create_identity(pki.Authority.create(), tmp_path, "outsider")
+    outsider.client_context.load_verify_locations(cadata=authority.certificate_pem.decode())
+    async with run_echo_server(server) as listener:
+        with pytest.raises(ConnectionError):
+            await connect(listener.address, outsider.client_context)
+        await wait_until(lambda: listener.refused_count == 1)
+
+
+@run_async
+async def test_client_without_a_certificate_is_refused(server, authority):
+    async with run_echo_server(server) as listener:
+        with pytest.raises(ConnectionError):
+            await connect(listener.address, pki.create_tls_context(authority.certificate_pem, False))
+
+
+@run_async
+async def test_server_of_another_authority_is_refused(client, tmp_path):
+    async with run_echo_server(create_identity(pki.Authority.create(), tmp_path, "outsider")) as listener:
+        with pytest.raises(ConnectionError, match="CERTIFICATE_VERIFY_FAILED"):
+            await connect(listener.address, client.client_context)
+
+
+@run_async
+async def test_tls_1_2_is_refused(server, client):
+    client.client_context.minimum_version = client.client_context.maximum_version = ssl.TLSVersion.TLSv1_2
+    async with run_echo_server(server) as listener:
+        with pytest.raises(ConnectionError):
+            await connect(listener.address, client.client_context)
+
+
+@run_async
+async def test_other_protocol_version_is_refused(server, client):
+    async with run_echo_server(server) as listener:
+        reader, writer = await asyncio.open_connection(
+            *parse_address(listener.address), ssl=client.client_context
+        )
+        writer.write(encode_frames([b"chanmesh/2", b"hello"]))
+        assert await reader.read() == encode_frames([b"chanmesh/1"])
+        writer.close()
+
+
+@run_async
+async def test_oversized_frame_closes_only_its_own_connection(server, client):
+    async with run_echo_server(server, options=ConnectionOptions(max_frame_bytes=100)) as listener:
+        faulty, healthy = [await connect(listener.address, client.client_context) for _ in range(2)]
+        faulty.send(bytes(101))
+        with pytest.raises(ConnectionError):
+            await faulty.receive()
+        healthy.send(bytes(100))
+        assert await healthy.receive() == bytes(100)
+
+
+@run_async
+async def test_connections_above_the_limit_are_refused(server, client):
+    async with run_echo_server(server, max_connections=1) as listener:
+        first = await connect(listener.address, client.client_context)
+        with pytest.raises(ConnectionError):
+            await connect(listener.address, client.client_context)
+        first.close()
+        await wait_until(lambda: not listener.connections)
+        assert (await connect(listener.address, client.client_context)).is_established
+
+
+@run_async
+async def test_full_buffer_drops_frames_and_reports_when_it_drains(server, client):
+    async with run_echo_server(server) as listener:
+        connection = await connect(
+            listener.address, client.client_context, ConnectionOptions(max_buffer_bytes=1 << 16)
+        )
+        is_drained = asyncio.Event()
+        connection.on_drain = is_drained.set
+        connection.start(len, list)
+        results = [connection.send(bytes(1 << 16)) for _ in range(1024)]
+        assert results[0]
+        assert not results[-1]
+        await wait_until(is_drained.is_set)
+        assert connection.send(b"more")
+
+
+@run_async
+async def test_heartbeats_keep_a_live_peer_and_close_a_silent_one(server, client):
+    options = ConnectionOptions(heartbeat_interval_s=1, heartbeat_timeout_s=1)
+    silent_writers = []
+
+    def send_preface_only(_, writer):
+        writer.write(encode_frames([b"chanmesh/1"]))
+        silent_writers.append(writer)
+
+    silent_server = await asyncio.start_server(send_preface_only, "127.0.0.1", 0, ssl=server.server_context)
+    async with run_echo_server(server) as listener:
+        live = await connect(listener.address, client.client_context, options)
+        silent_address = format_address(*silent_server.sockets[0].getsockname())
+        silent = await connect(silent_address, client.client_context, options)
+        await wait_until(lambda: silent.is_closed)
+        assert "heartbeat" in silent.close_reason
+        assert not live.is_closed
+    silent_writers[0].close()
+    silent_server.close()
