@@ -25,6 +25,7 @@ from chanmesh.errors import (
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.parsing import validate_operator_name
+from chanmesh.model.replies import ErrorReply, WriteReply
 from chanmesh.model.result import AgentStatus, Result
 
 T = TypeVar("T")
@@ -44,15 +45,6 @@ class AuthenticationError(ChanmeshError):
 
 class RateLimitError(ChanmeshError):
     """The request was refused because of a rate limit, so nothing was changed."""
-
-
-class _ErrorBody(msgspec.Struct):
-    error: str
-    code: str
-
-
-class _WriteBody(msgspec.Struct):
-    revision: int
 
 
 _ERROR_CLASSES: dict[str, type[ChanmeshError]] = {
@@ -189,7 +181,7 @@ class AgentClient:
         if idempotency_key is not None:
             headers["Idempotency-Key"] = idempotency_key
         payload = aiohttp.BytesPayload(msgspec.json.encode(value))
-        reply, _ = await self._send_request(method, "document", _WriteBody, headers=headers, payload=payload)
+        reply, _ = await self._send_request(method, "document", WriteReply, headers=headers, payload=payload)
         return reply.revision
 
     async def _send_request(
@@ -224,7 +216,7 @@ class AgentClient:
         try:
             if response.status == 200:
                 return msgspec.json.decode(body, type=response_type), response.headers
-            failure = msgspec.json.decode(body, type=_ErrorBody)
+            failure = msgspec.json.decode(body, type=ErrorReply)
         except (msgspec.DecodeError, UnicodeError) as error:
             raise ChanmeshError(f"unexpected HTTP {response.status} body from {self.url}: {error}") from None
         raise _ERROR_CLASSES.get(failure.code, ChanmeshError)(failure.error)

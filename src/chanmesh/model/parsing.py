@@ -29,6 +29,8 @@ RULE_TYPES: dict[str, type[Rule]] = {cls.__struct_config__.tag: cls for cls in g
 CONSTRAINT_TYPES: dict[str, type[Rule]] = {cls.__struct_config__.tag: cls for cls in get_args(Constraint)}
 
 _OPERATOR_NAME = re.compile(rf"[A-Za-z0-9][A-Za-z0-9._-]{{0,{limits.MAX_OPERATOR_NAME_LENGTH - 1}}}")
+# tomllib takes quadratic time and memory in the depth of a dotted key. A document needs a depth of 3.
+_DEEP_TOML_KEY = re.compile(r"""(?:\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+){100}""")
 _SECTION_LIMITS = {
     "cells": limits.MAX_CELL_COUNT,
     "rules": limits.MAX_RULE_COUNT,
@@ -92,8 +94,15 @@ def decode_json(content: bytes | str, source: str = "") -> object:
     return _decode(_json_decoder.decode, "JSON", content, source)
 
 
+def _load_toml(text: str) -> object:
+    if _DEEP_TOML_KEY.search(text):
+        raise RecursionError
+    # Without a final newline, an error in the last line would have no line number.
+    return tomllib.loads(text + "\n")
+
+
 def decode_toml(content: bytes | str, source: str = "") -> object:
-    return _decode(tomllib.loads, "TOML", content, source)
+    return _decode(_load_toml, "TOML", content, source)
 
 
 def load_data(path: Path) -> object:
@@ -229,7 +238,7 @@ def parse_constraint(name: str, data: object, operator: str, cells: Collection[s
     return cast(Constraint, constraint)
 
 
-def _check_entry_count(section: str, entry_count: int) -> None:
+def check_entry_count(section: str, entry_count: int) -> None:
     if entry_count > _SECTION_LIMITS[section]:
         raise InputError(f"{section} has {entry_count} entries; the limit is {_SECTION_LIMITS[section]}")
 
@@ -243,7 +252,7 @@ def _parse_section(
     data: Mapping[str, object], section: str, parse_entry: Callable[[str, object], EntryT]
 ) -> dict[str, EntryT]:
     entries = _require_object(data.get(section, {}), section)
-    _check_entry_count(section, len(entries))
+    check_entry_count(section, len(entries))
     parsed = {}
     for name, entry in entries.items():
         try:
@@ -297,7 +306,7 @@ def _patch_section(
     if patch[section] is None and section != "cells":
         return {}
     changes = _require_object(patch[section], section)
-    _check_entry_count(section, sum(change is not None for change in changes.values()))
+    check_entry_count(section, sum(change is not None for change in changes.values()))
     patched = dict(entries)
     for name, change in changes.items():
         if change is None:
@@ -309,7 +318,7 @@ def _patch_section(
             raise _locate_error(section, name, error) from None
         if entry != entries.get(name):
             patched[name] = entry
-    _check_entry_count(section, len(patched))
+    check_entry_count(section, len(patched))
     return patched
 
 

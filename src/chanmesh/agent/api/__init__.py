@@ -1,4 +1,4 @@
-"""The agent's HTTP API and web page, for its own operator only. `static/openapi.json` describes it."""
+"""The agent's HTTP API and web page, for its own operator only. `openapi.py` describes it."""
 
 from chanmesh.agent.api.application import create_application
 

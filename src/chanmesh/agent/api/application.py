@@ -10,10 +10,12 @@ from aiohttp.typedefs import Handler
 from chanmesh import limits
 from chanmesh.agent.api.admission import Admission
 from chanmesh.agent.api.backend import Backend
+from chanmesh.agent.api.openapi import build_description
 from chanmesh.agent.api.requests import check_query, parse_assignment_query, read_write_request
 from chanmesh.agent.api.responses import create_json_response, translate_errors
 from chanmesh.errors import InputError, UndecidedError
 from chanmesh.model.parsing import parse_document
+from chanmesh.model.replies import WriteReply
 
 HostMetrics = Callable[[], Mapping[str, float]]
 
@@ -25,7 +27,6 @@ STATIC_FILES = {
     "/page.css": ("page.css", "text/css"),
     "/page.js": ("page.js", "text/javascript"),
     "/graph.js": ("graph.js", "text/javascript"),
-    "/openapi.json": ("openapi.json", "application/json"),
 }
 STATIC_HEADERS = {
     "Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
@@ -48,14 +49,14 @@ async def replace_document(request: web.Request, operator: str, service: Backend
     if document.operator != operator:
         raise InputError(f"operator is {document.operator!r}; expected {operator!r}, as in the URL")
     revision = await service.replace_document(document, write.if_match, write.idempotency)
-    return create_json_response({"operator": operator, "revision": revision}, revision=revision)
+    return create_json_response(WriteReply(operator, revision), revision=revision)
 
 
 async def patch_document(request: web.Request, operator: str, service: Backend) -> web.Response:
     write = await read_write_request(request)
     patch = await write.parse_body(lambda data: data)
     revision = await service.patch_document(patch, write.if_match, write.idempotency)
-    return create_json_response({"operator": operator, "revision": revision}, revision=revision)
+    return create_json_response(WriteReply(operator, revision), revision=revision)
 
 
 async def get_assignment(request: web.Request, operator: str, service: Backend) -> web.Response:
@@ -93,10 +94,14 @@ async def get_readiness(request: web.Request, operator: str, service: Backend) -
 
 
 async def get_host_readiness(services: Mapping[str, Backend], request: web.Request) -> web.Response:
-    """The only dynamic route without a token, for probes. It discloses one bit."""
+    """Needs no token, for probes. It discloses one bit."""
     if not all(service.is_ready for service in services.values()):
         raise UndecidedError("an agent has no session with the coordinator")
     return create_json_response({"status": "ok"})
+
+
+async def get_description(request: web.Request) -> web.Response:
+    return create_json_response(build_description())
 
 
 def _create_static_handler(file_name: str, content_type: str) -> Handler:
@@ -129,6 +134,7 @@ def create_application(
             web.get(f"{OPERATOR_PATH}/healthz", protect(get_readiness)),
             web.get("/metrics", serve_metrics),
             web.get("/healthz", partial(get_host_readiness, services)),
+            web.get("/openapi.json", get_description),
             *(web.get(path, _create_static_handler(*file)) for path, file in STATIC_FILES.items()),
         ]
     )

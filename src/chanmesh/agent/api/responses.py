@@ -13,6 +13,7 @@ from chanmesh.errors import (
     InputError,
     RevisionMismatchError,
 )
+from chanmesh.model.replies import ErrorReply
 
 logger = logging.getLogger(__name__)
 
@@ -45,7 +46,7 @@ def create_json_response(value: object, status: int = 200, revision: int | None 
 
 
 def create_error_response(status: int, message: str, code: str | None = None) -> web.Response:
-    body = {"error": message, "code": code or _ERROR_CODES.get(status, "failure")}
+    body = ErrorReply(message, code or _ERROR_CODES.get(status, "failure"))
     response = create_json_response(body, status)
     if status == 401:
         response.headers["WWW-Authenticate"] = "Bearer"

@@ -1,0 +1,120 @@
+"""The options that locate the agent, and the adapter from click to asynchronous commands."""
+
+import asyncio
+import functools
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import click
+
+from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.cli.defaults import DEFAULT_DATA_DIRECTORY
+from chanmesh.client import AgentClient, AgentUnreachableError
+from chanmesh.errors import ExitCode, InputError, UndecidedError
+from chanmesh.model.parsing import validate_operator_name
+from chanmesh.model.result import Result
+
+Command = Callable[..., Any]
+
+STATUS_EXIT_CODES = {
+    "solved": ExitCode.DONE,
+    "unsatisfiable": ExitCode.UNSATISFIABLE,
+    "pending": ExitCode.UNDECIDED,
+    "incomplete": ExitCode.INCOMPLETE,
+}
+
+json_option = click.option("--json", "is_json", is_flag=True, help="Print JSON for scripts.")
+timeout_option = click.option(
+    "--timeout",
+    "timeout_s",
+    type=click.FloatRange(min=0, min_open=True),
+    default=600,
+    show_default=True,
+    metavar="SECONDS",
+    help="How long --wait waits.",
+)
+epoch_option = click.option("--epoch", type=click.IntRange(min=0), help="Read this epoch, not the latest.")
+wait_option = click.option(
+    "--wait", "is_waiting", is_flag=True, help="Wait until an epoch covers the change."
+)
+
+
+@dataclass(frozen=True, slots=True)
+class Endpoint:
+    url: str
+    operator: str
+    token: str
+
+
+def find_endpoint(data_directory: Path, url: str | None, operator: str | None, token: str | None) -> Endpoint:
+    """Read from the data directory whatever the other arguments leave open."""
+    if url and operator and token:
+        return Endpoint(url, operator, token)
+    path = data_directory.expanduser()
+    if operator and (path / validate_operator_name(operator)).is_dir():
+        path /= operator
+    if not path.is_dir():
+        raise InputError(f"{path}: no such data directory; run `chanmesh join`, or pass --data-dir")
+    directory = OperatorDirectory(path)
+    owner = directory.read_operator()
+    if operator and operator != owner:
+        raise InputError(f"{path} belongs to the operator {owner!r}, not to {operator!r}")
+    url = url or f"http://{directory.read_endpoints().api_address}"
+    return Endpoint(url, owner, token or directory.read_token())
+
+
+def pass_endpoint(command: Command) -> Command:
+    """Add the connection options, and pass the `Endpoint` as the first argument."""
+
+    @click.option(
+        "--data-dir",
+        "data_directory",
+        type=click.Path(path_type=Path),
+        default=DEFAULT_DATA_DIRECTORY,
+        envvar="CHANMESH_DATA_DIR",
+        show_default=True,
+        show_envvar=True,
+        help="The agent's data directory, which holds its address and token.",
+    )
+    @click.option("--url", envvar="CHANMESH_URL", show_envvar=True, help="The agent's API, if not local.")
+    @click.option("--operator", envvar="CHANMESH_OPERATOR", show_envvar=True, help="The operator's name.")
+    @click.option("--token", envvar="CHANMESH_TOKEN", show_envvar=True, help="The API token.")
+    @functools.wraps(command)
+    def run_command(
+        data_directory: Path, url: str | None, operator: str | None, token: str | None, **arguments: Any
+    ) -> None:
+        command(find_endpoint(data_directory, url, operator, token), **arguments)
+
+    return run_command
+
+
+def pass_client(command: Callable[..., Coroutine[Any, Any, ExitCode]]) -> Command:
+    """Run `command` with an `AgentClient` as its first argument, and exit with the code that it returns."""
+
+    async def run_with_client(endpoint: Endpoint, arguments: dict[str, Any]) -> ExitCode:
+        async with AgentClient(endpoint.url, endpoint.operator, endpoint.token) as client:
+            try:
+                return await command(client, **arguments)
+            except AgentUnreachableError as error:
+                raise AgentUnreachableError(f"{error}; is `chanmesh agent` running?") from error
+
+    @pass_endpoint
+    @functools.wraps(command)
+    def run_command(endpoint: Endpoint, **arguments: Any) -> None:
+        click.get_current_context().exit(asyncio.run(run_with_client(endpoint, arguments)))
+
+    return run_command
+
+
+async def wait_for_revision(client: AgentClient, revision: int, timeout_s: float) -> Result:
+    """Wait for an epoch that covers `revision`. The error at timeout says what the agent waits for."""
+    try:
+        return await client.wait_for_assignment(revision=revision, timeout_s=timeout_s)
+    except UndecidedError as error:
+        status = await client.get_status()
+        cause = f", waiting for {', '.join(status.waiting_for)}" if status.waiting_for else ""
+        raise UndecidedError(
+            f"{error}. The agent is {status.state}{cause}. Revision {status.saved_revision} stays saved."
+        ) from None

@@ -1,0 +1,122 @@
+"""`validate`, `apply` and `patch`: documents from files."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import click
+
+from chanmesh import limits
+from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, submit_change
+from chanmesh.cli.operator.connection import json_option, pass_client
+from chanmesh.cli.operator.output import format_count, print_json, print_line
+from chanmesh.client import AgentClient
+from chanmesh.errors import ExitCode, InputError
+from chanmesh.model.document import Cell, Document
+from chanmesh.model.editing import SECTIONS, get_section
+from chanmesh.model.parsing import (
+    apply_patch,
+    decode_json,
+    load_data,
+    parse_document,
+    prefix_errors,
+    validate_operator_name,
+)
+from chanmesh.model.tables import Table, find_named_cells, load_table, merge_tables
+
+TABLE_SUFFIXES = (".csv", ".tsv", ".txt")
+WORKBOOK_SUFFIXES = (".xlsx", ".xls", ".ods", ".numbers")
+STANDARD_INPUT = Path("-")
+
+file_type = click.Path(path_type=Path, allow_dash=True)
+files_argument = click.argument("paths", metavar="FILE...", nargs=-1, required=True, type=file_type)
+
+
+def _get_source(path: Path) -> str:
+    return "standard input" if path == STANDARD_INPUT else str(path)
+
+
+def _load_data(path: Path) -> object:
+    if path != STANDARD_INPUT:
+        return load_data(path)
+    with click.open_file("-", "rb") as stream:
+        return decode_json(stream.read(limits.MAX_DOCUMENT_BYTES + 1), _get_source(path))
+
+
+def load_files(paths: Sequence[Path]) -> Document | list[Table]:
+    for path in paths:
+        if path.suffix.lower() in WORKBOOK_SUFFIXES:
+            raise InputError(f"{path}: save each sheet as 'CSV UTF-8', and pass those files")
+    if all(path.suffix.lower() in TABLE_SUFFIXES for path in paths):
+        return [load_table(path) for path in paths]
+    if len(paths) > 1:
+        raise InputError(f"expected one JSON or TOML file, or CSV files; got {', '.join(map(str, paths))}")
+    return parse_document(_load_data(paths[0]), _get_source(paths[0]))
+
+
+@click.command("validate")
+@files_argument
+@click.option("--operator", envvar="CHANMESH_OPERATOR", help="The operator that CSV files belong to.")
+@json_option
+def validate_command(paths: tuple[Path, ...], operator: str | None, is_json: bool) -> None:
+    """Check a document or CSV tables without an agent.
+
+    With --json, print the resulting document. To check files against the saved document, use
+    `chanmesh apply --dry-run`.
+    """
+    document = loaded = load_files(paths)
+    note = ""
+    if not isinstance(loaded, Document):
+        operator = validate_operator_name(operator or "unnamed")
+        if any(table.section == "cells" for table in loaded):
+            document = merge_tables(Document(operator, {}), loaded)
+        else:
+            assumed_cells = dict.fromkeys(find_named_cells(loaded), Cell((0,)))
+            merged = merge_tables(Document(operator, assumed_cells), loaded)
+            document = Document(operator, {}, merged.rules, merged.constraints)
+            note = " Cell names were not checked, because no table of cells was given."
+    assert isinstance(document, Document)
+    if is_json:
+        print_json(document)
+    else:
+        counts = (format_count(len(get_section(document, section)), section[:-1]) for section in SECTIONS)
+        print_line(f"Valid: {', '.join(counts)}.{note}")
+
+
+@click.command("apply")
+@files_argument
+@click.option("--replace", "is_replacing", is_flag=True, help="Make the CSV files the whole document.")
+@add_change_options
+@pass_client
+async def apply_command(
+    client: AgentClient, paths: tuple[Path, ...], is_replacing: bool, options: ChangeOptions
+) -> ExitCode:
+    """Save a document, or load CSV tables into the saved one.
+
+    A JSON or TOML file ("-" is JSON on standard input) replaces the whole document. The rows of CSV files
+    are added, or replace the entries of the same name.
+    """
+    loaded = load_files(paths)
+    if isinstance(loaded, Document):
+        if loaded.operator != client.operator:
+            source = _get_source(paths[0])
+            raise InputError(f"{source}: operator is {loaded.operator!r}; expected {client.operator!r}")
+        return await submit_change(client, options, lambda _: loaded, is_replacement=True)
+    if is_replacing:
+        document = merge_tables(Document(client.operator, {}), loaded)
+        return await submit_change(client, options, lambda _: document, is_replacement=True)
+    return await submit_change(client, options, lambda saved: merge_tables(saved, loaded))
+
+
+@click.command("patch")
+@click.argument("path", metavar="FILE", type=file_type)
+@add_change_options
+@pass_client
+async def patch_command(client: AgentClient, path: Path, options: ChangeOptions) -> ExitCode:
+    """Apply a JSON Merge Patch atomically. FILE may be "-"."""
+    patch = _load_data(path)
+
+    def edit_document(document: Document) -> Document:
+        with prefix_errors(_get_source(path)):
+            return apply_patch(document, patch)
+
+    return await submit_change(client, options, edit_document)

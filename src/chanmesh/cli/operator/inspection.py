@@ -1,0 +1,113 @@
+"""`status`, `explain` and `page`: why the assignment is what it is."""
+
+import contextlib
+from collections.abc import Iterator
+from urllib.parse import urlencode
+
+import click
+
+from chanmesh.cli.operator import output
+from chanmesh.cli.operator.connection import Endpoint, json_option, pass_client, pass_endpoint
+from chanmesh.client import AgentClient
+from chanmesh.errors import ExitCode, UndecidedError
+from chanmesh.model.explanation import Explanation
+from chanmesh.model.result import AgentStatus, Result
+
+STATE_DESCRIPTIONS = {
+    "connecting": "no session with a coordinator; changes are saved and solved later",
+    "idle": "no change is waiting",
+    "waiting": "a saved change waits for an epoch",
+    "searching": "an attempt is in progress",
+    "deferred": "a hard change is retried between easier ones",
+    "blocked": "a change needs an operator that is offline",
+    "recovering": "the store is behind the registry",
+}
+
+
+def _describe_status(status: AgentStatus, result: Result | None) -> Iterator[tuple[str, str]]:
+    yield "Operator", status.operator
+    yield "State", f"{status.state} ({STATE_DESCRIPTIONS[status.state]})"
+    verdict = "later epochs are unknown" if result is None else result.status
+    yield "Epoch", f"{status.epoch if result is None else result.epoch} ({verdict})"
+    yield (
+        "Revision",
+        f"{status.saved_revision} saved, {status.covered_revision} covered, {status.solved_revision} solved",
+    )
+    offline = sorted(name for name, presence in status.neighbours.items() if presence != "online")
+    suffix = f", offline or not a member: {output.format_names(offline)}" if offline else ""
+    yield "Neighbours", f"{len(status.neighbours) - len(offline)} online{suffix}"
+    if status.waiting_for:
+        yield "Waiting for", output.format_names(status.waiting_for)
+    if status.lost_revisions:
+        first, last = status.lost_revisions
+        yield "Lost", f"revisions {first} to {last}: restore a backup, or apply the whole document again"
+    if status.unbound:
+        yield "Unbound", f"{output.format_names(status.unbound)} (the neighbour has not shared the cell)"
+
+
+@click.command("status")
+@json_option
+@pass_client
+async def status_command(client: AgentClient, is_json: bool) -> ExitCode:
+    """Show the agent's progress, whom it waits for, and consent requests."""
+    status, result = await client.get_status(), None
+    if status.state not in ("connecting", "recovering"):
+        # An agent that took no part in recent epochs learns of them only by a read.
+        with contextlib.suppress(UndecidedError):
+            result = await client.get_assignment()
+        status = await client.get_status()
+    if is_json:
+        output.print_json(status)
+        return ExitCode.DONE
+    for label, text in _describe_status(status, result):
+        output.print_line(f"{label:<13}{text}")
+    if status.consent_requests:
+        click.echo("\nThese constraints wait for your consent. Run `chanmesh accept NEIGHBOUR` to give it.")
+        output.print_requests(status.consent_requests)
+    return ExitCode.DONE
+
+
+def _print_explanation(explanation: Explanation) -> None:
+    click.echo(f"Epoch {explanation.epoch} is unsatisfiable at your revision {explanation.revision}.")
+    if not explanation.is_complete:
+        click.echo("The trace has not reached every participant, so entries may be missing. Repeat it later.")
+    constraints = [
+        *explanation.constraints.items(),
+        *((f"{item.name} of {item.operator}", item.constraint) for item in explanation.neighbour_constraints),
+    ]
+    if not (explanation.cells or explanation.rules or constraints or explanation.neighbours):
+        click.echo(f"None of your entries {'takes' if explanation.is_complete else 'is known to take'} part.")
+        return
+    click.echo("These entries take part in the contradiction:")
+    if explanation.cells:
+        click.echo()
+        output.print_cells(explanation.cells)
+    for noun, relations in (("rule", list(explanation.rules.items())), ("constraint", constraints)):
+        if relations:
+            click.echo()
+            output.print_relations(noun, relations)
+    if explanation.neighbours:
+        click.echo()
+        output.print_line(f"Neighbours to call: {', '.join(explanation.neighbours)}")
+
+
+@click.command("explain")
+@json_option
+@pass_client
+async def explain_command(client: AgentClient, is_json: bool) -> ExitCode:
+    """Show your part in an unsatisfiable epoch, and the neighbours to call."""
+    explanation = await client.get_explanation()
+    (output.print_json if is_json else _print_explanation)(explanation)
+    return ExitCode.DONE
+
+
+@click.command("page")
+@click.option("--open", "is_opening", is_flag=True, help="Also open the URL in the default browser.")
+@pass_endpoint
+def page_command(endpoint: Endpoint, is_opening: bool) -> None:
+    """Print the URL of the agent's web page. It contains the token, so keep it private."""
+    fragment = urlencode({"operator": endpoint.operator, "token": endpoint.token})
+    url = f"{endpoint.url.rstrip('/')}/#{fragment}"
+    click.echo(url)
+    if is_opening:
+        click.launch(url)

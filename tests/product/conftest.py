@@ -1,0 +1,27 @@
+import os
+
+import pytest
+
+from chanmesh.model.parsing import parse_document
+from tests.product.backend import DOCUMENT, MemoryBackend, serve_backends
+
+
+@pytest.fixture(autouse=True)
+def isolate_environment(monkeypatch):
+    """Keep the tests away from an agent that the developer's shell points to."""
+    for name in [name for name in os.environ if name.startswith("CHANMESH_")]:
+        monkeypatch.delenv(name)
+
+
+@pytest.fixture
+def backend():
+    backend = MemoryBackend("alder")
+    backend.revision, backend.document = 1, parse_document(DOCUMENT)
+    backend.decide_epoch({"north": 1, "core": 4})
+    return backend
+
+
+@pytest.fixture
+def url(backend):
+    with serve_backends({"alder": backend, "birch": MemoryBackend("birch")}) as url:
+        yield url
