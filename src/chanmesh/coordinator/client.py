@@ -30,7 +30,9 @@ _REGISTER_RETRY_DELAY_S = 2.0
 _RENEWAL_CHECK_INTERVAL_S = 3_600.0
 _RENEWAL_MARGIN_S = pki.CERTIFICATE_LIFETIME_S / 2
 _BUSY_LAG_S = 0.2
-_LAG_DECAY = 0.9
+_BUSY_CPU_S = 0.3
+"""A host is busy if a one-second timer fires this late, or if it used this much CPU time meanwhile."""
+_LAG_DECAY = 0.8
 
 
 class ControlListener(Protocol):
@@ -49,7 +51,8 @@ class ControlListener(Protocol):
 class ControlClient:
     """Carries the control messages and directory lookups of all operators of one host process.
 
-    `conditions` delays directory traffic only. Create the client inside the event loop.
+    `conditions` delays directory traffic only. `coordinators` overrides the stored and the published
+    addresses, and is tried in order instead of at random. Create the client inside the event loop.
     """
 
     def __init__(
@@ -57,6 +60,7 @@ class ControlClient:
         credentials: Sequence[pki.Credentials],
         listener: ControlListener,
         conditions: NetworkConditions = _NO_CONDITIONS,
+        coordinators: Sequence[str] = (),
     ) -> None:
         self.entries: dict[str, DirectoryEntry] = {}
         """The directory's last answer for each watched operator."""
@@ -70,7 +74,8 @@ class ControlClient:
                 raise InputError(f"{entry.directory}: operator {entry.operator!r} appears twice")
         primary = self._choose_primary() or credentials[0]
         self.identity = pki.HostIdentity(primary)
-        self._coordinators = tuple(pki.read_coordinators(primary.directory))
+        self._coordinators = tuple(coordinators or pki.read_coordinators(primary.directory))
+        self._is_overridden = bool(coordinators)
         self._loop = asyncio.get_running_loop()
         self._task: asyncio.Task[None] | None = None
         self._connection: Connection | None = None
@@ -86,7 +91,7 @@ class ControlClient:
         self._watch_queue = DelayQueue(conditions, self._queue_watch)
         self._entry_queue = DelayQueue(conditions, self._queue_entry)
         self._timer: asyncio.TimerHandle | None = None
-        self._lag_s = 0.0
+        self._lag_s = self._cpu_time_s = 0.0
         self._extra_timeout_s = 0
         self._failover_at = self._renewal_check_at = 0.0
 
@@ -138,9 +143,11 @@ class ControlClient:
         candidates: list[str] = []
         while len(self.rejections) < len(self._credentials):
             if not candidates:
-                candidates = random.sample(self._coordinators, len(self._coordinators))
-                candidates.sort(key=lambda candidate: candidate != address)
-            address = candidates.pop()
+                candidates = list(self._coordinators)
+                if not self._is_overridden:
+                    random.shuffle(candidates)
+                candidates.sort(key=lambda candidate: candidate == address)
+            address = candidates.pop(0)
             connected_at = self._loop.time()
             try:
                 await self._serve_connection(address, failure_count // len(self._coordinators))
@@ -187,7 +194,9 @@ class ControlClient:
         assert self._connection is not None
         now = self._loop.time()
         self._lag_s = max(now - due_at, self._lag_s * _LAG_DECAY)
-        extra_timeout_s = math.ceil(4 * self._lag_s + 1) if self._lag_s > _BUSY_LAG_S else 0
+        cpu_time_s, self._cpu_time_s = self._cpu_time_s, time.process_time()
+        is_busy = self._lag_s > _BUSY_LAG_S or self._cpu_time_s - cpu_time_s > _BUSY_CPU_S
+        extra_timeout_s = 2 + math.ceil(4 * self._lag_s) if is_busy else 0
         extra_timeout_s = min(extra_timeout_s, limits.MAX_EXTRA_HEARTBEAT_TIMEOUT_S)
         if extra_timeout_s != self._extra_timeout_s:
             self._extra_timeout_s = extra_timeout_s
@@ -278,7 +287,7 @@ class ControlClient:
         logger.info("renewed the certificate", extra={"operator": operator})
 
     def _save_coordinators(self, coordinators: tuple[str, ...]) -> None:
-        if not coordinators or coordinators == self._coordinators:
+        if self._is_overridden or not coordinators or coordinators == self._coordinators:
             return
         self._coordinators = coordinators
         logger.info("coordinator addresses changed", extra={"coordinators": coordinators})

@@ -44,6 +44,11 @@ class CooperativeDirectory:
         return self.path / "revocations.json"
 
     @property
+    def etcd_marker_path(self) -> Path:
+        """Exists once the directory was used with etcd."""
+        return self.path / "uses-etcd"
+
+    @property
     def api_address_path(self) -> Path:
         """Where the replica's HTTP API last listened."""
         return self.path / "api-address"

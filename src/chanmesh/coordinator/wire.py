@@ -136,7 +136,7 @@ host_frame_decoder: msgspec.msgpack.Decoder[HostFrame] = msgspec.msgpack.Decoder
 replica_frame_decoder: msgspec.msgpack.Decoder[ReplicaFrame] = msgspec.msgpack.Decoder(ReplicaFrame)
 
 
-def send_frame(connection: Connection, frame: Struct) -> None:
+def send_frame(connection: Connection, frame: object) -> None:
     """Send `frame` or close the connection, because the receiver learns of a loss only by reconnecting."""
     try:
         if not connection.send(encode_frame(frame)):

@@ -16,7 +16,6 @@ original succeeded. When the log outgrows the state, a commit holds the whole st
 import asyncio
 import contextlib
 import logging
-import secrets
 from base64 import b64decode
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -66,8 +65,7 @@ class EtcdRegistry:
         reply = await self.gateway.call("kv/range", {"key": key}, 1.0)
         if "kvs" not in reply:
             # A lease that is granted but not used, or whose outcome is unknown, expires by itself.
-            grant = {"ID": secrets.randbits(62) + 1, "TTL": self._lease_ttl_s}
-            grant = await self.gateway.call("lease/grant", grant, 2.0)
+            grant = await self.gateway.call("lease/grant", {"TTL": self._lease_ttl_s}, 2.0)
             transaction = {
                 "compare": [{"key": key, "target": "CREATE", "create_revision": 0}],
                 "success": [{"request_put": {"key": key, "value": address.encode(), "lease": grant["ID"]}}],

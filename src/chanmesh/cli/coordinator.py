@@ -1,0 +1,85 @@
+"""`chanmesh coordinator`: runs one coordinator replica."""
+
+import asyncio
+import gc
+import resource
+import signal
+from pathlib import Path
+
+import click
+import uvloop
+
+from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.coordinator.replica import ReplicaOptions
+from chanmesh.coordinator.service import open_registry, serve_coordinator
+from chanmesh.core.options import LeaderOptions
+from chanmesh.settings import ADDRESS, Command, add_config_option, add_logging_options, add_setting
+
+add_directory_option = add_setting(
+    "--data-dir",
+    "data_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    default="cooperative",
+    envvar="CHANMESH_COOPERATIVE_DIR",
+    help="The replica's directory, made by `chanmesh cooperative init` or `add-replica`.",
+)
+
+
+def add_etcd_options(command: Command) -> Command:
+    command = add_setting(
+        "--etcd-tls-dir",
+        "etcd_tls_directory",
+        type=click.Path(file_okay=False, exists=True, path_type=Path),
+        help="Directory with etcd's ca.pem and client.pem.",
+    )(command)
+    return add_setting(
+        "--etcd",
+        "etcd_urls",
+        multiple=True,
+        metavar="URL",
+        help="An etcd member's https URL; repeat for each. Without it, the registry is embedded.",
+    )(command)
+
+
+@click.command()
+@add_config_option
+@add_directory_option
+@add_setting("--listen", type=ADDRESS, default="0.0.0.0:7410", help="For agents and other replicas.")
+@add_setting("--advertise", type=ADDRESS, help="Where other replicas reach this one.  [default: --listen]")
+@add_setting("--api-listen", type=ADDRESS, default="127.0.0.1:7411", help="For the HTTP API and the page.")
+@add_etcd_options
+@add_setting("--nightly/--no-nightly", default=True, help="Start the scheduled nightly run while leading.")
+@add_setting("--hold", is_flag=True, help="For tests: open no attempt before the first requested solve.")
+@add_logging_options
+def coordinator_command(
+    data_directory: Path,
+    listen: str,
+    advertise: str | None,
+    api_listen: str,
+    etcd_urls: tuple[str, ...],
+    etcd_tls_directory: Path | None,
+    nightly: bool,
+    hold: bool,
+) -> None:
+    """Run a coordinator replica until SIGTERM or SIGINT."""
+    directory = CooperativeDirectory(data_directory)
+    options = ReplicaOptions(listen, advertise, LeaderOptions(is_held=hold), nightly)
+
+    async def serve_until_signal() -> None:
+        is_stopping = asyncio.Event()
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, is_stopping.set)
+        registry = open_registry(directory, etcd_urls, etcd_tls_directory)
+        async with serve_coordinator(directory, registry, options, api_listen) as replica:
+            tasks = [asyncio.create_task(is_stopping.wait()), asyncio.create_task(replica.wait_for_failure())]
+            finished, running = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            for task in running:
+                task.cancel()
+            finished.pop().result()
+
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    # A batch allocates tens of thousands of short-lived containers, none of them in a cycle.
+    gc.freeze()
+    gc.set_threshold(100_000)
+    uvloop.run(serve_until_signal())

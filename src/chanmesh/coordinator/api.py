@@ -1,0 +1,162 @@
+"""The cooperative's HTTP API and status page. Any replica answers, by calling the leader."""
+
+import asyncio
+import hmac
+import logging
+from importlib.resources import files
+from types import NoneType
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from chanmesh import limits
+from chanmesh.agent.api.responses import create_json_response, translate_errors
+from chanmesh.coordinator import admin
+from chanmesh.coordinator.backup import encode_backup
+from chanmesh.coordinator.enrolment import Token, hash_authority
+from chanmesh.coordinator.metrics import render_metrics
+from chanmesh.coordinator.rate_limit import RateLimit
+from chanmesh.coordinator.replica import Replica
+from chanmesh.errors import InputError, UndecidedError
+from chanmesh.model.parsing import decode_json
+
+logger = logging.getLogger(__name__)
+
+Body = TypeVar("Body")
+
+_STATIC_FILES = {
+    "/": ("status.html", "text/html"),
+    "/status.js": ("status.js", "text/javascript"),
+    "/status.css": ("status.css", "text/css"),
+}
+_STATIC_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+}
+_METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+class CooperativeApi:
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._call_leader = replica.router.call_leader
+        self._token = replica.directory.read_token().encode()
+        self._initial_addresses = replica.directory.read_addresses()
+        self._limit = RateLimit(limits.MAX_ADMIN_REQUEST_RATE)
+
+    def create_application(self) -> web.Application:
+        application = web.Application(
+            middlewares=[translate_errors], client_max_size=limits.MAX_ADMIN_BODY_BYTES
+        )
+        protected_routes = (
+            ("GET", "/v1/status", self._get_status),
+            ("GET", "/v1/epochs", self._list_epochs),
+            ("POST", "/v1/solve", self._request_solve),
+            ("GET", "/v1/members", self._list_members),
+            ("DELETE", "/v1/members/{operator}", self._revoke_member),
+            ("POST", "/v1/invitations", self._create_invitations),
+            ("PATCH", "/v1/settings", self._change_settings),
+            ("GET", "/v1/backup", self._create_backup),
+        )
+        for method, path, handler in protected_routes:
+            application.router.add_route(method, path, self._require_token(handler))
+        application.router.add_get("/healthz", self._check_health)
+        application.router.add_get("/metrics", self._get_metrics)
+        for path in _STATIC_FILES:
+            application.router.add_get(path, self._get_static_file)
+        return application
+
+    def _require_token(self, handler: Handler) -> Handler:
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+            is_valid = hmac.compare_digest(token.strip().encode(errors="replace"), self._token)
+            if scheme.lower() != "bearer" or not is_valid:
+                raise web.HTTPUnauthorized(text="expected 'Authorization: Bearer TOKEN' with the API token")
+            if not self._limit.try_acquire():
+                raise web.HTTPTooManyRequests(text=f"the limit is {self._limit.rate:g} requests a second")
+            return await handler(request)
+
+        return handle_request
+
+    async def _get_status(self, request: web.Request) -> web.Response:
+        return create_json_response(await self._call_leader(admin.GetStatus(), admin.CooperativeStatus))
+
+    async def _list_epochs(self, request: web.Request) -> web.Response:
+        after = _parse_query(request, "after", int, 0)
+        status = await self._call_leader(admin.GetStatus(), admin.CooperativeStatus)
+        return create_json_response([summary for summary in status.history if summary.epoch > after])
+
+    async def _request_solve(self, request: web.Request) -> web.Response:
+        solve = await _parse_body(request, admin.Solve)
+        receipt = await self._call_leader(solve, admin.SolveReceipt)
+        logger.info("solve requested", extra={"kind": solve.kind})
+        return create_json_response(receipt)
+
+    async def _list_members(self, request: web.Request) -> web.Response:
+        return create_json_response(await self._call_leader(admin.ListMembers(), list[admin.MemberStatus]))
+
+    async def _revoke_member(self, request: web.Request) -> web.Response:
+        operator = request.match_info["operator"]
+        await self._call_leader(admin.Revoke(operator, _parse_query(request, "force", bool, False)), NoneType)
+        return create_json_response(admin.MemberStatus(operator, "revoked"))
+
+    async def _create_invitations(self, request: web.Request) -> web.Response:
+        created = await self._call_leader(
+            await _parse_body(request, admin.Invite), list[admin.InvitationSecret]
+        )
+        authority_hash = hash_authority(self._replica.authority.certificate_pem)
+        addresses = self._replica.router.addresses or self._initial_addresses
+        logger.info("invitations created", extra={"invitation_count": len(created)})
+        return create_json_response(
+            [
+                admin.InvitationToken(
+                    item.operator,
+                    Token(item.operator, item.secret, authority_hash, addresses).encode(),
+                    item.expires_at,
+                )
+                for item in created
+            ]
+        )
+
+    async def _change_settings(self, request: web.Request) -> web.Response:
+        changes = await _parse_body(request, dict[str, str | list[str] | None])
+        settings = await self._call_leader(admin.ChangeSettings(changes), admin.Settings)
+        logger.info("settings changed", extra=msgspec.structs.asdict(settings))
+        return create_json_response(settings)
+
+    async def _create_backup(self, request: web.Request) -> web.Response:
+        rows = await self._call_leader(admin.ReadRows(), dict[str, bytes])
+        content = await asyncio.to_thread(encode_backup, rows, self._replica.authority)
+        return web.Response(body=content, content_type="application/gzip")
+
+    async def _check_health(self, request: web.Request) -> web.Response:
+        if not self._replica.router.has_leader.is_set():
+            raise UndecidedError("this replica reaches no leader")
+        return create_json_response({"status": "ok", "is_leader": self._replica.leadership is not None})
+
+    async def _get_metrics(self, request: web.Request) -> web.Response:
+        return web.Response(
+            body=render_metrics(self._replica), headers={"Content-Type": _METRICS_CONTENT_TYPE}
+        )
+
+    async def _get_static_file(self, request: web.Request) -> web.Response:
+        name, content_type = _STATIC_FILES[request.path]
+        text = files("chanmesh.coordinator").joinpath("static", name).read_text(encoding="utf-8")
+        return web.Response(text=text, content_type=content_type, headers=_STATIC_HEADERS)
+
+
+async def _parse_body(request: web.Request, body_type: type[Body]) -> Body:
+    try:
+        return msgspec.convert(decode_json(await request.read(), "request body"), body_type)
+    except msgspec.ValidationError as error:
+        raise InputError(f"request body: {error}") from error
+
+
+def _parse_query(request: web.Request, name: str, value_type: type[Body], default: Body) -> Body:
+    try:
+        return msgspec.convert(request.query.get(name, default), value_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{name} is {request.query[name][:40]!r}: {error}") from error

@@ -1,0 +1,119 @@
+"""A typed asynchronous client for the cooperative's HTTP API."""
+
+import asyncio
+from collections.abc import AsyncIterator, Mapping, Sequence
+from typing import Literal, Self, TypeVar
+
+import aiohttp
+import msgspec
+
+from chanmesh.coordinator import admin
+from chanmesh.core.leader_status import EpochSummary
+from chanmesh.errors import ChanmeshError, ConflictError, InputError, UndecidedError
+from chanmesh.model.parsing import validate_operator_name
+
+Result = TypeVar("Result")
+
+_POLL_INTERVAL_S = 0.25
+_ERROR_CLASSES = {400: InputError, 409: ConflictError, 413: InputError, 503: UndecidedError}
+
+
+class CoordinatorUnreachableError(ChanmeshError):
+    """No response arrived. The request may or may not have taken effect."""
+
+
+class _ErrorBody(msgspec.Struct):
+    error: str
+
+
+class CooperativeClient:
+    """Use as an asynchronous context manager, or call `close`."""
+
+    def __init__(self, url: str, token: str, timeout_s: float = 30.0) -> None:
+        if not (token and token.isascii() and token.isprintable()):
+            raise InputError("the API token must be printable ASCII text")
+        self.url = url.rstrip("/")
+        self._session = aiohttp.ClientSession(
+            headers={"Authorization": f"Bearer {token}"}, timeout=aiohttp.ClientTimeout(total=timeout_s)
+        )
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def get_status(self) -> admin.CooperativeStatus:
+        return await self._call("GET", "status", admin.CooperativeStatus)
+
+    async def list_epochs(self, after: int = 0) -> list[EpochSummary]:
+        """Return the epochs above `after` that the leader's bounded history still holds, oldest first."""
+        return await self._call("GET", f"epochs?after={after}", list[EpochSummary])
+
+    async def watch_epochs(self, after: int) -> AsyncIterator[EpochSummary]:
+        """Yield each epoch above `after`. Keeps polling while the replica or the leader is down."""
+        while True:
+            try:
+                summaries = await self.list_epochs(after)
+            except (UndecidedError, CoordinatorUnreachableError):
+                summaries = []
+            for summary in summaries:
+                after = summary.epoch
+                yield summary
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def request_solve(self, kind: Literal["nightly", "cold"]) -> admin.SolveReceipt:
+        """Return once the request is durable."""
+        return await self._call("POST", "solve", admin.SolveReceipt, {"kind": kind})
+
+    async def list_members(self) -> list[admin.MemberStatus]:
+        return await self._call("GET", "members", list[admin.MemberStatus])
+
+    async def invite_operators(
+        self,
+        operators: Sequence[str],
+        lifetime_s: float = admin.DEFAULT_INVITATION_LIFETIME_S,
+        is_replacement: bool = False,
+    ) -> list[admin.InvitationToken]:
+        body = {"operators": operators, "lifetime_s": lifetime_s, "is_replacement": is_replacement}
+        return await self._call("POST", "invitations", list[admin.InvitationToken], body)
+
+    async def revoke_member(self, operator: str, is_forced: bool = False) -> admin.MemberStatus:
+        resource = f"members/{validate_operator_name(operator)}?force={int(is_forced)}"
+        return await self._call("DELETE", resource, admin.MemberStatus)
+
+    async def change_settings(self, changes: Mapping[str, object]) -> admin.Settings:
+        return await self._call("PATCH", "settings", admin.Settings, changes)
+
+    async def download_backup(self) -> bytes:
+        return await self._send_request("GET", "backup", None)
+
+    async def _call(
+        self, method: str, resource: str, result_type: type[Result], body: object = None
+    ) -> Result:
+        try:
+            return msgspec.json.decode(await self._send_request(method, resource, body), type=result_type)
+        except msgspec.DecodeError as error:
+            raise ChanmeshError(f"unexpected response from {self.url}: {error}") from error
+
+    async def _send_request(self, method: str, resource: str, body: object) -> bytes:
+        data = None if body is None else msgspec.json.encode(body)
+        url = f"{self.url}/v1/{resource}"
+        try:
+            async with self._session.request(method, url, data=data, allow_redirects=False) as response:
+                content = await response.read()
+        except (aiohttp.InvalidURL, aiohttp.NonHttpUrlClientError):
+            raise InputError(f"url is {self.url!r}, expected http://HOST:PORT") from None
+        except (aiohttp.ClientError, TimeoutError) as error:
+            reason = str(error) or type(error).__name__
+            raise CoordinatorUnreachableError(f"no response from {self.url}: {reason}") from error
+        if response.status == 200:
+            return content
+        try:
+            message = msgspec.json.decode(content, type=_ErrorBody).error
+        except msgspec.DecodeError:
+            message = f"unexpected HTTP {response.status} from {self.url}"
+        raise _ERROR_CLASSES.get(response.status, ChanmeshError)(message)

@@ -1,0 +1,63 @@
+"""The backup format of the registry, which is the same for SQLite and etcd."""
+
+import asyncio
+import gzip
+import time
+import zlib
+from pathlib import Path
+
+import msgspec
+
+from chanmesh.coordinator.enrolment import hash_authority
+from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Registry
+from chanmesh.coordinator.tables import CORE_PREFIX, INVITATION_TABLE
+from chanmesh.core.ledger import RESTORED_KEY
+from chanmesh.errors import ConflictError, InputError
+from chanmesh.net.pki import Authority
+
+_RESTORE_ADDRESS = "restore.invalid:1"
+"""Published as the leader's address during a restore. The name is reserved and never resolves."""
+
+
+class Backup(msgspec.Struct, frozen=True):
+    format_version: int
+    authority_hash: bytes
+    created_at: float
+    rows: dict[str, bytes]
+
+
+def encode_backup(rows: dict[str, bytes], authority: Authority) -> bytes:
+    backup = Backup(FORMAT_VERSION, hash_authority(authority.certificate_pem), time.time(), rows)
+    return gzip.compress(msgspec.msgpack.encode(backup), compresslevel=1)
+
+
+def read_backup(path: Path, authority: Authority) -> Backup:
+    try:
+        backup = msgspec.msgpack.decode(gzip.decompress(path.read_bytes()), type=Backup)
+    except (OSError, EOFError, zlib.error, msgspec.DecodeError) as error:
+        raise InputError(f"{path}: not a complete registry backup: {error}") from error
+    if backup.format_version != FORMAT_VERSION:
+        raise InputError(f"{path}: format version is {backup.format_version}, expected {FORMAT_VERSION}")
+    if backup.authority_hash != hash_authority(authority.certificate_pem):
+        raise InputError(f"{path}: the backup belongs to another cooperative")
+    return backup
+
+
+async def restore_backup(backup: Backup, registry: Registry) -> None:
+    """Replace the registry's rows in one commit. No replica may be running.
+
+    Invitations are dropped, because a token may have been used or withdrawn since the backup.
+    """
+    lease = await registry.elect_leader(_RESTORE_ADDRESS)
+    if isinstance(lease, str):
+        raise ConflictError(f"the replica at {lease} is leading; stop every replica before a restore")
+    renewal = asyncio.create_task(lease.keep_alive())
+    try:
+        writes: dict[str, bytes | None] = dict.fromkeys(await lease.read_rows())
+        writes |= {key: row for key, row in backup.rows.items() if not key.startswith(f"{INVITATION_TABLE}/")}
+        writes[CORE_PREFIX + RESTORED_KEY] = b""
+        await lease.commit(writes)
+    finally:
+        renewal.cancel()
+        await asyncio.gather(renewal, return_exceptions=True)
+        await lease.release()

@@ -1,0 +1,326 @@
+"""One term of leadership: drives `core.Leader` and the membership over a registry lease.
+
+Each step handles the queued events, commits all resulting writes in one fenced transaction (or confirms
+the lease), and only then publishes to the replicas. Events that arrive meanwhile form the next step's batch.
+"""
+
+import asyncio
+import logging
+import time
+from collections import Counter, deque
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+import msgspec
+
+from chanmesh.coordinator import admin, uplink
+from chanmesh.coordinator.membership import REVOKED_REASON, Membership, MembershipChanges
+from chanmesh.coordinator.registry.interface import Lease
+from chanmesh.coordinator.schedule import Schedule
+from chanmesh.coordinator.tables import CORE_PREFIX
+from chanmesh.coordinator.wire import DirectoryEntry, Rejected
+from chanmesh.core.io import LeaderOutput
+from chanmesh.core.leader import Leader
+from chanmesh.core.leader_status import LeaderStatus
+from chanmesh.core.options import LeaderOptions
+from chanmesh.errors import ConflictError, InputError
+from chanmesh.protocol.control import Presence
+
+logger = logging.getLogger(__name__)
+
+REATTACH_TIMEOUT_S = 4.0
+"""How long the operators of a lost replica stay online, so that they can move to another unnoticed."""
+
+_MAX_STEP_MESSAGE_COUNT = 10_000
+"""Bounds how long one step blocks the event loop."""
+_MAX_QUEUED_MESSAGE_COUNT = 1_000_000
+"""Above this, agents' messages are dropped. The agents repeat them."""
+_MAINTENANCE_INTERVAL_S = 1.0
+_INVITATION_SWEEP_INTERVAL_S = 600.0
+
+
+@dataclass(eq=False, slots=True)
+class ReplicaLink:
+    downlink: uplink.Downlink
+    address: str = ""
+    attachments: dict[str, int] = field(default_factory=dict)
+    """Operator to attachment id."""
+    publication: uplink.Publication = field(default_factory=uplink.Publication)
+
+
+class Leadership:
+    def __init__(
+        self,
+        lease: Lease,
+        stored: Mapping[str, bytes],
+        address: str,
+        options: LeaderOptions,
+        is_nightly_enabled: bool,
+        counters: Counter[str],
+    ) -> None:
+        self._lease = lease
+        self._address = address
+        self._is_nightly_enabled = is_nightly_enabled
+        self._counters = counters
+        self._writes: dict[str, bytes | None] = {}
+        core_rows = {
+            key[len(CORE_PREFIX) :]: row for key, row in stored.items() if key.startswith(CORE_PREFIX)
+        }
+        self._core = Leader(core_rows, time.monotonic(), options=options)
+        self._membership = Membership(stored, self._writes)
+        self._schedule = Schedule(stored, self._writes, time.time())
+        self._events: deque[tuple[ReplicaLink, uplink.Event | None]] = deque()
+        self._queued_message_count = 0
+        self._is_step_due = asyncio.Event()
+        self._links: list[ReplicaLink] = []
+        self._routes: dict[str, ReplicaLink] = {}
+        self._reattach_deadlines: dict[str, float] = {}
+        self._directory: dict[str, DirectoryEntry] = {}
+        self._membership.changes.directory.update(dict.fromkeys(self._membership.members))
+        self._queries: list[tuple[ReplicaLink, uplink.Call]] = []
+        self._maintenance_at = self._invitation_sweep_at = 0.0
+        self._has_unrecorded_writes = False
+
+    def submit(self, link: ReplicaLink, event: uplink.Event | None) -> None:
+        """Queue an event from a replica. None means that the link has closed."""
+        if type(event) is uplink.Relay:
+            if self._queued_message_count > _MAX_QUEUED_MESSAGE_COUNT:
+                self._counters["dropped_messages"] += len(event.messages)
+                return
+            self._queued_message_count += len(event.messages)
+        self._events.append((link, event))
+        self._is_step_due.set()
+
+    async def run(self) -> None:
+        """Step until the registry fails. The object is then unusable, as the commit may have been lost."""
+        loop = asyncio.get_running_loop()
+        while True:
+            self._is_step_due.clear()
+            wake_at = await self._run_step()
+            if self._events:
+                await asyncio.sleep(0)
+                continue
+            # The event loop's timers have a resolution of one millisecond.
+            timer = loop.call_later(max(wake_at - time.monotonic(), 0) + 0.001, self._is_step_due.set)
+            await self._is_step_due.wait()
+            timer.cancel()
+
+    def get_status(self) -> admin.CooperativeStatus:
+        status = self._record_decisions()
+        return admin.CooperativeStatus(
+            **msgspec.structs.asdict(status),
+            leader=self._address,
+            replicas=tuple(admin.ReplicaStatus(link.address, len(link.attachments)) for link in self._links),
+            member_count=len(self._membership.members),
+            settings=self._schedule.settings,
+            next_nightly_at=self._schedule.next_run_at if self._is_nightly_enabled else None,
+            last_nightly_at=self._schedule.last_run_at,
+            decided_at=self._schedule.get_decision_times(),
+        )
+
+    def get_core_counters(self) -> Mapping[str, int]:
+        return self._core.counters
+
+    async def _run_step(self) -> float:
+        """Return when to step again without an event."""
+        now = time.monotonic()
+        if now >= self._maintenance_at:
+            self._run_maintenance(now)
+        self._handle_events()
+        output = self._core.step(now)
+        self._prepare_publications(output)
+        writes = {CORE_PREFIX + key: value for key, value in output.writes.items()} | self._writes
+        self._writes.clear()
+        self._has_unrecorded_writes |= bool(output.writes)
+        publications = [(link, link.publication) for link in self._links]
+        needs_fence = (
+            output.needs_fence
+            or bool(self._queries)
+            or any(publication.replies or publication.is_snapshot for _, publication in publications)
+        )
+        stepped_at = time.monotonic()
+        if writes:
+            await self._lease.commit(writes)
+            self._counters["registry_commits"] += 1
+        elif needs_fence:
+            await self._lease.confirm()
+            self._counters["registry_fences"] += 1
+        self._counters["leader_steps"] += 1
+        self._counters["leader_step_microseconds"] += int((stepped_at - now) * 1e6)
+        self._counters["registry_wait_microseconds"] += int((time.monotonic() - stepped_at) * 1e6)
+        await self._answer_queries()
+        addresses = self._schedule.settings.addresses
+        empty = uplink.Publication()
+        for link, publication in publications:
+            if publication != empty:
+                link.publication, publication.addresses = uplink.Publication(), addresses
+                link.downlink.publish(publication)
+        return min(self._maintenance_at, self._maintenance_at if output.wake_at is None else output.wake_at)
+
+    def _run_maintenance(self, now: float) -> None:
+        self._maintenance_at = now + _MAINTENANCE_INTERVAL_S
+        for operator in [name for name, deadline in self._reattach_deadlines.items() if deadline <= now]:
+            self._end_session(operator)
+        if self._is_nightly_enabled and self._schedule.take_due_run(time.time()):
+            logger.info("starting the scheduled nightly run")
+            self._core.request_solve(is_cold=False)
+        if self._has_unrecorded_writes:
+            self._record_decisions()
+        if now >= self._invitation_sweep_at:
+            self._invitation_sweep_at = now + _INVITATION_SWEEP_INTERVAL_S
+            self._membership.delete_expired_invitations(time.time())
+
+    def _record_decisions(self) -> LeaderStatus:
+        self._has_unrecorded_writes = False
+        status = self._core.get_status(time.monotonic())
+        for summary in self._schedule.record_decisions(status.history, time.time()):
+            logger.info("epoch decided", extra=msgspec.structs.asdict(summary))
+        return status
+
+    def _handle_events(self) -> None:
+        message_count = 0
+        receive = self._core.receive
+        while self._events and message_count < _MAX_STEP_MESSAGE_COUNT:
+            link, event = self._events.popleft()
+            if type(event) is uplink.Relay:
+                attachments = link.attachments
+                for operator, message in event.messages:
+                    if operator in attachments:
+                        receive(operator, message)
+                message_count += len(event.messages)
+                self._queued_message_count -= len(event.messages)
+                self._counters["leader_messages"] += len(event.messages)
+                continue
+            message_count += 1
+            match event:
+                case uplink.Attach():
+                    self._attach_operator(link, event)
+                case uplink.Detach(operator):
+                    if operator in link.attachments:
+                        self._end_session(operator)
+                case uplink.Call():
+                    self._handle_call(link, event)
+                case uplink.Hello(address, revocations):
+                    link.address, link.publication.is_snapshot = address, True
+                    self._links.append(link)
+                    self._membership.merge_revocations(revocations)
+                    self._end_revoked_sessions()
+                case None:
+                    self._remove_link(link)
+
+    def _attach_operator(self, link: ReplicaLink, claim: uplink.Attach) -> None:
+        operator = claim.operator
+        if not self._membership.admit(claim):
+            link.publication.rejected.append((claim.attachment_id, Rejected(operator, REVOKED_REASON, True)))
+            return
+        self._end_revoked_sessions()
+        self._remove_route(operator, Rejected(operator, "another host registered this operator", False))
+        self._routes[operator], link.attachments[operator] = link, claim.attachment_id
+        link.publication.accepted.append((operator, claim.attachment_id))
+
+    def _remove_route(self, operator: str, rejection: Rejected | None) -> None:
+        self._reattach_deadlines.pop(operator, None)
+        link = self._routes.pop(operator, None)
+        if link is not None:
+            attachment_id = link.attachments.pop(operator)
+            if rejection is not None:
+                link.publication.rejected.append((attachment_id, rejection))
+
+    def _end_session(self, operator: str, rejection: Rejected | None = None) -> None:
+        self._remove_route(operator, rejection)
+        self._core.on_disconnected(operator)
+
+    def _end_revoked_sessions(self) -> None:
+        changes = self._membership.changes
+        while changes.rekeyed:
+            operator = changes.rekeyed.pop()
+            self._end_session(operator, Rejected(operator, REVOKED_REASON, True))
+        while changes.removed:
+            operator = changes.removed.pop()
+            self._core.remove_member(operator)
+            logger.info("member removed", extra={"operator": operator})
+
+    def _remove_link(self, link: ReplicaLink) -> None:
+        if link in self._links:
+            self._links.remove(link)
+            logger.warning("replica disconnected", extra={"replica": link.address})
+        deadline = time.monotonic() + REATTACH_TIMEOUT_S
+        for operator in list(link.attachments):
+            self._remove_route(operator, None)
+            self._reattach_deadlines[operator] = deadline
+
+    def _handle_call(self, link: ReplicaLink, call: uplink.Call) -> None:
+        request, membership, now = call.request, self._membership, time.time()
+        result: object = None
+        try:
+            match request:
+                case admin.Invite():
+                    result = membership.invite(request, now)
+                case admin.Redeem():
+                    result = membership.redeem(request, now)
+                case admin.Revoke():
+                    membership.revoke(request, now)
+                case admin.Depart():
+                    membership.depart(request, now)
+                case admin.Solve():
+                    result = admin.SolveReceipt(self._core.get_status(time.monotonic()).epoch)
+                    self._core.request_solve(is_cold=request.kind == "cold")
+                case admin.ChangeSettings():
+                    self._schedule.change_settings(request.changes, now)
+                    result = self._schedule.settings
+                    for other in self._links:
+                        other.publication.addresses = result.addresses
+                case _:
+                    self._queries.append((link, call))
+                    return
+            reply = uplink.Reply(call.call_id, msgspec.msgpack.encode(result))
+        except (InputError, ConflictError) as error:
+            reply = uplink.Reply(call.call_id, error=str(error), is_conflict=isinstance(error, ConflictError))
+        self._end_revoked_sessions()
+        link.publication.replies.append(reply)
+
+    async def _answer_queries(self) -> None:
+        """Queries run between a commit and the next step, so they see exactly the committed state."""
+        queries, self._queries = self._queries, []
+        contents: dict[admin.AnyRequest, bytes] = {}
+        for link, call in queries:
+            if call.request not in contents:
+                result: object
+                if isinstance(call.request, admin.GetStatus):
+                    result = self.get_status()
+                elif isinstance(call.request, admin.ListMembers):
+                    result = self._membership.list_members(self._routes, time.time())
+                else:
+                    result = await self._lease.read_rows()
+                contents[call.request] = msgspec.msgpack.encode(result)
+            link.publication.replies.append(uplink.Reply(call.call_id, contents[call.request]))
+
+    def _prepare_publications(self, output: LeaderOutput) -> None:
+        membership = self._membership
+        changes, membership.changes = membership.changes, MembershipChanges()
+        directory = {}
+        for operator in changes.directory | output.presence:
+            member = membership.members.get(operator)
+            presence = output.presence.get(operator) or self._core.get_presence(operator)
+            if member is None and presence is Presence.ABSENT:
+                if self._directory.pop(operator, None) is not None:
+                    directory[operator] = DirectoryEntry()
+                continue
+            entry = (
+                DirectoryEntry(member.address, member.host_id, presence)
+                if member
+                else DirectoryEntry(presence=presence)
+            )
+            if self._directory.get(operator) != entry:
+                self._directory[operator] = directory[operator] = entry
+        for link in self._links:
+            publication = link.publication
+            publication.directory = dict(self._directory) if publication.is_snapshot else directory
+            publication.revocations = (
+                dict(membership.revocations) if publication.is_snapshot else changes.revocations
+            )
+        get_route = self._routes.get
+        for item in output.messages:
+            route = get_route(item[0])
+            if route is not None:
+                route.publication.messages.append(item)

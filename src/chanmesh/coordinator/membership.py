@@ -1,0 +1,203 @@
+"""The leader's record of members, invitations and revocations.
+
+A certificate from the authority is accepted unless the registry contradicts it, so members reconnect to an
+old or empty registry without enrolling again. A revocation is the lowest generation that is still accepted
+for a name. It only grows, so copies of the revocations merge by taking the maximum.
+"""
+
+import hashlib
+import secrets
+from collections.abc import Container, Mapping
+from dataclasses import dataclass, field
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from chanmesh import limits
+from chanmesh.coordinator import admin
+from chanmesh.coordinator.tables import INVITATION_TABLE, Table
+from chanmesh.coordinator.uplink import Attach
+from chanmesh.errors import ConflictError, InputError
+from chanmesh.model.diagnostics import suggest_name
+from chanmesh.model.parsing import validate_operator_name
+
+REVOKED_REASON = "the certificate was revoked or replaced; ask the cooperative for a new token"
+
+_MICROSECONDS_PER_S = 1_000_000
+_RETRY_WINDOW_S = 3_600
+"""How long a used token is accepted again for the same key, in case the reply was lost."""
+
+
+class Member(Struct, frozen=True, array_like=True, gc=False):
+    public_key: bytes
+    generation: int
+    address: str = ""
+    host_id: bytes = b""
+
+
+class Invitation(Struct, frozen=True, array_like=True):
+    secret_hash: bytes
+    expires_at: float
+    is_replacement: bool
+    public_key: bytes = b""
+    """Set once the token is used."""
+
+
+@dataclass(slots=True)
+class MembershipChanges:
+    revocations: dict[str, int] = field(default_factory=dict)
+    directory: dict[str, None] = field(default_factory=dict)
+    """Operators whose address or host changed."""
+    rekeyed: list[str] = field(default_factory=list)
+    """Members whose key was replaced, so their session must end."""
+    removed: list[str] = field(default_factory=list)
+
+
+class Membership:
+    """Methods that raise have changed nothing. `now` is seconds since the Unix epoch."""
+
+    def __init__(self, stored: Mapping[str, bytes], writes: dict[str, bytes | None]) -> None:
+        self.members = Table("member", Member, stored, writes)
+        self.revocations = Table("revocation", int, stored, writes)
+        self.changes = MembershipChanges()
+        self._invitations = Table(INVITATION_TABLE, Invitation, stored, writes)
+        self._invited = {row.secret_hash: operator for operator, row in self._invitations.items()}
+
+    def admit(self, claim: Attach) -> bool:
+        """Record the address in `claim`, or return False if its certificate is no longer accepted."""
+        operator = claim.operator
+        if claim.generation < self.revocations.get(operator, 0):
+            return False
+        member = self.members.get(operator)
+        if member is not None and member.public_key != claim.public_key:
+            if claim.generation <= member.generation:
+                return False
+            # The registry is older than this enrolment.
+            self._retire_key(operator, claim.generation)
+        admitted = Member(claim.public_key, claim.generation, claim.address, claim.host_id)
+        if admitted != member:
+            self.members[operator] = admitted
+            self.changes.directory[operator] = None
+        return True
+
+    def invite(self, request: admin.Invite, now: float) -> list[admin.InvitationSecret]:
+        """Create one secret per operator. It replaces the operator's earlier invitation."""
+        if not 0 < request.lifetime_s <= limits.MAX_INVITATION_LIFETIME_S:
+            raise InputError(
+                f"lifetime_s is {request.lifetime_s:g}, expected above 0 "
+                f"and at most {limits.MAX_INVITATION_LIFETIME_S}"
+            )
+        operators = list(dict.fromkeys(map(validate_operator_name, request.operators)))
+        for operator in operators:
+            if operator in self.members and not request.is_replacement:
+                raise ConflictError(f"{operator!r} is already a member; to replace its key, use --replace")
+        if len(self._invitations) + len(operators) > limits.MAX_INVITATION_COUNT:
+            raise ConflictError(f"the limit is {limits.MAX_INVITATION_COUNT} open invitations")
+        created = []
+        for operator in operators:
+            self._delete_invitation(operator)
+            secret = secrets.token_bytes(16)
+            row = Invitation(_hash_secret(secret), now + request.lifetime_s, request.is_replacement)
+            self._invitations[operator], self._invited[row.secret_hash] = row, operator
+            created.append(admin.InvitationSecret(operator, secret, row.expires_at))
+        return created
+
+    def redeem(self, request: admin.Redeem, now: float) -> admin.Enrolment:
+        operator = self._invited.get(_hash_secret(request.secret))
+        if operator is None or self._invitations[operator].expires_at < now:
+            raise ConflictError("the token is expired, used or withdrawn; ask the cooperative for a new one")
+        invitation, member = self._invitations[operator], self.members.get(operator)
+        if invitation.public_key:
+            if member is None or not invitation.public_key == member.public_key == request.public_key:
+                raise ConflictError("the token was already used; ask the cooperative for a new one")
+            return admin.Enrolment(operator, member.generation)
+        if member is not None and not invitation.is_replacement:
+            raise ConflictError(f"{operator!r} is already a member; ask the cooperative for a new token")
+        generation = self._get_next_generation(operator, now)
+        # The certificate that is replaced may be unknown to a restored registry.
+        if invitation.is_replacement:
+            self._retire_key(operator, generation)
+        self.members[operator] = Member(request.public_key, generation)
+        self._invitations[operator] = replace(
+            invitation, public_key=request.public_key, expires_at=now + _RETRY_WINDOW_S
+        )
+        return admin.Enrolment(operator, generation)
+
+    def revoke(self, request: admin.Revoke, now: float) -> None:
+        """Refuse every certificate and token that the operator holds."""
+        operator = validate_operator_name(request.operator)
+        is_known = operator in self.members or operator in self._invitations or operator in self.revocations
+        if not is_known and not request.is_forced:
+            raise InputError(f"{operator!r} is not a member{suggest_name(operator, list(self.members))}")
+        self._delete_invitation(operator)
+        self._remove_member(operator, self._get_next_generation(operator, now))
+
+    def depart(self, request: admin.Depart, now: float) -> None:
+        """The holder of a certificate leaves. A certificate that is already refused changes nothing."""
+        member = self.members.get(request.operator)
+        lowest = max(self.revocations.get(request.operator, 0), member.generation if member else 0)
+        if request.generation >= lowest:
+            generation = max(self._get_next_generation(request.operator, now), request.generation + 1)
+            self._remove_member(request.operator, generation)
+
+    def merge_revocations(self, revocations: Mapping[str, int]) -> None:
+        for operator, generation in revocations.items():
+            if generation > self.revocations.get(operator, 0):
+                member = self.members.get(operator)
+                if member is not None and member.generation < generation:
+                    self._remove_member(operator, generation)
+                else:
+                    self.revocations[operator] = self.changes.revocations[operator] = generation
+
+    def delete_expired_invitations(self, now: float) -> None:
+        for operator in [name for name, row in self._invitations.items() if row.expires_at < now]:
+            self._delete_invitation(operator)
+
+    def list_members(self, online: Container[str], now: float) -> list[admin.MemberStatus]:
+        expiries = {
+            operator: row.expires_at
+            for operator, row in self._invitations.items()
+            if not row.public_key and row.expires_at >= now
+        }
+        statuses = {name: admin.MemberStatus(name, "revoked") for name in self.revocations}
+        for name, expires_at in expiries.items():
+            statuses[name] = admin.MemberStatus(name, "invited", invitation_expires_at=expires_at)
+        for name, member in self.members.items():
+            statuses[name] = admin.MemberStatus(
+                name,
+                "online" if name in online else "offline",
+                member.address,
+                member.generation / _MICROSECONDS_PER_S,
+                expiries.get(name),
+            )
+        return [statuses[name] for name in sorted(statuses)]
+
+    def _get_next_generation(self, operator: str, now: float) -> int:
+        """Return a generation above every known one of `operator`, even if the clock went back."""
+        member = self.members.get(operator)
+        lowest = max(self.revocations.get(operator, 0), member.generation + 1 if member else 0)
+        return max(int(now * _MICROSECONDS_PER_S), lowest)
+
+    def _retire_key(self, operator: str, generation: int) -> None:
+        self.revocations[operator] = self.changes.revocations[operator] = generation
+        self.changes.directory[operator] = None
+        self.changes.rekeyed.append(operator)
+        retired = self.members.get(operator)
+        if retired is not None:
+            # Whoever holds the retired key must not speak for the operators that it was the host id of.
+            for name in [name for name, row in self.members.items() if row.host_id == retired.public_key]:
+                self.members[name] = replace(self.members[name], address="", host_id=b"")
+                self.changes.directory[name] = None
+
+    def _remove_member(self, operator: str, generation: int) -> None:
+        self._retire_key(operator, generation)
+        self.members.pop(operator, None)
+        self.changes.removed.append(operator)
+
+    def _delete_invitation(self, operator: str) -> None:
+        if operator in self._invitations:
+            del self._invited[self._invitations.pop(operator).secret_hash]
+
+
+def _hash_secret(secret: bytes) -> bytes:
+    return hashlib.sha256(secret).digest()

@@ -1,0 +1,95 @@
+"""A replica's Prometheus metrics. They hold counts only, and no operator's name."""
+
+from collections.abc import Iterator
+
+from prometheus_client import PROCESS_COLLECTOR, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from chanmesh.coordinator.leadership import Leadership
+from chanmesh.coordinator.replica import Replica
+
+_PREFIX = "chanmesh_coordinator_"
+_COUNTERS = {
+    "relayed_messages": "Agents' messages relayed to the leader.",
+    "delivered_messages": "The leader's messages for this replica's hosts.",
+    "dropped_messages": "Agents' messages without a session, or above the leader's queue limit.",
+    "refused_claims": "Operators refused for their certificate or displaced by another host.",
+    "heartbeat_timeouts": "Hosts disconnected for silence.",
+    "rate_limited_hosts": "Hosts disconnected for their message rate.",
+    "elections": "Terms that this replica has led.",
+    "leader_failures": "Terms that ended with an internal error.",
+    "leader_messages": "Agents' messages handled while leading.",
+    "leader_steps": "Steps taken while leading.",
+    "registry_commits": "Transactions committed to the registry.",
+    "registry_fences": "Linearizable confirmations of the lease.",
+    "registry_errors": "Failed elections and terms that the registry ended.",
+}
+_DURATIONS = {
+    "leader_step": "Time that the leader computed.",
+    "registry_wait": "Time that the leader waited for the registry.",
+}
+
+
+class ReplicaCollector(Collector):
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+
+    def collect(self) -> Iterator[Metric]:
+        replica = self._replica
+        router, counters = replica.router, replica.counters
+        gauges = (
+            ("is_leader", "1 if this replica leads.", replica.leadership is not None),
+            ("has_leader", "1 if this replica reaches a leader.", router.has_leader.is_set()),
+            ("hosts", "Connected host processes.", len(router.hosts)),
+            ("operators", "Operators on this replica's connections.", len(router.routes)),
+        )
+        for name, description, value in gauges:
+            yield GaugeMetricFamily(_PREFIX + name, description, value)
+        for name, description in _COUNTERS.items():
+            yield CounterMetricFamily(_PREFIX + name, description, counters[name])
+        for name, description in _DURATIONS.items():
+            seconds = counters[f"{name}_microseconds"] / 1e6
+            yield CounterMetricFamily(f"{_PREFIX}{name}_seconds", description, seconds)
+        yield CounterMetricFamily(
+            _PREFIX + "refused_connections",
+            "Failed handshakes and connections above the limit.",
+            replica.listener.refused_count,
+        )
+        if replica.leadership is not None:
+            yield from _collect_leader_metrics(replica.leadership)
+        yield from PROCESS_COLLECTOR.collect()
+
+
+def _collect_leader_metrics(leadership: Leadership) -> Iterator[Metric]:
+    status = leadership.get_status()
+    gauges = (
+        ("epoch", "The latest epoch.", status.epoch),
+        ("is_unsatisfiable", "1 if the latest epoch is unsatisfiable.", status.verdict == "unsatisfiable"),
+        (
+            "epoch_duration_seconds",
+            "Of the latest epoch.",
+            sum(item.duration_s for item in status.history[-1:]),
+        ),
+        ("attempt_age_seconds", "Of the open attempt, or 0.", status.attempt.age_s if status.attempt else 0),
+        ("members", "Enrolled operators.", status.member_count),
+        ("online_members", "Operators with a session.", status.online_count),
+        ("offline_members", "Operators in a decided epoch without a session.", len(status.offline)),
+        ("waiting_changes", "Changes that wait for an attempt.", status.waiting_count),
+        ("deferred_changes", "Changes deferred as hard.", status.deferred_count),
+        ("blocked_changes", "Changes that wait for an offline operator.", status.blocked_count),
+        ("replicas", "Replicas connected to the leader, itself included.", len(status.replicas)),
+        ("last_nightly_timestamp_seconds", "Last decided nightly or cold solve.", status.last_nightly_at),
+        ("next_nightly_timestamp_seconds", "Next scheduled nightly run.", status.next_nightly_at),
+    )
+    for name, description, value in gauges:
+        if value is not None:
+            yield GaugeMetricFamily(_PREFIX + name, description, value)
+    events = CounterMetricFamily(_PREFIX + "events", "Protocol events in this term.", labels=["event"])
+    for name, count in sorted(leadership.get_core_counters().items()):
+        events.add_metric([name.removesuffix("_count")], count)
+    yield events
+
+
+def render_metrics(replica: Replica) -> bytes:
+    return generate_latest(ReplicaCollector(replica))

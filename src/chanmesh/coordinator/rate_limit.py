@@ -1,0 +1,24 @@
+"""A token bucket."""
+
+import time
+
+
+class RateLimit:
+    """Allows `rate` units per second on average, and bursts of `burst_s` seconds' worth."""
+
+    __slots__ = ("_burst_s", "_debt", "_updated_at", "rate")
+
+    def __init__(self, rate: float, burst_s: float = 5.0) -> None:
+        self.rate = rate
+        self._burst_s = burst_s
+        self._debt = 0.0
+        self._updated_at = time.monotonic()
+
+    def try_acquire(self, cost: float = 1.0) -> bool:
+        now = time.monotonic()
+        self._debt = max(self._debt - (now - self._updated_at) * self.rate, 0.0)
+        self._updated_at = now
+        if self._debt + cost > self.rate * self._burst_s:
+            return False
+        self._debt += cost
+        return True

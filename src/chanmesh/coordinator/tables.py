@@ -1,0 +1,44 @@
+"""Typed views of the registry's rows. A row's key is its table's name, a slash and its key in the table."""
+
+from collections.abc import Iterator, Mapping, MutableMapping
+from typing import TypeVar
+
+import msgspec
+
+Row = TypeVar("Row")
+
+CORE_PREFIX = "core/"
+"""The rows of `core.Leader`, which are opaque here."""
+INVITATION_TABLE = "invitation"
+
+
+class Table(MutableMapping[str, Row]):
+    """Holds one table in memory, and records every change in `writes` for the next commit."""
+
+    def __init__(
+        self, name: str, row_type: type[Row], stored: Mapping[str, bytes], writes: dict[str, bytes | None]
+    ) -> None:
+        self._prefix = prefix = f"{name}/"
+        self._writes = writes
+        decode = msgspec.msgpack.Decoder(row_type).decode
+        self._rows: dict[str, Row] = {
+            key.removeprefix(prefix): decode(value) for key, value in stored.items() if key.startswith(prefix)
+        }
+
+    def __getitem__(self, key: str) -> Row:
+        return self._rows[key]
+
+    def __setitem__(self, key: str, row: Row) -> None:
+        if self._rows.get(key) != row:
+            self._rows[key] = row
+            self._writes[self._prefix + key] = msgspec.msgpack.encode(row)
+
+    def __delitem__(self, key: str) -> None:
+        del self._rows[key]
+        self._writes[self._prefix + key] = None
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._rows)
+
+    def __len__(self) -> int:
+        return len(self._rows)

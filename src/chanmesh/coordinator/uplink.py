@@ -1,0 +1,80 @@
+"""Frames between a replica and the leader. The leader's own replica passes them without encoding."""
+
+from typing import Protocol
+
+import msgspec
+from msgspec import Struct
+
+from chanmesh.coordinator.admin import AnyRequest
+from chanmesh.coordinator.wire import DirectoryEntry, Rejected
+from chanmesh.protocol.control import AgentMessage, LeaderMessage
+
+
+class Hello(Struct, array_like=True, tag=0):
+    """The replica's first frame."""
+
+    address: str
+    revocations: dict[str, int]
+    """The replica's own copy, which restores revocations that the registry has lost."""
+
+
+class Attach(Struct, frozen=True, array_like=True, tag=1, gc=False):
+    """A host proved that it holds the key of a certificate that the authority issued."""
+
+    operator: str
+    attachment_id: int
+    """Unique within the replica, so that a verdict is not applied to a later claim of the same name."""
+    public_key: bytes
+    generation: int
+    address: str
+    host_id: bytes
+
+
+class Detach(Struct, frozen=True, array_like=True, tag=2, gc=False):
+    operator: str
+
+
+class Relay(Struct, array_like=True, tag=3):
+    messages: list[tuple[str, AgentMessage]]
+
+
+class Call(Struct, array_like=True, tag=4):
+    call_id: int
+    request: AnyRequest
+
+
+Event = Hello | Attach | Detach | Relay | Call
+
+
+class Reply(Struct, array_like=True):
+    call_id: int
+    content: bytes = b""
+    """The result as msgpack."""
+    error: str = ""
+    is_conflict: bool = False
+    """Whether `error` is a ConflictError. Otherwise it is an InputError."""
+
+
+class Publication(Struct, array_like=True):
+    """What one committed step of the leader means for one replica, in the order of the fields."""
+
+    is_snapshot: bool = False
+    """The answer to `Hello`: `directory` and `revocations` are complete."""
+    revocations: dict[str, int] = {}
+    addresses: tuple[str, ...] = ()
+    directory: dict[str, DirectoryEntry] = {}
+    accepted: list[tuple[str, int]] = []
+    """(operator, attachment id)."""
+    rejected: list[tuple[int, Rejected]] = []
+    messages: list[tuple[str, LeaderMessage]] = []
+    replies: list[Reply] = []
+
+
+class Downlink(Protocol):
+    """The leader's end of its link to a replica."""
+
+    def publish(self, publication: Publication) -> None: ...
+
+
+event_decoder: msgspec.msgpack.Decoder[list[Event]] = msgspec.msgpack.Decoder(list[Event])
+publication_decoder = msgspec.msgpack.Decoder(Publication)
