@@ -1,13 +1,79 @@
 """Rule types. Each class holds everything that the system knows about one type."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import combinations, permutations
+from typing import Protocol
 
 from msgspec import Struct
 
 from chanmesh import limits
 from chanmesh.errors import InputError
+from chanmesh.model.channel_sets import (
+    ALL_CHANNELS,
+    NO_CHANNELS,
+    ChannelSet,
+    build_interval,
+    build_set,
+    complement_set,
+    has_channel,
+    unite_sets,
+)
 from chanmesh.model.diagnostics import format_value
+
+
+class Formula(Protocol):
+    """A SAT formula with one variable for each channel of each cell, at least one of which is true."""
+
+    def get_variables(self, cell: str) -> Mapping[int, int]:
+        """Return the variable of each channel of `cell`."""
+
+    def get_exclusive_variables(self, cell: str) -> Mapping[int, int]:
+        """The same, with exactly one true. Required where a clause has these variables unnegated."""
+
+    def add_variable(self) -> int: ...
+
+    def add_clause(self, literals: Sequence[int]) -> None: ...
+
+    def add_at_most(self, variables: Sequence[int], count: int) -> None: ...
+
+
+def _group_variables(formula: Formula, cells: Sequence[str]) -> dict[int, list[int]]:
+    """Return, for each channel, the variables that put one of `cells` on it."""
+    groups: dict[int, list[int]] = {}
+    for cell in cells:
+        for channel, variable in formula.get_variables(cell).items():
+            groups.setdefault(channel, []).append(variable)
+    return groups
+
+
+def _add_usage_variables(formula: Formula, groups: Mapping[int, Sequence[int]]) -> dict[int, int]:
+    """Return, for each channel, a variable that is true if any variable of its group is."""
+    usage = {channel: formula.add_variable() for channel in groups}
+    for channel, variables in groups.items():
+        for variable in variables:
+            formula.add_clause((-variable, usage[channel]))
+    return usage
+
+
+def _list_other_channels(index: int, channels: Sequence[int | None]) -> list[int]:
+    return [channel for other, channel in enumerate(channels) if other != index and channel is not None]
+
+
+def _match_rows(tuples: Iterable[Sequence[int]], index: int, channels: Sequence[int | None]) -> ChannelSet:
+    """Return column `index` of the rows that agree with the other assigned `channels`."""
+    for other, channel in enumerate(channels):
+        if other != index and channel is not None:
+            tuples = [row for row in tuples if row[other] == channel]
+    return build_set(row[index] for row in tuples)
+
+
+def _list_row_variables(
+    tuples: Iterable[Sequence[int]], columns: Sequence[Mapping[int, int]]
+) -> Iterable[list[int]]:
+    """Yield the variables of each row whose channels are all in the domains."""
+    for row in tuples:
+        if all(channel in column for channel, column in zip(row, columns, strict=True)):
+            yield [column[channel] for channel, column in zip(row, columns, strict=True)]
 
 
 def _check_range(field: str, value: int, minimum: int) -> None:
@@ -45,8 +111,39 @@ class BaseRule(Struct, frozen=True, tag_field="type", forbid_unknown_fields=True
         raise NotImplementedError
 
     def holds(self, channels: Sequence[int]) -> bool:
-        """Evaluate the definition on the channels of `cells`. The solver never calls this: it guards votes."""
+        """Evaluate the definition on the channels of `cells`. It guards votes: the solver never calls it."""
         raise NotImplementedError
+
+    def split(self) -> Iterable["BaseRule"]:
+        """Return rules over fewer cells whose conjunction is this rule."""
+        return (self,)
+
+    def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
+        """Return the channels of `cells[index]` that take part in a violation, given the other `channels`.
+
+        `channels[index]` is ignored. None is an unassigned cell, with which the result may be a subset.
+        """
+        raise NotImplementedError
+
+    def encode(self, formula: Formula) -> None:
+        """Add the clauses of one result of `split`. This default serves any rule over two cells."""
+        for index in (0, 1):
+            other_cell = self.cells[1 - index]
+            others = formula.get_variables(other_cell).items()
+            has_support_clauses = False
+            for channel, variable in formula.get_variables(self.cells[index]).items():
+                conflicts = self.get_conflicts(1 - index, (channel, channel))
+                supports = [other for candidate, other in others if not has_channel(conflicts, candidate)]
+                if 2 * len(supports) < len(others):
+                    has_support_clauses = True
+                    formula.get_exclusive_variables(other_cell)
+                    formula.add_clause((-variable, *supports))
+                else:
+                    for candidate, other in others:
+                        if has_channel(conflicts, candidate):
+                            formula.add_clause((-variable, -other))
+            if not has_support_clauses:
+                return  # One direction is complete. The second only strengthens support clauses.
 
 
 class Separation(BaseRule, frozen=True, tag="separation"):
@@ -59,6 +156,18 @@ class Separation(BaseRule, frozen=True, tag="separation"):
     def holds(self, channels: Sequence[int]) -> bool:
         return all(abs(a - b) >= self.distance for a, b in combinations(channels, 2))
 
+    def split(self) -> Iterable[BaseRule]:
+        if len(self.cells) == 2:
+            return (self,)
+        return (Separation(pair, self.distance) for pair in combinations(self.cells, 2))
+
+    def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
+        distance = self.distance
+        if len(channels) == 2 and (other := channels[1 - index]) is not None:
+            return build_interval(other - distance + 1, other + distance)
+        others = _list_other_channels(index, channels)
+        return unite_sets([build_interval(other - distance + 1, other + distance) for other in others])
+
 
 class Offset(BaseRule, frozen=True, tag="offset"):
     distance: int
@@ -70,6 +179,12 @@ class Offset(BaseRule, frozen=True, tag="offset"):
     def holds(self, channels: Sequence[int]) -> bool:
         return abs(channels[0] - channels[1]) == self.distance
 
+    def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
+        other = channels[1 - index]
+        if other is None:
+            return NO_CHANNELS
+        return complement_set(build_set((other - self.distance, other + self.distance)))
+
 
 class Forbidden(BaseRule, frozen=True, tag="forbidden"):
     tuples: tuple[tuple[int, ...], ...]
@@ -80,6 +195,15 @@ class Forbidden(BaseRule, frozen=True, tag="forbidden"):
     def holds(self, channels: Sequence[int]) -> bool:
         return tuple(channels) not in self.tuples
 
+    def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
+        if len(_list_other_channels(index, channels)) < len(channels) - 1:
+            return NO_CHANNELS
+        return _match_rows(self.tuples, index, channels)
+
+    def encode(self, formula: Formula) -> None:
+        for variables in _list_row_variables(self.tuples, [formula.get_variables(c) for c in self.cells]):
+            formula.add_clause([-variable for variable in variables])
+
 
 class Allowed(BaseRule, frozen=True, tag="allowed"):
     tuples: tuple[tuple[int, ...], ...]
@@ -89,6 +213,20 @@ class Allowed(BaseRule, frozen=True, tag="allowed"):
 
     def holds(self, channels: Sequence[int]) -> bool:
         return tuple(channels) in self.tuples
+
+    def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
+        return complement_set(_match_rows(self.tuples, index, channels))
+
+    def encode(self, formula: Formula) -> None:
+        columns = [formula.get_exclusive_variables(cell) for cell in self.cells]
+        supports: dict[int, list[int]] = {variable: [] for column in columns for variable in column.values()}
+        for variables in _list_row_variables(self.tuples, columns):
+            row_variable = formula.add_variable()
+            for variable in variables:
+                formula.add_clause((-row_variable, variable))
+                supports[variable].append(row_variable)
+        for variable, row_variables in supports.items():
+            formula.add_clause((-variable, *row_variables))
 
 
 class MaxDistinct(BaseRule, frozen=True, tag="max_distinct"):
@@ -101,6 +239,16 @@ class MaxDistinct(BaseRule, frozen=True, tag="max_distinct"):
     def holds(self, channels: Sequence[int]) -> bool:
         return len(set(channels)) <= self.count
 
+    def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
+        used = set(_list_other_channels(index, channels))
+        if len(used) < self.count:
+            return NO_CHANNELS
+        return complement_set(build_set(used)) if len(used) == self.count else ALL_CHANNELS
+
+    def encode(self, formula: Formula) -> None:
+        usage = _add_usage_variables(formula, _group_variables(formula, self.cells))
+        formula.add_at_most(list(usage.values()), self.count)
+
 
 class Intermodulation(BaseRule, frozen=True, tag="intermodulation"):
     def validate(self) -> None:
@@ -108,6 +256,24 @@ class Intermodulation(BaseRule, frozen=True, tag="intermodulation"):
 
     def holds(self, channels: Sequence[int]) -> bool:
         return all(2 * a - b != c for a, b, c in permutations(channels, 3))
+
+    def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
+        conflicts: set[int] = set()
+        for first, second in combinations(_list_other_channels(index, channels), 2):
+            conflicts.update((2 * first - second, 2 * second - first))
+            if (first + second) % 2 == 0:
+                conflicts.add((first + second) // 2)
+        return build_set(conflicts)
+
+    def encode(self, formula: Formula) -> None:
+        # A violation is three cells on one channel, or three used channels that are evenly spaced.
+        groups = _group_variables(formula, self.cells)
+        usage = _add_usage_variables(formula, groups)
+        for variables in groups.values():
+            formula.add_at_most(variables, 2)
+        for low, middle in combinations(sorted(usage), 2):
+            if 2 * middle - low in usage:
+                formula.add_clause((-usage[low], -usage[middle], -usage[2 * middle - low]))
 
 
 Constraint = Separation | Offset | Forbidden | Allowed

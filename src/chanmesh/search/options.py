@@ -10,9 +10,15 @@ class SearchOptions:
     has_value_sets: bool = True
     """Literals name every channel with the same effect, instead of the current channel alone."""
     max_nogoods_per_dead_end: int = 16
-    """How many disjoint nogoods one dead end sends."""
+    """How many disjoint nogoods may await an answer."""
+    term_width: int = 1
+    """How many neighbours' cells one term may name as alternative reasons for excluding a channel."""
+    wide_term_threshold: int = 4
+    """The dead ends after which an agent derives terms of more than one literal."""
+    max_dormant_nogoods: int = 2_000
+    """Above this, half of the dormant nogoods are evicted."""
 
     @classmethod
     def textbook(cls) -> "SearchOptions":
         """The benchmark baseline: a static order and one single-value nogood per dead end."""
-        return cls(max_level=0, has_value_sets=False, max_nogoods_per_dead_end=1)
+        return cls(max_level=0, has_value_sets=False, max_nogoods_per_dead_end=1, term_width=1)

@@ -1,0 +1,325 @@
+"""Asynchronous backtracking for one agent within one attempt.
+
+Sound: every nogood is the resolvent of current links and earlier nogoods on this agent's own cells.
+Complete: priorities rise finitely often. Under the final order, once the agents above this one stop moving,
+its binding nogoods stay binding and each new one excludes its current values, so it stops moving too. When
+all have stopped, no constraint or nogood is violated, because its lowest agent would move or backtrack.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from chanmesh.errors import PeerProtocolError
+from chanmesh.search.analysis import DeadEnd, Resolvent
+from chanmesh.search.derivation import Derivation, Premise, compute_nogood_id, format_log_key
+from chanmesh.search.exchange import NogoodExchange, has_exchange_rows
+from chanmesh.search.interface import AttemptContext, Priority, Refutation, SearchOutput
+from chanmesh.search.keyring import Keyring
+from chanmesh.search.messages import Backtrack, Eviction, Nogood, SearchItem, Subscribe, Truths
+from chanmesh.search.options import SearchOptions
+from chanmesh.search.outbox import Outbox
+from chanmesh.search.priority import TOP_RANK, UNKNOWN_PRIORITY, compute_rank, compute_tie_break
+from chanmesh.search.problem import Arc, Cell, LocalProblem, Peer
+from chanmesh.search.repair import Repair
+from chanmesh.search.restrictions import Layout, Reason, Restrictions
+from chanmesh.search.solver import Core, LocalSolver
+from chanmesh.search.store import is_clause_violated
+
+_PROGRESS_KEY = "progress"
+_DURABLE_VALUES_WEIGHT = 64
+"""From this weight on, every move is written: losing it in a restart would disturb too many neighbours."""
+
+
+class _Progress(msgspec.Struct, array_like=True):
+    dead_end_count: int
+    values: dict[str, int]
+
+
+class AttemptSearch:
+    def __init__(
+        self,
+        operator: str,
+        problem: LocalProblem,
+        weight: int,
+        context: AttemptContext,
+        options: SearchOptions,
+        counters: dict[str, int],
+    ) -> None:
+        self._operator = operator
+        self._problem = problem
+        self._context = context
+        self._options = options
+        self._counters = counters
+        self._weight = weight
+        self._outbox = Outbox()
+        self._keyring = Keyring(operator, problem, context.tag)
+        self._exchange: NogoodExchange | None = None
+        self._layout: Layout | None = None
+        self._solver: LocalSolver | None = None
+        self._known_peers: dict[Peer, None] = {}
+        self._hard_arcs: dict[Arc, None] = {}
+        """Arcs to higher agents that were violated when they were last examined."""
+        self._dead_ends: list[DeadEnd] = []
+        """Those whose nogood is still violated. Their lowest reasons are relaxed meanwhile."""
+        self._is_first_step = True
+        self._is_refuted = False
+        self.has_moved = False
+        """Whether the last step changed a value."""
+        self._preferred = context.preferred
+        progress = _Progress(0, {})
+        if _PROGRESS_KEY in context.saved:
+            progress = msgspec.msgpack.decode(context.saved[_PROGRESS_KEY], type=_Progress)
+        self._dead_end_count = progress.dead_end_count
+        self.priority: Priority = (self._compute_level(), weight)
+        self._rank = compute_rank(self.priority, compute_tie_break(operator))
+        self._has_told_neighbours = not (context.preferred or context.saved)
+        """All values are new, so the core sends them, with the priority, to every neighbour."""
+        problem.reset_values(progress.values or self._preferred)
+        for name in sorted(context.offline):
+            self._learn_priority(name, ())
+        if has_exchange_rows(context.saved):
+            self._get_exchange()
+
+    def close(self) -> None:
+        for peer in self._known_peers:
+            peer.priority = UNKNOWN_PRIORITY
+            peer.rank = compute_rank(UNKNOWN_PRIORITY, peer.tie_break)
+            if peer.key is None:
+                self._problem.peers.pop(peer.name, None)
+
+    def _get_exchange(self) -> NogoodExchange:
+        if self._exchange is None:
+            self._exchange = NogoodExchange(
+                self._operator,
+                self._problem,
+                self._keyring,
+                self._outbox,
+                self._counters,
+                self._learn_priority,
+                self._context.saved,
+            )
+        return self._exchange
+
+    def _compute_level(self) -> int:
+        return min(self._dead_end_count.bit_length(), self._options.max_level)
+
+    def _learn_priority(self, name: str, priority: Priority) -> Peer:
+        """Record a lower bound of an operator's priority. An empty `priority` says nothing."""
+        peer = self._problem.get_peer(name)
+        rank = compute_rank(priority, peer.tie_break) if priority and priority != peer.priority else 0
+        if peer not in self._known_peers:
+            self._known_peers[peer] = None
+            if name in self._context.offline:
+                rank, priority = TOP_RANK, UNKNOWN_PRIORITY
+        if rank > peer.rank:
+            peer.rank, peer.priority, peer.last_weight = rank, priority, priority[1]
+            violated_arcs = self._problem.violated_arcs
+            for arc in peer.arcs:
+                if arc in violated_arcs:
+                    self._problem.changed_arcs[arc] = None
+            if self._exchange is not None:
+                self._exchange.store.update_rank(peer)
+        return peer
+
+    def update_link(self, peer: Peer) -> None:
+        self._learn_priority(peer.name, ())
+        self._keyring.update_key(peer)
+        if self._exchange is not None:
+            self._exchange.retry_unopened()
+
+    def receive(self, name: str, priority: Priority, items: Sequence[SearchItem]) -> None:
+        if name == self._operator:
+            raise PeerProtocolError(f"the sender of a frame is {name}, the receiver itself")
+        peer = self._learn_priority(name, priority)
+        for item in items:
+            if isinstance(item, Truths):
+                self._get_exchange().receive_truths(peer, item)
+            elif isinstance(item, Backtrack):
+                self._get_exchange().receive_nogood(peer, item)
+            elif isinstance(item, Subscribe):
+                self._get_exchange().receive_subscription(peer, item)
+            elif isinstance(item, Eviction):
+                self._get_exchange().forget_sent(peer)
+                self._dead_ends = [dead_end for dead_end in self._dead_ends if dead_end.target is not peer]
+
+    def reset_peer(self, name: str) -> None:
+        peer = self._learn_priority(name, ())
+        self._outbox.told.discard(peer)
+        self._outbox.tell_priority(peer)
+        if self._exchange is not None:
+            self._exchange.resubscribe(peer)
+
+    def step(self, now: float) -> SearchOutput:
+        self.has_moved = False
+        if not self._is_refuted:
+            self._decide(now)
+        self._is_first_step = False
+        while self._compute_level() > self.priority[0] and not self._is_refuted:
+            self._promote()
+            self._decide(now)
+        if self._exchange is not None:
+            state = self._problem.compute_state()
+            self._exchange.store.refresh(self._rank, state)
+            if not self._is_refuted:
+                self._exchange.forward_nogoods(state)
+                self._exchange.evict_nogoods(self._options.max_dormant_nogoods)
+                self._exchange.send_subscriptions(state)
+        self._examine_arcs()
+        output = self._outbox.take_output()
+        if output.writes or (self.has_moved and self._weight >= _DURABLE_VALUES_WEIGHT):
+            output.writes[_PROGRESS_KEY] = msgspec.msgpack.encode(
+                _Progress(self._dead_end_count, self._problem.get_channels())
+            )
+        return output
+
+    def _promote(self) -> None:
+        self._counters["promotion_count"] += 1
+        self.priority = (self._compute_level(), self._weight)
+        self._rank = compute_rank(self.priority, compute_tie_break(self._operator))
+        self._outbox.told.clear()
+        self._has_told_neighbours = False
+        self._get_exchange().forget_sent()
+        self._problem.changed_arcs.update(self._problem.violated_arcs)
+
+    def _examine_arcs(self) -> None:
+        """Sort newly violated arcs: a higher peer's is hard, and a lower peer must learn that it is lower."""
+        changed, self._problem.changed_arcs = self._problem.changed_arcs, {}
+        for arc in changed:
+            if arc.peer.rank > self._rank:
+                self._hard_arcs[arc] = None
+            elif not self._has_told_neighbours:
+                self._outbox.tell_priority(arc.peer)
+
+    def _list_conflicts(self, relaxed: set[Reason]) -> list[tuple[Cell, ...]]:
+        """Return, for each hard conflict, the cells that could move to end it."""
+        problem = self._problem
+        conflicts: dict[tuple[Cell, ...], None] = {}
+        if self._hard_arcs:
+            self._hard_arcs = {
+                arc: None
+                for arc in self._hard_arcs
+                if arc in problem.violated_arcs and arc.peer.rank > self._rank
+            }
+            conflicts.update(((arc.cell,), None) for arc in self._hard_arcs if arc not in relaxed)
+        if problem.unchecked_cells:
+            ordered = sorted(problem.unchecked_cells, key=lambda cell: (len(cell.channels), -len(cell.arcs)))
+            conflicts.update(((cell,), None) for cell in ordered)
+        if self._exchange is not None and self._exchange.store.live:
+            store, state = self._exchange.store, problem.compute_state()
+            for stored in store.violated:
+                if stored.is_binding and stored not in relaxed and is_clause_violated(stored.clause, state):
+                    store.mark_used(stored)
+                    conflicts[self._get_layout().list_cells(stored.clause)] = None
+        return list(conflicts)
+
+    def _get_layout(self) -> Layout:
+        if self._layout is None:
+            self._layout = Layout(self._problem)
+        return self._layout
+
+    def _decide(self, now: float) -> None:
+        problem = self._problem
+        # A conflict with a peer of unknown priority comes from this agent's own change. If moving here is
+        # cheaper than the conflict, the peer need not answer.
+        optional_cells: list[Cell] = []
+        if self._is_first_step:
+            arcs = problem.violated_arcs
+            optional_cells += dict.fromkeys(arc.cell for arc in arcs if arc.peer.priority == UNKNOWN_PRIORITY)
+        else:
+            self._examine_arcs()
+        if self._exchange is not None:
+            self._exchange.store.refresh(self._rank, problem.compute_state())
+        self._dead_ends = [dead_end for dead_end in self._dead_ends if dead_end.is_valid(self._rank)]
+        relaxed = {reason for dead_end in self._dead_ends for reason in dead_end.relaxed}
+        if self._is_first_step:
+            self._hard_arcs.update((arc, None) for arc in problem.violated_arcs if arc.peer.rank > self._rank)
+        while (conflicts := self._list_conflicts(relaxed)) or optional_cells:
+            live = self._exchange.store.live if self._exchange else ()
+            restrictions = Restrictions(self._get_layout(), live, self._rank, relaxed)
+            outcome = self._solve(restrictions, conflicts, optional_cells)
+            if outcome is None:
+                self._outbox.output.wake_at = now
+                return
+            if not isinstance(outcome, Core):
+                self._assign_values(outcome)
+                return
+            is_full = len(self._dead_ends) >= self._options.max_nogoods_per_dead_end
+            if is_full and not problem.unchecked_cells:
+                return
+            dead_end = DeadEnd(outcome, restrictions)
+            if not is_full:
+                self._backtrack(dead_end, restrictions)
+            if self._is_refuted or not dead_end.relaxed:
+                return
+            relaxed.update(dead_end.relaxed)
+
+    def _solve(
+        self, restrictions: Restrictions, conflicts: list[tuple[Cell, ...]], optional_cells: list[Cell]
+    ) -> dict[Cell, int] | Core | None:
+        if () in restrictions.joint_clauses:
+            return Core({}, [restrictions.joint_clauses[()]])
+        for cells in conflicts:
+            if len(cells) == 1 and restrictions.get_cell(cells[0]).blocked == cells[0].full_mask:
+                return Core({cells[0]: cells[0].full_mask}, [])
+        repair = Repair(self._problem, restrictions, self._preferred)
+        is_resuming = self._solver is not None and self._solver.is_interrupted
+        if not is_resuming and repair.repair_conflicts(conflicts):
+            for cell in optional_cells:
+                repair.repair_cells((cell,))
+            return repair.values
+        if self._solver is None:
+            self._counters["solver_count"] += 1
+            self._solver = LocalSolver(self._problem, self._get_layout())
+        self._counters["solver_call_count"] += 1
+        outcome = self._solver.solve(restrictions, repair.values)
+        if isinstance(outcome, dict):
+            repair.improve_model(outcome)
+            return repair.values
+        return outcome
+
+    def _assign_values(self, values: dict[Cell, int]) -> None:
+        self._problem.unchecked_cells = {}
+        for cell, value in values.items():
+            if value != cell.value:
+                self.has_moved = True
+                self._counters["move_count"] += 1
+                self._problem.assign_value(cell, value)
+
+    def _backtrack(self, dead_end: DeadEnd, restrictions: Restrictions) -> None:
+        """Derive and send the nogood of `dead_end`, unless the attempt or a link is not confirmed yet."""
+        context, options = self._context, self._options
+        peers = dict.fromkeys(arc.peer for arc in dead_end.arcs if arc.peer.rank != TOP_RANK)
+        # A list, because each callback that returns false starts its exchange.
+        if not all([context.may_derive(), *(context.is_current(peer.name) for peer in peers)]):
+            self._counters["unconfirmed_dead_end_count"] += 1
+            return
+        term_width = options.term_width if self._dead_end_count >= options.wide_term_threshold else 1
+        resolvent = Resolvent(dead_end, restrictions, self._keyring, context, options, term_width)
+        exchange, target, terms = self._get_exchange(), resolvent.target, tuple(resolvent.terms)
+        for stored in dead_end.premises:
+            exchange.store.mark_used(stored)
+        dead_end.target = target
+        self._dead_ends.append(dead_end)
+        if target is not None and not exchange.mark_sent(target, compute_nogood_id(b"", "", terms, ())):
+            return
+        self._dead_end_count += 1
+        self._counters["dead_end_count"] += len(self._dead_ends) == 1
+        self._counters["nogood_count"] += 1
+        if context.is_provisional:
+            resolvent.provisional.add(self._operator)
+        premises = tuple(Premise(stored.nogood.id, stored.nogood.author) for stored in dead_end.premises)
+        nogood = Nogood(
+            compute_nogood_id(context.tag, self._operator, terms, premises),
+            self._operator,
+            terms,
+            tuple(sorted(resolvent.offline)),
+            tuple(sorted(resolvent.provisional)),
+        )
+        derivation = Derivation(nogood, premises, tuple(peer.name for peer in resolvent.linked_peers))
+        self._outbox.output.writes[format_log_key(nogood.id)] = msgspec.msgpack.encode(derivation)
+        if target is None:
+            self._is_refuted = True
+            self._outbox.output.refutation = Refutation(nogood.id, nogood.offline, nogood.provisional)
+        else:
+            exchange.send_nogood(target, nogood, resolvent.owners, resolvent.false_literals.__contains__)

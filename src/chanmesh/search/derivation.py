@@ -1,0 +1,60 @@
+"""The log row that the author of each nogood writes, from which a refutation is audited and explained.
+
+A derivation claims that `nogood` follows from the author's domains and rules, its bound constraints with
+`peers`, and the `premises`. To recheck it, the author opens the literals that it can: those about its own
+cells, under each link's key, and those that it sealed about `peers`. Every other token is a free Boolean.
+The premises' content is in their authors' logs. An id is a hash over the premises' ids, so derivations
+form an acyclic graph. A nogood with `offline` operators also assumes their values, and proves no verdict.
+"""
+
+from collections.abc import Iterable
+from hashlib import blake2b
+
+import msgspec
+from msgspec import Struct
+
+from chanmesh.model.channel_sets import ChannelSet
+from chanmesh.search.messages import NOGOOD_ID_BYTES, Nogood, SealedLiteral, SealedTerm
+from chanmesh.search.sealing import LiteralCipher, hash_cell_name
+
+LOG_PREFIX = "log/"
+
+
+class Premise(Struct, frozen=True, array_like=True, gc=False):
+    id: bytes
+    author: str
+
+
+class Derivation(Struct, frozen=True, array_like=True, gc=False):
+    nogood: Nogood
+    premises: tuple[Premise, ...]
+    peers: tuple[str, ...]
+    """The neighbours whose constraints were used. Their links were current."""
+
+
+def format_log_key(nogood_id: bytes) -> str:
+    return LOG_PREFIX + nogood_id.hex()
+
+
+def decode_derivation(row: bytes) -> Derivation:
+    return msgspec.msgpack.decode(row, type=Derivation)
+
+
+def compute_nogood_id(
+    attempt_tag: bytes, author: str, terms: tuple[SealedTerm, ...], premises: tuple[Premise, ...]
+) -> bytes:
+    content = msgspec.msgpack.encode((attempt_tag, author, terms, premises))
+    return blake2b(content, digest_size=NOGOOD_ID_BYTES).digest()
+
+
+def open_literal(
+    literal: SealedLiteral, link_key: bytes, attempt_tag: bytes, cells: Iterable[str]
+) -> tuple[str, ChannelSet] | None:
+    """Return (cell, channels), or None unless `literal` was sealed under `link_key` about one of `cells`."""
+    owner, token = literal
+    opened = LiteralCipher(link_key, attempt_tag, owner).open(token)
+    if opened is not None:
+        for cell in cells:
+            if hash_cell_name(cell) == opened.cell_digest:
+                return cell, opened.channels
+    return None

@@ -1,0 +1,90 @@
+"""The implementation of `Search`: the problem that outlives attempts, and the search of the open one."""
+
+from collections.abc import Mapping, Sequence
+
+from chanmesh.model.document import Document
+from chanmesh.search.attempt import AttemptSearch
+from chanmesh.search.interface import AttemptContext, BoundConstraint, Priority, SearchOutput
+from chanmesh.search.messages import SearchItem
+from chanmesh.search.options import SearchOptions
+from chanmesh.search.priority import compute_weight
+from chanmesh.search.problem import LocalProblem
+
+_COUNTER_NAMES = (
+    "dead_end_count",
+    "deferred_nogood_count",
+    "evicted_nogood_count",
+    "forwarded_nogood_count",
+    "move_count",
+    "nogood_count",
+    "promotion_count",
+    "solver_call_count",
+    "solver_count",
+    "unconfirmed_dead_end_count",
+)
+
+
+class SearchEngine:
+    def __init__(self, operator: str, options: SearchOptions, seed: int) -> None:
+        self.values: Mapping[str, int] | None = None
+        self.counters = dict.fromkeys(_COUNTER_NAMES, 0)
+        self._operator = operator
+        self._options = options
+        self._seed = seed
+        self._problem = LocalProblem()
+        self._weight = 1
+        self._attempt: AttemptSearch | None = None
+
+    @property
+    def priority(self) -> Priority:
+        return (0, self._weight) if self._attempt is None else self._attempt.priority
+
+    @property
+    def is_consistent(self) -> bool:
+        return self.values is not None and not (self._problem.violated_arcs or self._problem.unchecked_cells)
+
+    def set_document(self, document: Document) -> None:
+        self._problem.set_document(document)
+        self._weight = compute_weight(document)
+
+    def set_link(self, peer: str, constraints: Sequence[BoundConstraint], key: bytes) -> None:
+        linked = self._problem.set_link(peer, constraints, key)
+        if self._attempt is not None:
+            self._attempt.update_link(linked)
+
+    def remove_link(self, peer: str) -> None:
+        unlinked = self._problem.set_link(peer, (), None)
+        if self._attempt is None:
+            del self._problem.peers[peer]
+        else:
+            self._attempt.update_link(unlinked)
+
+    def set_view(self, peer: str, values: Mapping[str, int] | None) -> None:
+        self._problem.set_view(self._problem.peers[peer], values)
+
+    def begin_attempt(self, context: AttemptContext, now: float) -> None:
+        self.end_attempt()
+        self._attempt = AttemptSearch(
+            self._operator, self._problem, self._weight, context, self._options, self.counters
+        )
+
+    def end_attempt(self) -> None:
+        if self._attempt is not None:
+            self._attempt.close()
+        self._attempt = self.values = None
+
+    def receive(self, peer: str, priority: Priority, items: Sequence[SearchItem]) -> None:
+        if self._attempt is not None:
+            self._attempt.receive(peer, priority, items)
+
+    def reset_peer(self, peer: str) -> None:
+        if self._attempt is not None:
+            self._attempt.reset_peer(peer)
+
+    def step(self, now: float) -> SearchOutput:
+        if self._attempt is None:
+            return SearchOutput()
+        output = self._attempt.step(now)
+        if (self._attempt.has_moved or self.values is None) and not self._problem.unchecked_cells:
+            self.values = self._problem.get_channels()
+        return output

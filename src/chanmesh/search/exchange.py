@@ -1,0 +1,229 @@
+"""Receives, stores, forwards and evicts nogoods, and keeps the truth of their literals current.
+
+It is created when an agent first meets a nogood or a subscription, which most agents never do.
+"""
+
+from collections.abc import Callable, Iterable, Mapping
+
+import msgspec
+
+from chanmesh import limits
+from chanmesh.errors import PeerProtocolError
+from chanmesh.search.interface import Priority
+from chanmesh.search.keyring import Keyring
+from chanmesh.search.messages import (
+    Backtrack,
+    Eviction,
+    Nogood,
+    SealedLiteral,
+    Subscribe,
+    Truths,
+    decode_bitmap,
+    encode_bitmap,
+)
+from chanmesh.search.outbox import Outbox
+from chanmesh.search.priority import TOP_RANK
+from chanmesh.search.problem import LocalProblem, Peer
+from chanmesh.search.store import NogoodStore, StoredNogood, Term, is_clause_violated
+from chanmesh.search.subscriptions import Publisher, Subscriber
+
+_NOGOOD_PREFIX = "nogood/"
+_CONTACT_PREFIX = "contact/"
+_RESTART_KEY = "restart"
+_MAX_UNOPENED_COUNT = 10_000
+_MAX_SENT_COUNT = 4_096
+
+
+def has_exchange_rows(saved: Mapping[str, bytes]) -> bool:
+    return any(key.startswith(_CONTACT_PREFIX) for key in saved)
+
+
+class NogoodExchange:
+    def __init__(
+        self,
+        operator: str,
+        problem: LocalProblem,
+        keyring: Keyring,
+        outbox: Outbox,
+        counters: dict[str, int],
+        learn_priority: Callable[[str, Priority], Peer],
+        saved: Mapping[str, bytes],
+    ) -> None:
+        """`learn_priority` records a lower bound of an operator's priority, and returns its `Peer`."""
+        self._operator = operator
+        self._problem = problem
+        self._keyring = keyring
+        self._outbox = outbox
+        self._counters = counters
+        self._learn_priority = learn_priority
+        restart_count = 0
+        if has_exchange_rows(saved):
+            restart_count = int(saved.get(_RESTART_KEY, b"0")) + 1
+            outbox.output.writes[_RESTART_KEY] = b"%d" % restart_count
+        self._subscriber = Subscriber(restart_count)
+        self._publisher = Publisher(keyring)
+        self.store = NogoodStore(self._subscriber.follow_literal)
+        self._contacts: dict[Peer, None] = {}
+        """The agents that sent a nogood or subscribed. They are told of a restart and of an eviction."""
+        self._unopened: dict[bytes, Backtrack] = {}
+        """Nogoods with a literal of a link that has not arrived yet."""
+        self._sent: dict[Peer, set[object]] = {}
+        for key, row in sorted(saved.items()):
+            if key.startswith(_NOGOOD_PREFIX):
+                self._store_nogood(msgspec.msgpack.decode(row, type=Backtrack), None)
+            elif key.startswith(_CONTACT_PREFIX):
+                # The frame shows the restart, so the contact subscribes again. Its eviction may be lost too.
+                contact = learn_priority(key.removeprefix(_CONTACT_PREFIX), ())
+                self._contacts[contact] = None
+                self._send_eviction(contact)
+
+    def _add_contact(self, peer: Peer) -> None:
+        if peer not in self._contacts:
+            self._contacts[peer] = None
+            self._outbox.output.writes[_CONTACT_PREFIX + peer.name] = b""
+
+    def _send_eviction(self, contact: Peer) -> None:
+        if contact.rank != TOP_RANK:
+            self._outbox.send_item(contact, "eviction", Eviction())
+
+    def receive_nogood(self, sender: Peer, item: Backtrack) -> None:
+        self._add_contact(sender)
+        if self._store_nogood(item, sender):
+            self._outbox.output.writes[_NOGOOD_PREFIX + item.nogood.id.hex()] = msgspec.msgpack.encode(item)
+
+    def receive_subscription(self, sender: Peer, item: Subscribe) -> None:
+        self._add_contact(sender)
+        self._publisher.add_subscription(sender, item)
+
+    def receive_truths(self, sender: Peer, item: Truths) -> None:
+        for literal in self._subscriber.find_flipped_literals(sender, item):
+            self.store.set_truth(literal, not literal.is_true)
+
+    def _store_nogood(self, item: Backtrack, sender: Peer | None) -> bool:
+        """Return whether the nogood is new, so that it needs a row."""
+        nogood, store, operator = item.nogood, self.store, self._operator
+        for name, priority in item.priorities.items():
+            if name != operator:
+                self._learn_priority(name, priority)
+        if nogood.id in store.nogoods:
+            return False
+        terms = [store.find_term(sealed) for sealed in nogood.terms]
+        own_masks: dict[bytes, int] = {}
+        for sealed, term in zip(nogood.terms, terms, strict=True):
+            for owner, token in sealed if term is None else ():
+                if owner == operator:
+                    if (mask := self._keyring.open_token(token, sender)) is None:
+                        return self._defer_nogood(item)
+                    own_masks[token] = mask
+        if not own_masks and all(term is None or term.own_mask is None for term in terms):
+            raise PeerProtocolError(f"nogood {nogood.id.hex()} has no literal about {operator}")
+        false_literals, index = decode_bitmap(item.false_literals), 0
+        resolved: list[Term] = []
+        for sealed, term in zip(nogood.terms, terms, strict=True):
+            if term is None and (term := store.find_term(sealed)) is None:
+                own_mask, literals = None, []
+                for position, literal in enumerate(sealed, index):
+                    if literal[0] == operator:
+                        own_mask = (own_mask or 0) | own_masks[literal[1]]
+                    else:
+                        peer = self._learn_priority(literal[0], ())
+                        if self._subscriber.get_count(peer) > limits.MAX_SUBSCRIPTION_COUNT - len(sealed):
+                            raise PeerProtocolError(
+                                f"nogood {nogood.id.hex()} exceeds the subscription limit"
+                            )
+                        literals.append((literal, peer, not false_literals >> position & 1))
+                term = store.add_term(sealed, own_mask, literals)
+            resolved.append(term)
+            index += len(sealed)
+        return store.add_nogood(nogood, resolved)
+
+    def _defer_nogood(self, item: Backtrack) -> bool:
+        if len(self._unopened) >= _MAX_UNOPENED_COUNT:
+            raise PeerProtocolError(f"more than {_MAX_UNOPENED_COUNT} nogoods have literals of no known link")
+        self._counters["deferred_nogood_count"] += 1
+        self._unopened[item.nogood.id] = item
+        return True
+
+    def retry_unopened(self) -> None:
+        """A link arrived, whose key may open literals."""
+        self._publisher.retry_unopened()
+        unopened, self._unopened = self._unopened, {}
+        for item in unopened.values():
+            self._store_nogood(item, None)
+
+    def resubscribe(self, owner: Peer) -> None:
+        self._subscriber.replace_list(owner, self.store.literals.get(owner, {}).values())
+
+    def forget_sent(self, peer: Peer | None = None) -> None:
+        """Reset deduplication for `peer`, or for all."""
+        if peer is None:
+            self._sent.clear()
+        else:
+            self._sent.pop(peer, None)
+
+    def mark_sent(self, target: Peer, key: object) -> bool:
+        """Return False if the nogood that `key` identifies was already sent to `target`."""
+        sent = self._sent.setdefault(target, set())
+        if key in sent:
+            return False
+        if len(sent) >= _MAX_SENT_COUNT:
+            sent.clear()
+        sent.add(key)
+        return True
+
+    def send_nogood(
+        self, target: Peer, nogood: Nogood, owners: Iterable[Peer], is_false: Callable[[SealedLiteral], bool]
+    ) -> None:
+        priorities = {
+            peer.name: (peer.priority[0], peer.priority[1]) for peer in owners if peer is not target
+        }
+        literals = (literal for term in nogood.terms for literal in term)
+        false_literals = sum([1 << index for index, literal in enumerate(literals) if is_false(literal)])
+        self._outbox.send_item(
+            target, nogood.id, Backtrack(nogood, priorities, encode_bitmap(false_literals))
+        )
+
+    def forward_nogoods(self, state: int) -> None:
+        """Pass each violated nogood whose lowest agent is another to that agent."""
+        for stored in self.store.violated:
+            if not (stored.is_binding and is_clause_violated(stored.clause, state)):
+                self.store.mark_used(stored)
+                self._forward_nogood(stored, state)
+
+    def _forward_nogood(self, stored: StoredNogood, state: int) -> None:
+        needed = [term for term in stored.terms if not (term.own_mask or 0) & state]
+        target = min(needed, key=lambda term: term.rank).witness
+        assert target is not None
+        literals = {literal.sealed: literal for term in stored.terms for literal in term.literals}
+        if self.mark_sent(target, stored.nogood.id):
+            self._counters["forwarded_nogood_count"] += 1
+
+            def is_false(sealed: SealedLiteral) -> bool:
+                if sealed in literals:
+                    return not literals[sealed].is_true
+                return not (self._keyring.open_token(sealed[1], None) or 0) & state
+
+            owners = dict.fromkeys(literal.owner for literal in literals.values())
+            self.send_nogood(target, stored.nogood, owners, is_false)
+        # Without this, holders with stale priorities could each wait for the next one to move.
+        for literal in literals.values():
+            if literal.is_true and literal.owner.rank != TOP_RANK:
+                self._outbox.tell_priority(literal.owner)
+
+    def evict_nogoods(self, max_dormant_count: int) -> None:
+        if len(self.store.nogoods) - len(self.store.live) <= max_dormant_count:
+            return
+        for stored in self.store.evict_nogoods(max_dormant_count // 2):
+            self._counters["evicted_nogood_count"] += 1
+            self._outbox.output.writes[_NOGOOD_PREFIX + stored.nogood.id.hex()] = None
+        for owner, literals in self.store.literals.items():
+            if 2 * len(literals) < self._subscriber.get_count(owner):
+                self.resubscribe(owner)
+        for contact in self._contacts:
+            self._send_eviction(contact)
+
+    def send_subscriptions(self, state: int) -> None:
+        for owner, subscribe in self._subscriber.take_items():
+            self._outbox.send_item(owner, ("subscribe", subscribe.start), subscribe)
+        for subscriber, truths in self._publisher.take_items(state):
+            self._outbox.send_item(subscriber, "truths", truths)

@@ -1,0 +1,76 @@
+"""The ciphers of one agent's links in one attempt, created when a literal first needs them."""
+
+from chanmesh.model.channel_sets import ChannelSet
+from chanmesh.search.messages import SealedLiteral
+from chanmesh.search.problem import Cell, LocalProblem, Peer
+from chanmesh.search.sealing import PSEUDONYM_BYTES, LiteralCipher, derive_pseudonym, hash_cell_name
+
+_CACHE_LIMIT = 20_000
+
+
+class Keyring:
+    def __init__(self, operator: str, problem: LocalProblem, attempt_tag: bytes) -> None:
+        self._operator = operator
+        self._problem = problem
+        self._attempt_tag = attempt_tag
+        self._sealers: dict[Peer, LiteralCipher] = {}
+        self._sealed: dict[tuple[Peer, str, ChannelSet], SealedLiteral] = {}
+        self._openers: dict[bytes, LiteralCipher] = {}
+        self._opened: dict[bytes, int] = {}
+        self._keys: dict[bytes, bytes] = {}
+        """Link keys by pseudonym."""
+        self._has_all_keys = False
+        self._cells: dict[bytes, Cell] = {}
+
+    def seal_literal(self, peer: Peer, cell: str, channels: ChannelSet, channel: int) -> SealedLiteral:
+        """Seal a literal about `cell` of `peer`, whose link is current and whose value is `channel`."""
+        literal = self._sealed.get((peer, cell, channels))
+        if literal is None:
+            cipher = self._sealers.get(peer)
+            if cipher is None:
+                assert peer.key is not None
+                cipher = self._sealers[peer] = LiteralCipher(peer.key, self._attempt_tag, peer.name)
+            literal = (peer.name, cipher.seal(cell, channels, channel))
+            if len(channels) <= 8:  # A larger set may have been cut to the intervals around `channel`.
+                if len(self._sealed) >= _CACHE_LIMIT:
+                    self._sealed.clear()
+                self._sealed[peer, cell, channels] = literal
+        return literal
+
+    def open_token(self, token: bytes, sender: Peer | None) -> int | None:
+        """Return the wide mask of a literal about an own cell, or None while its link is unknown."""
+        mask = self._opened.get(token)
+        if mask is not None:
+            return mask
+        cipher = self._find_opener(token[:PSEUDONYM_BYTES], sender)
+        literal = cipher.open(token) if cipher else None
+        if not self._cells:
+            self._cells = {hash_cell_name(name): cell for name, cell in self._problem.cells.items()}
+        if literal is None or (cell := self._cells.get(literal.cell_digest)) is None:
+            return None
+        if len(self._opened) >= _CACHE_LIMIT:
+            self._opened.clear()
+        mask = self._opened[token] = cell.compute_mask(literal.channels) << cell.offset
+        return mask
+
+    def update_key(self, peer: Peer) -> None:
+        if self._has_all_keys:
+            self._add_key(peer)
+
+    def _add_key(self, peer: Peer) -> None:
+        if peer.key is not None:
+            self._keys[derive_pseudonym(peer.key, self._attempt_tag, self._operator)] = peer.key
+
+    def _find_opener(self, pseudonym: bytes, sender: Peer | None) -> LiteralCipher | None:
+        """Try the sender's link first, so that a hub hashes all its links only for a forwarded literal."""
+        if pseudonym not in self._openers:
+            if sender is not None and not self._has_all_keys:
+                self._add_key(sender)
+            if pseudonym not in self._keys and not self._has_all_keys:
+                self._has_all_keys = True
+                for peer in self._problem.peers.values():
+                    self._add_key(peer)
+            if pseudonym not in self._keys:
+                return None
+            self._openers[pseudonym] = LiteralCipher(self._keys[pseudonym], self._attempt_tag, self._operator)
+        return self._openers[pseudonym]

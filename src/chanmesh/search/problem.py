@@ -1,0 +1,202 @@
+"""One agent's share of the problem: its cells, rules and links, and its current values.
+
+It outlives attempts and is updated incrementally. A *mask* is a set of one cell's channels, by their index
+in its sorted domain. A *wide mask* spans all cells: bit `cell.offset + index` is one channel of one cell.
+"""
+
+from bisect import bisect_left
+from collections.abc import Iterator, Mapping, Sequence
+
+from chanmesh.model.channel_sets import ChannelSet
+from chanmesh.model.document import Document
+from chanmesh.model.rules import BaseRule, Constraint, Rule
+from chanmesh.search.interface import BoundConstraint, Priority
+from chanmesh.search.priority import UNKNOWN_PRIORITY, compute_rank, compute_tie_break
+
+
+def iterate_bits(mask: int) -> Iterator[int]:
+    while mask:
+        lowest = mask & -mask
+        yield lowest.bit_length() - 1
+        mask ^= lowest
+
+
+class Cell:
+    __slots__ = ("arcs", "channel", "channels", "full_mask", "name", "offset", "rules", "value")
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.channels: list[int] = []
+        self.full_mask = 0
+        self.offset = 0
+        self.value = 0
+        """The mask of the current channel, or 0 without one."""
+        self.channel: int | None = None
+        self.arcs: dict[Arc, None] = {}
+        self.rules: list[tuple[BaseRule, int, tuple[Cell, ...]]] = []
+        """(rule, index of this cell in it, its cells) for each split rule."""
+
+    def compute_mask(self, channels: ChannelSet) -> int:
+        domain = self.channels
+        if len(channels) == 2:
+            return (1 << bisect_left(domain, channels[1])) - (1 << bisect_left(domain, channels[0]))
+        mask = 0
+        for boundary in channels:
+            mask ^= (1 << bisect_left(domain, boundary)) - 1
+        return mask
+
+    def find_value(self, channel: int | None) -> int:
+        """Return the mask of `channel`, or 0 if it is None or not in the domain."""
+        return 0 if channel is None else self.compute_mask((channel, channel + 1))
+
+    def get_channel(self, value: int) -> int | None:
+        return self.channels[value.bit_length() - 1] if value else None
+
+
+class Peer:
+    """A neighbour, or within an attempt any operator that a nogood or an item names."""
+
+    __slots__ = ("arcs", "key", "last_weight", "name", "priority", "rank", "tie_break", "view")
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.key: bytes | None = None
+        self.arcs: Sequence[Arc] = ()
+        self.view: Mapping[str, int] | None = None
+        self.tie_break = compute_tie_break(name)
+        self.priority: Priority = UNKNOWN_PRIORITY
+        self.rank = compute_rank(UNKNOWN_PRIORITY, self.tie_break)
+        self.last_weight = 0
+        """Its weight when it was last heard from, in any attempt. It steers choices and binds nothing."""
+
+
+class Arc:
+    """A bound constraint, seen from this agent's cell."""
+
+    __slots__ = ("cell", "constraint", "index", "mask", "peer", "peer_cell", "peer_channel")
+
+    def __init__(self, cell: Cell, peer: Peer, bound: BoundConstraint) -> None:
+        self.cell = cell
+        self.peer = peer
+        self.peer_cell = bound.peer_cell
+        self.constraint: Constraint = bound.constraint
+        self.index = 0 if bound.is_own else 1
+        self.peer_channel: int | None = None
+        self.mask = 0
+        """The channels of `cell` that conflict with `peer_channel`."""
+
+    def get_peer_conflicts(self, channel: int) -> ChannelSet:
+        """Return the channels of the peer's cell that conflict with `channel` on this agent's."""
+        return self.constraint.get_conflicts(1 - self.index, (channel, channel))
+
+
+class LocalProblem:
+    def __init__(self) -> None:
+        self.cells: dict[str, Cell] = {}
+        self.rules: list[BaseRule] = []
+        self.peers: dict[str, Peer] = {}
+        self.bit_count = 0
+        self.violated_arcs: dict[Arc, None] = {}
+        self.changed_arcs: dict[Arc, None] = {}
+        """The violated arcs that the search has not examined since they became violated."""
+        self.unchecked_cells: dict[Cell, None] = {}
+        """The cells that have no value, or whose value may violate a rule."""
+        self._removed_cells: dict[str, Cell] = {}
+        """Cells whose links have yet to be replaced. They keep their arcs if they come back first."""
+        self._document_rules: Mapping[str, Rule] | None = None
+
+    def set_document(self, document: Document) -> None:
+        is_changed = document.rules is not self._document_rules or self.cells.keys() != document.cells.keys()
+        previous, self.cells = self._removed_cells | self.cells, {}
+        self._removed_cells = {
+            name: cell for name, cell in previous.items() if name not in document.cells and cell.arcs
+        }
+        self.bit_count = 0
+        for name, entry in document.cells.items():
+            cell = self.cells[name] = previous.get(name) or Cell(name)
+            channels = sorted(set(entry.channels))
+            if channels != cell.channels:
+                is_changed = True
+                cell.channels, cell.full_mask = channels, (1 << len(channels)) - 1
+                cell.value, cell.channel = 0, None
+                for arc in cell.arcs:
+                    self._update_arc(arc, arc.peer_channel)
+            cell.offset = self.bit_count
+            self.bit_count += len(channels)
+        if is_changed:
+            self._index_rules(document.rules)
+
+    def _index_rules(self, rules: Mapping[str, Rule]) -> None:
+        self._document_rules = rules
+        self.rules = [part for rule in rules.values() for part in rule.split()]
+        for cell in self.cells.values():
+            cell.rules = []
+        for rule in self.rules:
+            cells = tuple(self.cells[name] for name in rule.cells)
+            for index, cell in enumerate(cells):
+                cell.rules.append((rule, index, cells))
+        self.unchecked_cells = dict.fromkeys(self.cells.values())
+
+    def get_peer(self, name: str) -> Peer:
+        peer = self.peers.get(name)
+        if peer is None:
+            peer = self.peers[name] = Peer(name)
+        return peer
+
+    def set_link(self, name: str, constraints: Sequence[BoundConstraint], key: bytes | None) -> Peer:
+        """Replace the arcs to a peer. A `key` of None leaves it without a link."""
+        peer = self.get_peer(name)
+        for arc in peer.arcs:
+            del arc.cell.arcs[arc]
+            arc.mask = 0
+            self.violated_arcs.pop(arc, None)
+            self.changed_arcs.pop(arc, None)
+        peer.key, peer.view = key, None
+        peer.arcs = [Arc(self.cells[bound.own_cell], peer, bound) for bound in constraints]
+        for arc in peer.arcs:
+            arc.cell.arcs[arc] = None
+        return peer
+
+    def set_view(self, peer: Peer, view: Mapping[str, int] | None) -> None:
+        peer.view = view
+        for arc in peer.arcs:
+            channel = None if view is None else view.get(arc.peer_cell)
+            if channel != arc.peer_channel:
+                self._update_arc(arc, channel)
+
+    def _update_arc(self, arc: Arc, channel: int | None) -> None:
+        arc.peer_channel = channel
+        if channel is None:
+            arc.mask = 0
+        else:
+            arc.mask = arc.cell.compute_mask(arc.constraint.get_conflicts(arc.index, (channel, channel)))
+        if arc.mask & arc.cell.value:
+            self.violated_arcs[arc] = self.changed_arcs[arc] = None
+        elif arc in self.violated_arcs:
+            del self.violated_arcs[arc]
+            self.changed_arcs.pop(arc, None)
+
+    def assign_value(self, cell: Cell, value: int) -> None:
+        previous, cell.value, cell.channel = cell.value, value, cell.get_channel(value)
+        for arc in cell.arcs:
+            if arc.mask & value:
+                self.violated_arcs[arc] = self.changed_arcs[arc] = None
+            elif arc.mask & previous:
+                del self.violated_arcs[arc]
+                self.changed_arcs.pop(arc, None)
+
+    def reset_values(self, channels: Mapping[str, int]) -> None:
+        """Start an attempt from `channels`. A cell that they give no valid channel has no value."""
+        for name, cell in self.cells.items():
+            channel = channels.get(name)
+            if channel != cell.channel or channel is None:
+                self.assign_value(cell, cell.find_value(channel))
+                self.unchecked_cells[cell] = None
+        self.changed_arcs.update(self.violated_arcs)
+
+    def get_channels(self) -> dict[str, int]:
+        return {name: cell.channel for name, cell in self.cells.items() if cell.channel is not None}
+
+    def compute_state(self) -> int:
+        """Return the wide mask of the current values."""
+        return sum(cell.value << cell.offset for cell in self.cells.values())

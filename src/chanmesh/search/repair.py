@@ -1,0 +1,157 @@
+"""Bitmask repair: the cheapest way, within a node budget, to free a channel for one cell.
+
+It is a branch and bound over ejection chains. A cell takes a channel and unassigns the cells that conflict
+with it, which then do the same. The cost is retuned cells plus conflicts with other agents. A failure
+proves nothing: the SAT solver decides.
+"""
+
+from collections.abc import Mapping, Sequence
+from operator import itemgetter
+
+from chanmesh.search.problem import Cell, LocalProblem, iterate_bits
+from chanmesh.search.restrictions import CONFLICT_COST, Restrictions
+
+_NODE_BUDGET = 24
+_MAX_EJECTED_COUNT = 3
+_INFINITE_COST = 1 << 60
+
+
+def get_move_cost(cell: Cell) -> int:
+    """Less than a conflict unless the cell is widely shared, so the least connected cell moves first."""
+    return CONFLICT_COST // 2 + len(cell.arcs) // 2
+
+
+class Repair:
+    """Works on a copy of the values. `values` holds the result."""
+
+    def __init__(
+        self, problem: LocalProblem, restrictions: Restrictions, preferred: Mapping[str, int]
+    ) -> None:
+        self.restrictions = restrictions
+        self.values = {cell: cell.value for cell in problem.cells.values()}
+        self._channels = {cell: cell.channel for cell in self.values}
+        self._state = problem.compute_state() if restrictions.joint_clauses else 0
+        self._preferred = preferred
+        self._best: list[tuple[Cell, int]] | None = None
+        self._best_cost = self._node_budget = 0
+        self._chain: dict[Cell, int] = {}
+
+    def set_value(self, cell: Cell, value: int) -> None:
+        if self.restrictions.joint_clauses:
+            self._state ^= (self.values[cell] ^ value) << cell.offset
+        self.values[cell] = value
+        self._channels[cell] = cell.get_channel(value)
+
+    def is_valid(self, cell: Cell) -> bool:
+        """Whether `cell` has a value that satisfies its rules and hard restrictions."""
+        value = self.values[cell]
+        if not value & ~self.restrictions.get_cell(cell).blocked:
+            return False
+        return not any(mask & value for mask, _ in self._list_blockers(cell))
+
+    def repair_conflicts(self, conflicts: Sequence[Sequence[Cell]]) -> bool:
+        """End each conflict by a chain from one of its cells. Return False if one remains."""
+        for cells in conflicts:
+            if not all(map(self.is_valid, cells)) and not self.repair_cells(cells):
+                return False
+        return True
+
+    def improve_model(self, model: Mapping[Cell, int]) -> None:
+        """Take the SAT solver's values, and give each cell that moved its cheapest channel."""
+        for cell, value in model.items():
+            self.set_value(cell, value)
+        for cell, value in model.items():
+            if value != cell.value:
+                self.repair_cells((cell,), node_budget=1)
+
+    def repair_cells(self, candidates: Sequence[Cell], node_budget: int = _NODE_BUDGET) -> bool:
+        """Apply the cheapest chain that starts at any of `candidates`. Return False if none was found."""
+        self._best, self._best_cost = None, _INFINITE_COST
+        for cell in candidates:
+            self._node_budget = node_budget
+            value = self.values[cell]
+            self.set_value(cell, 0)
+            self._extend_chain([cell], 0)
+            self.set_value(cell, value)
+        best = self._get_best()
+        for cell, value in best or ():
+            self.set_value(cell, value)
+        return best is not None
+
+    def _get_best(self) -> list[tuple[Cell, int]] | None:
+        return self._best
+
+    def _list_blockers(self, cell: Cell) -> list[tuple[int, Cell | None]]:
+        """Return (mask, the cell whose ejection frees it, if any) for each rule and joint clause."""
+        channels, chain = self._channels, self._chain
+        blockers: list[tuple[int, Cell | None]] = []
+        for rule, index, cells in cell.rules:
+            if len(cells) != 2:
+                conflicts = rule.get_conflicts(index, [channels[other] for other in cells])
+                blockers.append((cell.compute_mask(conflicts), None))
+            elif (channel := channels[other := cells[1 - index]]) is not None:
+                mask = cell.compute_mask(rule.get_conflicts(index, (channel, channel)))
+                blockers.append((mask, None if other in chain else other))
+        if joint_clauses := self.restrictions.clauses_by_cell.get(cell):
+            span = cell.full_mask << cell.offset
+            others = self._state & ~span
+            for clause, cells, _ in joint_clauses:
+                mask = span
+                for part in clause:
+                    if not part & others and not (mask := mask & part):
+                        break
+                else:
+                    movable = [c for c in cells if c is not cell and c not in chain and self.values[c]]
+                    blockers.append((mask >> cell.offset, min(movable, key=get_move_cost, default=None)))
+        return blockers
+
+    def _extend_chain(self, pending: list[Cell], cost: int) -> None:
+        if not pending:
+            self._best, self._best_cost = list(self._chain.items()), cost
+            return
+        self._node_budget -= 1
+        cell, rest = pending[-1], pending[:-1]
+        for option_cost, value, ejected in self._list_options(cell):
+            if cost + option_cost >= self._best_cost:
+                break
+            if (rest or ejected) and self._node_budget <= 0:
+                continue
+            previous = [self.values[other] for other in ejected]
+            for other in ejected:
+                self.set_value(other, 0)
+            self.set_value(cell, value)
+            self._chain[cell] = value
+            self._extend_chain([*rest, *ejected], cost + option_cost)
+            del self._chain[cell]
+            self.set_value(cell, 0)
+            for other, other_value in zip(ejected, previous, strict=True):
+                self.set_value(other, other_value)
+
+    def _list_options(self, cell: Cell) -> list[tuple[int, int, Sequence[Cell]]]:
+        """Return (cost, value, ejected cells), cheapest first and then by channel."""
+        restrictions = self.restrictions.get_cell(cell)
+        allowed, contested = cell.full_mask & ~restrictions.blocked, 0
+        ejections: dict[Cell, int] = {}
+        for mask, other in self._list_blockers(cell):
+            if other is None:
+                allowed &= ~mask
+            elif mask:
+                contested |= mask
+                ejections[other] = ejections.get(other, 0) | mask
+        # An ejected cell's move was paid for by the ejection.
+        move_cost = 0 if self._chain else get_move_cost(cell)
+        preferred = cell.find_value(self._preferred.get(cell.name))
+        options: list[tuple[int, int, Sequence[Cell]]] = []
+        for index in iterate_bits(allowed):
+            value = 1 << index
+            cost = restrictions.costs[index] + (value != preferred) * CONFLICT_COST // 4
+            if value != cell.value:
+                cost += move_cost
+            if value & contested:
+                ejected = [other for other, mask in ejections.items() if mask & value]
+                if len(ejected) <= _MAX_EJECTED_COUNT:
+                    options.append((cost + sum(map(get_move_cost, ejected)), value, ejected))
+            else:
+                options.append((cost, value, ()))
+        options.sort(key=itemgetter(0))
+        return options

@@ -1,0 +1,135 @@
+"""What the other agents demand of this agent's cells at one moment, computed for each cell on first use.
+
+A *reason* is an arc or a stored nogood. It is hard if it depends only on agents that outrank this one and
+has not been relaxed. Every other reason is soft, and only adds to the cost of a value.
+"""
+
+from bisect import bisect_right
+from collections.abc import Iterable, Set
+from typing import NamedTuple
+
+from chanmesh.search.problem import Arc, Cell, LocalProblem, iterate_bits
+from chanmesh.search.store import Clause, StoredNogood
+
+Reason = Arc | StoredNogood
+
+CONFLICT_COST = 16
+"""The cost of a value that makes one other agent move."""
+
+
+class Exclusion(NamedTuple):
+    """A hard reason that excludes `mask` from one cell, whatever the values of the others."""
+
+    rank: int
+    mask: int
+    reason: Reason
+
+
+class CellRestrictions:
+    __slots__ = ("blocked", "costs", "exclusions")
+
+    def __init__(self, cell: Cell) -> None:
+        self.blocked = 0
+        self.exclusions: list[Exclusion] = []
+        self.costs = [0] * len(cell.channels)
+        """The soft cost of each channel that is not blocked."""
+
+
+class JointClause(NamedTuple):
+    """A nogood's clause over several cells, or over none."""
+
+    clause: Clause
+    cells: tuple[Cell, ...]
+    reason: StoredNogood
+
+
+class Layout:
+    """Maps wide masks back to cells. It is fixed within an attempt."""
+
+    def __init__(self, problem: LocalProblem) -> None:
+        self._cells = list(problem.cells.values())
+        self._offsets = [cell.offset for cell in self._cells]
+        self._clause_cells: dict[Clause, tuple[Cell, ...]] = {}
+
+    def find_cell(self, bit: int) -> Cell:
+        return self._cells[bisect_right(self._offsets, bit) - 1]
+
+    def list_cells(self, clause: Clause) -> tuple[Cell, ...]:
+        cells = self._clause_cells.get(clause)
+        if cells is None:
+            found, mask = [], 0
+            for part in clause:
+                mask |= part
+            while mask:
+                found.append(self.find_cell(mask.bit_length() - 1))
+                mask &= (1 << found[-1].offset) - 1
+            if len(self._clause_cells) >= 10_000:
+                self._clause_cells.clear()
+            cells = self._clause_cells[clause] = tuple(found)
+        return cells
+
+
+def _project_clause(clause: Clause, cell: Cell) -> int:
+    mask = clause[0]
+    for part in clause[1:]:
+        mask &= part
+    return mask >> cell.offset
+
+
+class Restrictions:
+    def __init__(
+        self, layout: Layout, nogoods: Iterable[StoredNogood], own_rank: int, relaxed: Set[Reason]
+    ) -> None:
+        self.own_rank = own_rank
+        self.relaxed = relaxed
+        self.joint_clauses: dict[Clause, JointClause] = {}
+        self.clauses_by_cell: dict[Cell, list[JointClause]] = {}
+        self._exclusions: dict[Cell, list[Exclusion]] = {}
+        self._soft_masks: dict[Cell, list[int]] = {}
+        self._cells: dict[Cell, CellRestrictions] = {}
+        for stored in nogoods:
+            if stored.is_binding and stored not in relaxed:
+                self._add_hard_nogood(stored, layout.list_cells(stored.clause))
+                if len(stored.soft_clause) == len(stored.clause):
+                    continue
+            if len(cells := layout.list_cells(stored.soft_clause)) == 1:
+                mask = _project_clause(stored.soft_clause, cells[0])
+                self._soft_masks.setdefault(cells[0], []).append(mask)
+        for joint in self.joint_clauses.values():
+            for cell in joint.cells:
+                self.clauses_by_cell.setdefault(cell, []).append(joint)
+
+    def _add_hard_nogood(self, stored: StoredNogood, cells: tuple[Cell, ...]) -> None:
+        if len(cells) == 1:
+            if mask := _project_clause(stored.clause, cells[0]):
+                self._exclusions.setdefault(cells[0], []).append(Exclusion(stored.rank, mask, stored))
+        elif all(stored.clause):
+            known = self.joint_clauses.get(stored.clause)
+            if known is None or known.reason.rank < stored.rank:
+                self.joint_clauses[stored.clause] = JointClause(stored.clause, cells, stored)
+
+    def get_cell(self, cell: Cell) -> CellRestrictions:
+        restrictions = self._cells.get(cell)
+        if restrictions is None:
+            restrictions = self._cells[cell] = self._compute_cell(cell)
+        return restrictions
+
+    def _compute_cell(self, cell: Cell) -> CellRestrictions:
+        result = CellRestrictions(cell)
+        exclusions = result.exclusions = self._exclusions.get(cell, [])
+        soft = [(mask, CONFLICT_COST) for mask in self._soft_masks.get(cell, ())]
+        own_rank, relaxed = self.own_rank, self.relaxed
+        for arc in cell.arcs:
+            if arc.mask:
+                peer = arc.peer
+                if peer.rank > own_rank and arc not in relaxed:
+                    exclusions.append(Exclusion(peer.rank, arc.mask, arc))
+                else:
+                    soft.append((arc.mask, CONFLICT_COST + peer.last_weight.bit_length()))
+        for exclusion in exclusions:
+            result.blocked |= exclusion.mask
+        allowed, costs = ~result.blocked, result.costs
+        for mask, cost in soft:
+            for index in iterate_bits(mask & allowed):
+                costs[index] += cost
+        return result

@@ -1,0 +1,187 @@
+"""The local SAT solver: this agent's rules as clauses, and the other agents' demands as assumptions.
+
+Variable `bit + 1` is the channel at `bit` of a wide mask. Most agents never create a solver.
+"""
+
+from collections.abc import Mapping, Sequence
+from itertools import combinations
+from operator import itemgetter
+from typing import NamedTuple
+
+from pysat.card import CardEnc, EncType
+from pysat.solvers import Minisat22
+
+from chanmesh.search.problem import Cell, LocalProblem, iterate_bits
+from chanmesh.search.repair import get_move_cost
+from chanmesh.search.restrictions import JointClause, Layout, Restrictions
+from chanmesh.search.store import Clause
+
+_SLICE_CONFLICT_COUNT = 2_000
+_MINIMIZATION_CONFLICT_COUNT = 50
+_MAX_MINIMIZATION_CALL_COUNT = 64
+_MAX_SELECTOR_COUNT = 4_000
+
+
+class Core(NamedTuple):
+    """The rules have no solution that avoids the channels in `masks` and satisfies `clauses`."""
+
+    masks: dict[Cell, int]
+    clauses: list[JointClause]
+
+
+class LocalSolver:
+    def __init__(self, problem: LocalProblem, layout: Layout) -> None:
+        self._problem = problem
+        self._layout = layout
+        self._timeout_count = 0
+        self._load_rules()
+
+    @property
+    def is_interrupted(self) -> bool:
+        """Whether the last call ended with its slice."""
+        return self._timeout_count > 0
+
+    def _load_rules(self) -> None:
+        self._solver = Minisat22()
+        self._variable_count = self._problem.bit_count
+        self._exclusive_cells: set[str] = set()
+        self._selectors: dict[Clause, int] = {}
+        self._part_variables: dict[int, int] = {}
+        for name in self._problem.cells:
+            self.add_clause(list(self.get_variables(name).values()))
+        for rule in self._problem.rules:
+            rule.encode(self)
+
+    def get_variables(self, cell: str) -> Mapping[int, int]:
+        entry = self._problem.cells[cell]
+        return {channel: variable for variable, channel in enumerate(entry.channels, entry.offset + 1)}
+
+    def get_exclusive_variables(self, cell: str) -> Mapping[int, int]:
+        variables = self.get_variables(cell)
+        if cell not in self._exclusive_cells:
+            self._exclusive_cells.add(cell)
+            self.add_at_most(list(variables.values()), 1)
+        return variables
+
+    def add_variable(self) -> int:
+        self._variable_count += 1
+        return self._variable_count
+
+    def add_clause(self, literals: Sequence[int]) -> None:
+        self._solver.add_clause(literals)
+
+    def add_at_most(self, variables: Sequence[int], count: int) -> None:
+        if len(variables) <= count:
+            return
+        if count == 1 and len(variables) <= 8:
+            for first, second in combinations(variables, 2):
+                self.add_clause((-first, -second))
+            return
+        encoding = CardEnc.atmost(list(variables), count, self._variable_count, encoding=EncType.seqcounter)
+        self._variable_count = max(self._variable_count, encoding.nv)
+        self._solver.append_formula(encoding.clauses)
+
+    def _get_selector(self, clause: Clause) -> int:
+        """Return the variable whose assumption enforces `clause`."""
+        selector = self._selectors.get(clause)
+        if selector is None:
+            selector = self._selectors[clause] = self.add_variable()
+            self.add_clause([-selector, *(-self._get_part_variable(part) for part in clause)])
+        return selector
+
+    def _get_part_variable(self, part: int) -> int:
+        if part & part - 1 == 0:
+            return part.bit_length()
+        variable = self._part_variables.get(part)
+        if variable is None:
+            variable = self._part_variables[part] = self.add_variable()
+            for bit in iterate_bits(part):
+                self.add_clause((-bit - 1, variable))
+        return variable
+
+    def _run(self, assumptions: list[int], conflict_count: int) -> bool | None:
+        self._solver.conf_budget(conflict_count)
+        result: bool | None = self._solver.solve_limited(assumptions)
+        return result
+
+    def _get_core(self) -> set[int]:
+        return set(self._solver.get_core() or ())
+
+    def solve(self, restrictions: Restrictions, values: Mapping[Cell, int]) -> dict[Cell, int] | Core | None:
+        """Return values near `values`, or a core, or None if the slice ended first."""
+        if len(self._selectors) > _MAX_SELECTOR_COUNT + 2 * len(restrictions.joint_clauses):
+            self._load_rules()
+        joint_clauses = {
+            self._get_selector(clause): joint for clause, joint in restrictions.joint_clauses.items()
+        }
+        groups = [(joint.reason.rank, [selector]) for selector, joint in joint_clauses.items()]
+        for cell in values:
+            remaining = cell.full_mask
+            for rank, mask, _ in sorted(
+                restrictions.get_cell(cell).exclusions, key=itemgetter(0), reverse=True
+            ):
+                if mask & remaining:
+                    groups.append(
+                        (rank, [-cell.offset - index - 1 for index in iterate_bits(mask & remaining)])
+                    )
+                    remaining &= ~mask
+        # The highest ranks come first, so that the core ends as high in the order as it can.
+        groups.sort(key=itemgetter(0), reverse=True)
+        assumptions = [literal for _, literals in groups for literal in literals]
+        # Slices grow, because a solver that restarts within a fixed budget need not terminate.
+        result = self._run(assumptions, _SLICE_CONFLICT_COUNT + 20 * self._timeout_count)
+        if result is None:
+            self._timeout_count += 1
+            return None
+        self._timeout_count = 0
+        if result:
+            return self._find_nearest_model(assumptions, restrictions, values)
+        core = Core({}, [])
+        for literal in self._minimize_core(assumptions):
+            if literal > 0:
+                core.clauses.append(joint_clauses[literal])
+            else:
+                cell = self._layout.find_cell(-literal - 1)
+                core.masks[cell] = core.masks.get(cell, 0) | 1 << (-literal - 1 - cell.offset)
+        return core
+
+    def _minimize_core(self, assumptions: list[int]) -> list[int]:
+        """Try to delete each assumption of the last core, the lowest rank first."""
+        core = self._get_core()
+        candidates = [literal for literal in assumptions if literal in core]
+        necessary: list[int] = []
+        for _ in range(_MAX_MINIMIZATION_CALL_COUNT):
+            if not candidates:
+                break
+            literal = candidates.pop()
+            if self._run(candidates + necessary, _MINIMIZATION_CONFLICT_COUNT) is False:
+                core = self._get_core()
+                candidates = [other for other in candidates if other in core]
+                necessary = [other for other in necessary if other in core]
+            else:
+                necessary.insert(0, literal)
+        return candidates + necessary
+
+    def _find_nearest_model(
+        self, assumptions: list[int], restrictions: Restrictions, values: Mapping[Cell, int]
+    ) -> dict[Cell, int]:
+        """Keep as many of `values` as possible, releasing the cheapest cell of each core."""
+        model = self._solver.get_model()
+        keepable = [cell for cell, value in values.items() if value & ~restrictions.get_cell(cell).blocked]
+        keepable.sort(key=get_move_cost, reverse=True)
+        kept = [cell.offset + values[cell].bit_length() for cell in keepable]
+        while kept:
+            result = self._run(assumptions + kept, _SLICE_CONFLICT_COUNT // 10)
+            if result:
+                model = self._solver.get_model()
+            if result is not False:
+                break
+            core = self._get_core()
+            kept.remove(next(literal for literal in reversed(kept) if literal in core))
+        # Any true variable of a cell is valid, since only exclusive cells occur unnegated in other clauses.
+        solution = {}
+        for cell, value in values.items():
+            row = model[cell.offset : cell.offset + len(cell.channels)]
+            mask = sum([1 << index for index, literal in enumerate(row) if literal > 0])
+            solution[cell] = value if value & mask else mask & -mask
+        return solution

@@ -1,0 +1,209 @@
+"""The nogoods that an agent holds, indexed by watched term.
+
+A nogood with a false term over other agents alone is *dormant*: it watches that term and costs nothing
+until the term changes. Any other is *live*, and is reduced to a clause over this agent's cells.
+"""
+
+from collections.abc import Callable, Iterable
+
+from chanmesh.search.messages import Nogood, SealedLiteral, SealedTerm
+from chanmesh.search.priority import TOP_RANK
+from chanmesh.search.problem import Peer
+
+Clause = tuple[int, ...]
+"""Wide masks. It is violated when the values intersect every one of them."""
+
+
+def is_clause_violated(clause: Clause, state: int) -> bool:
+    for part in clause:  # noqa: SIM110 (a generator is three times slower, on the hottest path)
+        if not part & state:
+            return False
+    return True
+
+
+class Literal:
+    """A token of another agent, whose truth comes from a subscription."""
+
+    __slots__ = ("is_true", "owner", "sealed", "terms")
+
+    def __init__(self, sealed: SealedLiteral, owner: Peer, is_true: bool) -> None:
+        self.sealed = sealed
+        self.owner = owner
+        self.is_true = is_true
+        self.terms: list[Term] = []
+
+
+class Term:
+    __slots__ = ("literals", "own_mask", "rank", "watchers", "witness")
+
+    def __init__(self, own_mask: int | None, literals: tuple[Literal, ...]) -> None:
+        self.own_mask = own_mask
+        """The wide mask of the literals about this agent, or None if there are none."""
+        self.literals = literals
+        self.witness: Peer | None = None
+        """The highest owner of a true literal."""
+        self.rank = 0
+        """The rank of `witness`, or 0 without one."""
+        self.watchers: dict[StoredNogood, None] = {}
+        self.update_witness()
+
+    def update_witness(self) -> None:
+        self.witness, self.rank = None, 0
+        for literal in self.literals:
+            if literal.is_true and literal.owner.rank > self.rank:
+                self.witness, self.rank = literal.owner, literal.owner.rank
+
+
+class StoredNogood:
+    __slots__ = ("clause", "is_binding", "last_used", "nogood", "rank", "soft_clause", "terms", "watch")
+
+    def __init__(self, nogood: Nogood, terms: list[Term]) -> None:
+        self.nogood = nogood
+        self.terms = terms
+        self.watch: Term | None = None
+        """The false term that keeps it dormant."""
+        self.soft_clause: Clause = ()
+        """What remains after every true literal of another agent."""
+        self.is_binding = False
+        """Whether agents that outrank this one satisfy every term without an own literal."""
+        self.clause: Clause = ()
+        """If binding: what remains after the true literals of those agents."""
+        self.rank = 0
+        """If binding: the lowest rank that `clause` depends on."""
+        self.last_used = 0
+
+
+class NogoodStore:
+    def __init__(self, on_new_literal: Callable[[Literal], None]) -> None:
+        self.nogoods: dict[bytes, StoredNogood] = {}
+        self.live: dict[StoredNogood, None] = {}
+        self.violated: dict[StoredNogood, None] = {}
+        """The live nogoods whose `soft_clause` the current values violate."""
+        self.literals: dict[Peer, dict[bytes, Literal]] = {}
+        self._terms: dict[SealedTerm, Term] = {}
+        self._contents: dict[frozenset[Term], StoredNogood] = {}
+        self._changed_terms: dict[Term, None] = {}
+        self._changed_nogoods: dict[StoredNogood, None] = {}
+        self._on_new_literal = on_new_literal
+        self._own_rank = self._state = self._clock = 0
+
+    def find_term(self, sealed: SealedTerm) -> Term | None:
+        return self._terms.get(sealed)
+
+    def add_term(
+        self, sealed: SealedTerm, own_mask: int | None, literals: Iterable[tuple[SealedLiteral, Peer, bool]]
+    ) -> Term:
+        """`literals` are (literal, owner, assumed truth). A known literal keeps its truth."""
+        resolved = []
+        for sealed_literal, owner, is_true in literals:
+            known = self.literals.setdefault(owner, {})
+            literal = known.get(sealed_literal[1])
+            if literal is None:
+                literal = known[sealed_literal[1]] = Literal(sealed_literal, owner, is_true)
+                self._on_new_literal(literal)
+            resolved.append(literal)
+        term = self._terms[sealed] = Term(own_mask, tuple(resolved))
+        for literal in resolved:
+            literal.terms.append(term)
+        return term
+
+    def add_nogood(self, nogood: Nogood, terms: list[Term]) -> bool:
+        """Return False if a nogood with the same terms is already stored."""
+        content = frozenset(terms)
+        if content in self._contents:
+            return False
+        stored = self.nogoods[nogood.id] = self._contents[content] = StoredNogood(nogood, terms)
+        stored.last_used = self._clock
+        self._changed_nogoods[stored] = None
+        return True
+
+    def set_truth(self, literal: Literal, is_true: bool) -> None:
+        literal.is_true = is_true
+        for term in literal.terms:
+            self._changed_terms[term] = None
+
+    def update_rank(self, peer: Peer) -> None:
+        for literal in self.literals.get(peer, {}).values():
+            if literal.is_true:
+                self.set_truth(literal, True)
+
+    def mark_used(self, stored: StoredNogood) -> None:
+        stored.last_used = self._clock
+
+    def refresh(self, own_rank: int, state: int) -> None:
+        """Bring clauses, `live` and `violated` up to date with the truths, the ranks and the own values."""
+        self._clock += 1
+        changed = self._changed_nogoods
+        for term in self._changed_terms:
+            previous = term.rank
+            term.update_witness()
+            if term.rank != previous:
+                changed.update(term.watchers)
+        self._changed_terms = {}
+        if own_rank != self._own_rank:
+            self._own_rank = own_rank
+            changed.update(self.live)
+        for stored in changed:
+            self._reduce_nogood(stored)
+        self._changed_nogoods = {}
+        for stored in changed if state == self._state else self.live:
+            if stored.watch is None and is_clause_violated(stored.soft_clause, state):
+                self.violated[stored] = None
+            else:
+                self.violated.pop(stored, None)
+        self._state = state
+
+    def _reduce_nogood(self, stored: StoredNogood) -> None:
+        if stored.watch is not None:
+            del stored.watch.watchers[stored]
+        own_rank, rank, is_binding = self._own_rank, TOP_RANK, True
+        clause, soft_clause = [], []
+        for term in stored.terms:
+            if term.rank > own_rank:
+                if term.rank < rank:
+                    rank = term.rank
+            elif term.own_mask is not None:
+                clause.append(term.own_mask)
+                if not term.rank:
+                    soft_clause.append(term.own_mask)
+            elif term.rank:
+                is_binding = False
+            else:
+                self._make_dormant(stored, term)
+                return
+        if stored not in self.live:
+            stored.watch = self.live[stored] = None
+            for term in stored.terms:
+                term.watchers[stored] = None
+        stored.is_binding, stored.rank = is_binding, rank
+        stored.clause, stored.soft_clause = tuple(clause), tuple(soft_clause)
+
+    def _make_dormant(self, stored: StoredNogood, watch: Term) -> None:
+        if stored in self.live:
+            del self.live[stored]
+            self.violated.pop(stored, None)
+            for term in stored.terms:
+                term.watchers.pop(stored, None)
+        stored.watch, stored.is_binding = watch, False
+        watch.watchers[stored] = None
+
+    def evict_nogoods(self, kept_count: int) -> list[StoredNogood]:
+        """Keep the live nogoods, on which completeness rests, and the `kept_count` best dormant ones.
+
+        Call it after `refresh`. It also drops the terms and literals that no nogood uses any more.
+        """
+        dormant = [stored for stored in self.nogoods.values() if stored.watch is not None]
+        dormant.sort(key=lambda stored: (len(stored.terms) > 3, -stored.last_used))
+        evicted = dormant[kept_count:]
+        for stored in evicted:
+            assert stored.watch is not None
+            del stored.watch.watchers[stored], self.nogoods[stored.nogood.id]
+            del self._contents[frozenset(stored.terms)]
+        used = {term for stored in self.nogoods.values() for term in stored.terms}
+        self._terms = {sealed: term for sealed, term in self._terms.items() if term in used}
+        for known in self.literals.values():
+            for token, literal in list(known.items()):
+                literal.terms = [term for term in literal.terms if term in used]
+                if not literal.terms:
+                    del known[token]
+        return evicted

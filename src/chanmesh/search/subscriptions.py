@@ -1,0 +1,151 @@
+"""ABT's add-link for sealed literals: "tell me when the truth of this token changes".
+
+The subscriber numbers the tokens that it follows at each owner, and states what it assumes about them.
+The owner sends the whole bitmap whenever it differs from what the subscriber believes, so a wrong
+assumption is corrected at once and a newer bitmap replaces an undelivered one.
+"""
+
+from collections.abc import Iterable, Iterator
+
+from chanmesh import limits
+from chanmesh.errors import PeerProtocolError
+from chanmesh.search.keyring import Keyring
+from chanmesh.search.messages import Subscribe, Truths, decode_bitmap, encode_bitmap
+from chanmesh.search.priority import TOP_RANK
+from chanmesh.search.problem import Peer, iterate_bits
+from chanmesh.search.store import Literal
+
+
+class _FollowedList:
+    __slots__ = ("generation", "literals", "sent_count", "truths")
+
+    def __init__(self, generation: int) -> None:
+        self.generation = generation
+        self.literals: list[Literal] = []
+        self.sent_count = 0
+        self.truths = 0
+
+
+class Subscriber:
+    """The tokens that this agent follows at their owners."""
+
+    def __init__(self, restart_count: int) -> None:
+        self._generation = restart_count << 32
+        self._lists: dict[Peer, _FollowedList] = {}
+        self._unsent: dict[Peer, _FollowedList] = {}
+
+    def follow_literal(self, literal: Literal) -> None:
+        owner = literal.owner
+        if owner.rank == TOP_RANK:
+            return  # An offline owner's literal keeps its assumed truth.
+        followed = self._lists.get(owner)
+        if followed is None:
+            followed = self._lists[owner] = _FollowedList(self._generation)
+        followed.truths |= literal.is_true << len(followed.literals)
+        followed.literals.append(literal)
+        self._unsent[owner] = followed
+
+    def get_count(self, owner: Peer) -> int:
+        return len(self._lists[owner].literals) if owner in self._lists else 0
+
+    def replace_list(self, owner: Peer, literals: Iterable[Literal]) -> None:
+        if owner in self._lists:
+            self._unsent[owner] = self._lists[owner] = _FollowedList(self._lists[owner].generation + 1)
+            for literal in literals:
+                self.follow_literal(literal)
+
+    def find_flipped_literals(self, owner: Peer, item: Truths) -> list[Literal]:
+        """Record `item`, and return the literals whose truth it inverts."""
+        followed = self._lists.get(owner)
+        if followed is None or followed.generation != item.generation:
+            return []
+        if item.count > followed.sent_count:
+            raise PeerProtocolError(
+                f"Truths.count is {item.count}; {followed.sent_count} tokens are followed"
+            )
+        flipped = (decode_bitmap(item.truths) ^ followed.truths) & (1 << item.count) - 1
+        followed.truths ^= flipped
+        return [followed.literals[index] for index in iterate_bits(flipped)]
+
+    def take_items(self) -> Iterator[tuple[Peer, Subscribe]]:
+        for owner, followed in self._unsent.items():
+            start, followed.sent_count = followed.sent_count, len(followed.literals)
+            tokens = tuple(literal.sealed[1] for literal in followed.literals[start:])
+            yield (
+                owner,
+                Subscribe(followed.generation, start, tokens, encode_bitmap(followed.truths >> start)),
+            )
+        self._unsent = {}
+
+
+class _Subscription:
+    __slots__ = ("believed", "generation", "masks", "unopened", "watched_mask")
+
+    def __init__(self, generation: int) -> None:
+        self.generation = generation
+        self.masks: list[int] = []
+        self.unopened: dict[int, bytes] = {}
+        """Tokens of a link that has not arrived yet, by index. They count as false until it does."""
+        self.watched_mask = 0
+        self.believed = 0
+
+
+class Publisher:
+    """The tokens about this agent that others follow."""
+
+    def __init__(self, keyring: Keyring) -> None:
+        self._keyring = keyring
+        self._subscriptions: dict[Peer, _Subscription] = {}
+        self._changed: dict[Peer, _Subscription] = {}
+        self._incomplete: dict[Peer, _Subscription] = {}
+        self._state = 0
+
+    def add_subscription(self, subscriber: Peer, item: Subscribe) -> None:
+        subscription = self._subscriptions.get(subscriber)
+        if item.start == 0 and (subscription is None or item.generation > subscription.generation):
+            subscription = self._subscriptions[subscriber] = _Subscription(item.generation)
+        if subscription is None or (item.generation, item.start) != (
+            subscription.generation,
+            len(subscription.masks),
+        ):
+            return  # A duplicate, or the tail of a list that a restart lost and the subscriber will replace.
+        if item.start + len(item.tokens) > limits.MAX_SUBSCRIPTION_COUNT:
+            raise PeerProtocolError(f"Subscribe exceeds {limits.MAX_SUBSCRIPTION_COUNT} tokens")
+        subscription.believed |= (decode_bitmap(item.truths) & (1 << len(item.tokens)) - 1) << item.start
+        subscription.masks += [0] * len(item.tokens)
+        subscription.unopened.update(enumerate(item.tokens, item.start))
+        self._open_tokens(subscriber, subscription)
+
+    def retry_unopened(self) -> None:
+        for subscriber in list(self._incomplete):
+            self._open_tokens(subscriber, self._subscriptions[subscriber])
+
+    def _open_tokens(self, subscriber: Peer, subscription: _Subscription) -> None:
+        for index, token in list(subscription.unopened.items()):
+            mask = self._keyring.open_token(token, None)
+            if mask is not None:
+                del subscription.unopened[index]
+                subscription.masks[index] = mask
+                subscription.watched_mask |= mask
+        self._changed[subscriber] = subscription
+        if subscription.unopened:
+            self._incomplete[subscriber] = subscription
+        else:
+            self._incomplete.pop(subscriber, None)
+
+    def take_items(self, state: int) -> Iterator[tuple[Peer, Truths]]:
+        """Yield a bitmap for each subscriber whose belief differs from the truths under `state`."""
+        if moved := state ^ self._state:
+            self._state = state
+            for subscriber, subscription in self._subscriptions.items():
+                if subscription.watched_mask & moved:
+                    self._changed[subscriber] = subscription
+        for subscriber, subscription in self._changed.items():
+            truths = sum([1 << index for index, mask in enumerate(subscription.masks) if mask & state])
+            if truths != subscription.believed:
+                subscription.believed = truths
+                yield (
+                    subscriber,
+                    Truths(subscription.generation, len(subscription.masks), encode_bitmap(truths)),
+                )
+        self._changed = {}
