@@ -9,36 +9,12 @@ from pathlib import Path
 import click
 import uvloop
 
+from chanmesh.cli.cooperative.connection import add_directory_option, add_etcd_options
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.replica import ReplicaOptions
 from chanmesh.coordinator.service import open_registry, serve_coordinator
 from chanmesh.core.options import LeaderOptions
-from chanmesh.settings import ADDRESS, Command, add_config_option, add_logging_options, add_setting
-
-add_directory_option = add_setting(
-    "--data-dir",
-    "data_directory",
-    type=click.Path(file_okay=False, path_type=Path),
-    default="cooperative",
-    envvar="CHANMESH_COOPERATIVE_DIR",
-    help="The replica's directory, made by `chanmesh cooperative init` or `add-replica`.",
-)
-
-
-def add_etcd_options(command: Command) -> Command:
-    command = add_setting(
-        "--etcd-tls-dir",
-        "etcd_tls_directory",
-        type=click.Path(file_okay=False, exists=True, path_type=Path),
-        help="Directory with etcd's ca.pem and client.pem.",
-    )(command)
-    return add_setting(
-        "--etcd",
-        "etcd_urls",
-        multiple=True,
-        metavar="URL",
-        help="An etcd member's https URL; repeat for each. Without it, the registry is embedded.",
-    )(command)
+from chanmesh.settings import ADDRESS, add_config_option, add_logging_options, add_setting
 
 
 @click.command()

@@ -8,6 +8,8 @@ from chanmesh.errors import ChanmeshError
 
 COMMANDS = {
     # Operators
+    "join": "membership:join_command",
+    "leave": "membership:leave_command",
     "agent": "agent:agent_command",
     "validate": "operator.documents:validate_command",
     "apply": "operator.documents:apply_command",
@@ -27,6 +29,7 @@ COMMANDS = {
     "backup": "agent:backup_command",
     "restore": "agent:restore_command",
     # The cooperative
+    "cooperative": "cooperative:cooperative_command",
     "coordinator": "coordinator:coordinator_command",
     # Test clusters
     "run": "run:run_command",

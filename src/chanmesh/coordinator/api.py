@@ -27,9 +27,10 @@ logger = logging.getLogger(__name__)
 Body = TypeVar("Body")
 
 _STATIC_FILES = {
-    "/": ("status.html", "text/html"),
-    "/status.js": ("status.js", "text/javascript"),
-    "/status.css": ("status.css", "text/css"),
+    "/": ("coordinator/static/status.html", "text/html"),
+    "/status.js": ("coordinator/static/status.js", "text/javascript"),
+    "/status.css": ("coordinator/static/status.css", "text/css"),
+    "/page.css": ("agent/api/static/page.css", "text/css"),
 }
 _STATIC_HEADERS = {
     "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'",
@@ -144,7 +145,7 @@ class CooperativeApi:
 
     async def _get_static_file(self, request: web.Request) -> web.Response:
         name, content_type = _STATIC_FILES[request.path]
-        text = files("chanmesh.coordinator").joinpath("static", name).read_text(encoding="utf-8")
+        text = files("chanmesh").joinpath(name).read_text(encoding="utf-8")
         return web.Response(text=text, content_type=content_type, headers=_STATIC_HEADERS)
 
 

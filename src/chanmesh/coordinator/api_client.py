@@ -33,6 +33,7 @@ class CooperativeClient:
         if not (token and token.isascii() and token.isprintable()):
             raise InputError("the API token must be printable ASCII text")
         self.url = url.rstrip("/")
+        self.token = token
         self._session = aiohttp.ClientSession(
             headers={"Authorization": f"Bearer {token}"}, timeout=aiohttp.ClientTimeout(total=timeout_s)
         )

@@ -1,0 +1,26 @@
+"""`chanmesh cooperative`: the commands of the cooperative's administrator."""
+
+import click
+
+from chanmesh.cli.cooperative import epochs, members, setup
+
+cooperative_command = click.Group(
+    "cooperative",
+    {
+        "init": setup.init_command,
+        "add-replica": setup.add_replica_command,
+        "etcd-certificates": setup.etcd_certificates_command,
+        "addresses": setup.addresses_command,
+        "backup": setup.backup_command,
+        "restore": setup.restore_command,
+        "invite": members.invite_command,
+        "revoke": members.revoke_command,
+        "members": members.members_command,
+        "status": epochs.status_command,
+        "epochs": epochs.epochs_command,
+        "solve": epochs.solve_command,
+        "nightly": epochs.nightly_command,
+        "page": epochs.page_command,
+    },
+    help="Administer the cooperative: its authority, members and epochs.",
+)

@@ -1,0 +1,195 @@
+"""Commands that show, request and schedule epochs."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Literal
+
+import click
+import msgspec
+
+from chanmesh.cli.cooperative.connection import add_json_option, format_time, pass_client
+from chanmesh.cli.operator.output import format_count, format_names, print_json, print_line, print_table
+from chanmesh.coordinator.admin import CooperativeStatus
+from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.core.leader_status import EpochSummary
+from chanmesh.errors import ExitCode, UndecidedError
+
+_STATUS_EPOCH_COUNT = 5
+
+
+def _describe_epoch(summary: EpochSummary) -> str:
+    return (
+        f"Epoch {summary.epoch}: {summary.verdict} ({summary.kind}, "
+        f"{format_count(summary.initiator_count, 'initiator')}, {format_count(summary.voter_count, 'voter')}, "
+        f"{summary.duration_s:.2f} s)"
+    )
+
+
+def _describe_schedule(status: CooperativeStatus) -> str:
+    settings = status.settings
+    if settings.nightly_time is None:
+        return "off"
+    next_run = format_time(status.next_nightly_at) or "none, because the leader runs with --no-nightly"
+    return f"{settings.nightly_time} {settings.timezone}; next run: {next_run}"
+
+
+def _describe_attempt(status: CooperativeStatus) -> str:
+    attempt = status.attempt
+    if attempt is None:
+        return "none; the leader is waiting for members to reconnect" if status.is_starting else "none"
+    return (
+        f"{attempt.kind} for epoch {attempt.epoch}, open for {attempt.age_s:.1f} s; "
+        f"{attempt.initiator_count - attempt.missing_initiator_count} of {attempt.initiator_count} "
+        f"initiators have voted, {attempt.searching_count} agents are searching"
+    )
+
+
+def _print_epochs(status: CooperativeStatus, summaries: Sequence[EpochSummary]) -> None:
+    print_table(
+        ("epoch", "verdict", "kind", "initiators", "voters", "duration", "decided"),
+        (
+            (
+                summary.epoch,
+                summary.verdict,
+                summary.kind,
+                summary.initiator_count,
+                summary.voter_count,
+                f"{summary.duration_s:.2f} s",
+                format_time(status.decided_at.get(summary.epoch)),
+            )
+            for summary in summaries
+        ),
+    )
+
+
+@click.command()
+@add_json_option
+@pass_client
+async def status_command(client: CooperativeClient, is_json: bool) -> None:
+    """Show the latest epochs, the open attempt, the replicas and the offline members."""
+    status = await client.get_status()
+    if is_json:
+        print_json(status)
+        return
+    lines = {
+        "Epoch": f"{status.epoch}, {status.verdict}" if status.verdict else "none decided yet",
+        "Refuted": format_names(status.refuted),
+        "Attempt": _describe_attempt(status),
+        "Changes": (
+            f"{status.waiting_count} waiting, {status.deferred_count} deferred, {status.blocked_count} blocked"
+        ),
+        "Members": f"{status.online_count} of {status.member_count} online",
+        "Offline": format_names(status.offline),
+        "Nightly": _describe_schedule(status),
+    }
+    for label, text in lines.items():
+        if text:
+            print_line(f"{label + ':':<9}{text}")
+    print_line("")
+    print_table(
+        ("replica", "role", "operators"),
+        (
+            (
+                replica.address,
+                "leader" if replica.address == status.leader else "follower",
+                replica.operator_count,
+            )
+            for replica in status.replicas
+        ),
+    )
+    if status.history:
+        print_line("")
+        _print_epochs(status, status.history[-_STATUS_EPOCH_COUNT:])
+
+
+@click.command()
+@click.option("--watch", "is_watching", is_flag=True, help="Print the latest epoch, then each new one.")
+@add_json_option
+@pass_client
+async def epochs_command(client: CooperativeClient, is_watching: bool, is_json: bool) -> None:
+    """List the recent epochs, oldest first. With --json, one object per line."""
+    status = await client.get_status()
+    if is_watching:
+        async for summary in client.watch_epochs(status.epoch - 1):
+            click.echo(msgspec.json.encode(summary) if is_json else _describe_epoch(summary))
+    elif is_json:
+        for summary in status.history:
+            print_json(summary)
+    else:
+        _print_epochs(status, status.history)
+
+
+@click.command()
+@click.option("--cold", "is_cold", is_flag=True, help="Start from no values. This retunes most cells.")
+@click.option("--wait", "is_waiting", is_flag=True, help="Wait for the verdict.")
+@click.option(
+    "--timeout",
+    "timeout_s",
+    type=click.FloatRange(0, 1e6, min_open=True),
+    default=600.0,
+    show_default=True,
+    metavar="SECONDS",
+    help="For --wait. The solve continues after a timeout.",
+)
+@add_json_option
+@pass_client
+async def solve_command(
+    client: CooperativeClient, is_cold: bool, is_waiting: bool, timeout_s: float, is_json: bool
+) -> None:
+    """Start a nightly run now: recheck everything and keep what is valid.
+
+    Exit code with --wait: 0 solved, 3 unsatisfiable, 4 timeout.
+    """
+    kind: Literal["cold", "nightly"] = "cold" if is_cold else "nightly"
+    receipt = await client.request_solve(kind)
+    if not is_waiting:
+        click.echo(msgspec.json.encode(receipt) if is_json else f"Requested a {kind} solve.")
+        return
+    try:
+        async with asyncio.timeout(timeout_s):
+            async for summary in client.watch_epochs(receipt.after_epoch):
+                if summary.kind in (kind, "cold"):
+                    break
+    except TimeoutError:
+        raise UndecidedError(
+            f"no verdict within {timeout_s:g} s; see `chanmesh cooperative status`"
+        ) from None
+    click.echo(msgspec.json.encode(summary) if is_json else _describe_epoch(summary))
+    if summary.verdict == "unsatisfiable":
+        raise click.exceptions.Exit(ExitCode.UNSATISFIABLE)
+
+
+@click.command()
+@click.argument("nightly_time", metavar="[HH:MM|off]", required=False)
+@click.option("--timezone", help="An IANA name, such as Europe/Oslo. Initially UTC.")
+@add_json_option
+@pass_client
+async def nightly_command(
+    client: CooperativeClient, nightly_time: str | None, timezone: str | None, is_json: bool
+) -> None:
+    """Set or show the time of the scheduled nightly run."""
+    changes: dict[str, str | None] = {} if timezone is None else {"timezone": timezone}
+    if nightly_time is not None:
+        changes["nightly_time"] = None if nightly_time.lower() == "off" else nightly_time
+    if changes:
+        await client.change_settings(changes)
+    status = await client.get_status()
+    if is_json:
+        settings = status.settings
+        print_json(
+            {
+                "nightly_time": settings.nightly_time,
+                "timezone": settings.timezone,
+                "next_nightly_at": status.next_nightly_at,
+            }
+        )
+    else:
+        print_line(f"Nightly: {_describe_schedule(status)}")
+
+
+@click.command()
+@pass_client
+async def page_command(client: CooperativeClient) -> None:
+    """Print the address of the status page. It holds the API token, so do not share it."""
+    await client.get_status()
+    print_line(f"{client.url}/#token={client.token}")

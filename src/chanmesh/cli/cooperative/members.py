@@ -1,0 +1,79 @@
+"""Commands that invite, revoke and list members."""
+
+import click
+
+from chanmesh import limits
+from chanmesh.cli.cooperative.connection import add_json_option, format_time, pass_client
+from chanmesh.cli.operator.output import print_json, print_line, print_table
+from chanmesh.coordinator.admin import DEFAULT_INVITATION_LIFETIME_S
+from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.net.pki import DAY_S
+
+
+@click.command()
+@click.argument("operators", metavar="OPERATOR...", nargs=-1, required=True)
+@click.option(
+    "--days",
+    type=click.FloatRange(0, limits.MAX_INVITATION_LIFETIME_S / DAY_S, min_open=True),
+    default=DEFAULT_INVITATION_LIFETIME_S / DAY_S,
+    show_default=True,
+    help="How long the token is valid.",
+)
+@click.option(
+    "--replace",
+    "is_replacement",
+    is_flag=True,
+    help="For a member that lost its key. The old key is revoked when the token is used.",
+)
+@add_json_option
+@pass_client
+async def invite_command(
+    client: CooperativeClient, operators: tuple[str, ...], days: float, is_replacement: bool, is_json: bool
+) -> None:
+    """Create a one-time token for each OPERATOR. Send it over a private channel."""
+    invitations = await client.invite_operators(operators, days * DAY_S, is_replacement)
+    if is_json:
+        print_json(invitations)
+        return
+    for invitation in invitations:
+        print_line(f"# For {invitation.operator}, valid once until {format_time(invitation.expires_at)}")
+        print_line(f"chanmesh join {invitation.token}")
+
+
+@click.command()
+@click.argument("operator")
+@click.option("--force", "is_forced", is_flag=True, help="Also revoke a name that the registry has lost.")
+@add_json_option
+@pass_client
+async def revoke_command(client: CooperativeClient, operator: str, is_forced: bool, is_json: bool) -> None:
+    """Refuse OPERATOR's certificate and token. The next epoch drops its cells and constraints."""
+    member = await client.revoke_member(operator, is_forced)
+    if is_json:
+        print_json(member)
+    else:
+        print_line(f"Revoked {operator}.")
+
+
+@click.command()
+@click.option("--state", type=click.Choice(["online", "offline", "invited", "revoked"], case_sensitive=False))
+@add_json_option
+@pass_client
+async def members_command(client: CooperativeClient, state: str | None, is_json: bool) -> None:
+    """List members, open invitations and revoked operators."""
+    members = [member for member in await client.list_members() if state in (None, member.state)]
+    if is_json:
+        print_json(members)
+        return
+    print_table(
+        ("operator", "state", "address", "enrolled", "token expires"),
+        (
+            (
+                member.operator,
+                member.state,
+                member.address or None,
+                format_time(member.enrolled_at),
+                format_time(member.invitation_expires_at),
+            )
+            for member in members
+        ),
+    )

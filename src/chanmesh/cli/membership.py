@@ -1,0 +1,52 @@
+"""`chanmesh join` and `chanmesh leave`: an operator's membership."""
+
+import asyncio
+import sys
+from pathlib import Path
+
+import click
+
+from chanmesh.coordinator.enrolment import Token, join_cooperative, leave_cooperative
+from chanmesh.errors import ChanmeshError
+from chanmesh.net.pki import Credentials
+from chanmesh.settings import add_data_directory_option
+
+add_timeout_option = click.option(
+    "--timeout",
+    "timeout_s",
+    type=click.FloatRange(0.1, 3600),
+    default=30.0,
+    show_default=True,
+    metavar="SECONDS",
+    help="How long to keep trying the coordinators.",
+)
+
+
+@click.command()
+@click.argument("token_text", metavar="TOKEN")
+@add_data_directory_option
+@add_timeout_option
+def join_command(token_text: str, data_directory: Path, timeout_s: float) -> None:
+    """Join the cooperative with a one-time TOKEN ("-" reads it from standard input).
+
+    The private key is made on this machine and never leaves it.
+    """
+    token = Token.decode(sys.stdin.read() if token_text == "-" else token_text)
+    try:
+        asyncio.run(join_cooperative(token, data_directory, timeout_s))
+    except OSError as error:
+        raise ChanmeshError(f"{data_directory}: {error}; repeat the command with the same token") from error
+    click.echo(f"Joined as {token.operator}. The key is in {data_directory}. Next, start `chanmesh agent`.")
+
+
+@click.command()
+@add_data_directory_option
+@add_timeout_option
+@click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
+def leave_command(data_directory: Path, timeout_s: float, is_confirmed: bool) -> None:
+    """Leave the cooperative. The next epoch drops this operator's cells and constraints."""
+    operator = Credentials.load(data_directory).operator
+    if not is_confirmed:
+        click.confirm(f"Revoke the certificate of {operator}? Joining again needs a new token.", abort=True)
+    asyncio.run(leave_cooperative(data_directory, timeout_s))
+    click.echo(f"{operator} has left the cooperative. Its document is still in {data_directory}.")
