@@ -9,10 +9,10 @@ from pathlib import Path
 
 import msgspec
 
-from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.errors import InputError
 from chanmesh.launcher.etcd import EtcdMember, write_etcd_certificates
+from chanmesh.launcher.keys import Enrolment, enrol_operators
 from chanmesh.launcher.layout import ClusterOptions, ProcessSpec, plan_processes
 from chanmesh.launcher.manifests import (
     ACCESS_FILE,
@@ -25,7 +25,7 @@ from chanmesh.launcher.manifests import (
 from chanmesh.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.model.document import Document
 from chanmesh.net.connection import format_address, parse_address
-from chanmesh.net.pki import AUTHORITY_FILE, provision_operator, write_private_file
+from chanmesh.net.pki import AUTHORITY_FILE, write_private_file
 from chanmesh.workloads.files import read_lines, write_scenario
 
 MAX_PORT = 65_535
@@ -99,15 +99,18 @@ def provision_cluster(
     if etcd_members:
         _distribute_etcd_certificates(coordinators, etcd_members, paths, directory / ETCD_TLS_DIRECTORY)
 
-    authority = cooperative.load_authority()
-    tokens = {}
+    enrolments: list[Enrolment] = []
     for index, process in enumerate(process for process in processes if process.role == "agent"):
         # A host prefers the first address, so rotating the list spreads hosts over the replicas.
         offset = index % len(addresses)
-        for operator in process.operators:
-            path = paths[process.name] / operator
-            provision_operator(authority, operator, path, addresses[offset:] + addresses[:offset])
-            tokens[operator] = OperatorDirectory(path).create_token(is_durable=False)
+        rotated = addresses[offset:] + addresses[:offset]
+        enrolments += [
+            Enrolment(name, str(paths[process.name] / name), rotated) for name in process.operators
+        ]
+    tokens: dict[str, str] = {}
+    on_progress("Issuing keys", 0, len(documents))
+    for batch in enrol_operators(cooperative.path, enrolments):
+        tokens |= batch
         on_progress("Issuing keys", len(tokens), len(documents))
     access = Access(tuple(processes), tokens, cooperative.read_token())
     write_private_file(directory / ACCESS_FILE, msgspec.json.encode(access), is_durable=False)
