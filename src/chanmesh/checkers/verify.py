@@ -67,7 +67,7 @@ def verify_results(
         outcome: Literal["accepted", "undecided"] = "accepted" if status == "unsatisfiable" else "undecided"
         return Verification(outcome, [], "unsatisfiable", *summary)
 
-    violations = [*_check_statuses(problem, results), *_check_assignments(problem, results)]
+    violations = [*_check_statuses(problem, results), *check_assignments(problem, results)]
     return Verification(
         "rejected" if violations else "accepted",
         violations,
@@ -129,7 +129,7 @@ def _check_statuses(problem: Problem, results: list[JsonObject]) -> Iterator[str
             yield f"{operator}: unbound is {reported}; expected {unbound}"
 
 
-def _check_assignments(problem: Problem, results: list[JsonObject]) -> Iterator[str]:
+def check_assignments(problem: Problem, results: list[JsonObject]) -> Iterator[str]:
     assignments = {result["operator"]: dict(result.get("assignment") or {}) for result in results}
     channels: list[int | None] = []
     for (operator, cell), domain in zip(problem.cells, problem.domains, strict=True):

@@ -1,9 +1,11 @@
 """`chanmesh generate`, `import` and `verify`."""
 
 import gc
+import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import click
 import msgspec
@@ -21,8 +23,19 @@ from chanmesh.workloads.network import MAX_CELL_COUNT, list_neighbours
 MAX_PRINTED_VIOLATION_COUNT = 20
 PROGRESS_DOCUMENT_INTERVAL = 500
 
+
+class PositiveFloat(click.FloatRange):
+    """`click.FloatRange` alone accepts NaN."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        number = super().convert(value, param, ctx)
+        if math.isnan(number):
+            self.fail(f"{value} is not a number.", param, ctx)
+        return number
+
+
 FILE = click.Path(dir_okay=False, path_type=Path)
-SECONDS = click.FloatRange(0, 1e6, min_open=True)
+POSITIVE_FLOAT = PositiveFloat(0.001, 1e6)
 
 output_option = click.option(
     "-o", "--output", type=FILE, required=True, help="Scenario to write. A name ending in .gz is compressed."
@@ -92,13 +105,15 @@ def describe_scenario(path: Path, documents: list[Document]) -> str:
 @click.option(
     "--hold",
     "hold_s",
-    type=SECONDS,
+    type=POSITIVE_FLOAT,
     help=f"Seconds until the contradiction is retracted.  [default: {contradictions.DEFAULT_HOLD_S:g}]",
 )
 @click.option("--changes", "changes_path", type=FILE, help="Change stream to write.")
 @click.option("--change-kind", type=click.Choice(changes.CHANGE_KINDS), help="[default: additions]")
 @click.option("--change-count", type=click.IntRange(1, 10**7), help="[default: 1000; 300 for a burst]")
-@click.option("--change-rate", type=SECONDS, help="Changes a second.  [default: 10; a burst takes 1 s]")
+@click.option(
+    "--change-rate", type=POSITIVE_FLOAT, help="Changes a second.  [default: 10; a burst takes 1 s]"
+)
 @click.option("--solution", "solution_path", type=FILE, help="Write the planted solution as a result file.")
 def generate_command(
     kind: str,
@@ -212,7 +227,7 @@ def import_command(
 @click.option(
     "--timeout",
     "timeout_s",
-    type=SECONDS,
+    type=POSITIVE_FLOAT,
     default=DEFAULT_TIMEOUT_S,
     show_default=True,
     help="Seconds for the central search that confirms an unsatisfiable result.",
@@ -266,12 +281,12 @@ def verify_command(
 
 def describe_verification(verification: Verification, timeout_s: float) -> str:
     if verification.outcome == "undecided":
-        return f"Undecided: the central solver did not confirm or disprove the result in {timeout_s:g} s."
+        return f"Undecided: the central solver reached no verdict in {timeout_s:g} s."
     if verification.outcome == "accepted":
         return (
-            f"Accepted: epoch {verification.epoch} is {verification.verdict} ({verification.operator_count:,} "
-            f"operators, {verification.cell_count:,} cells, {verification.relation_count:,} rules and "
-            "binding constraints)."
+            f"Accepted: epoch {verification.epoch} is {verification.verdict} "
+            f"({verification.operator_count:,} operators, {verification.cell_count:,} cells, "
+            f"{verification.relation_count:,} rules and binding constraints)."
         )
     violation_count = len(verification.violations)
     lines = [f"Rejected: {violation_count:,} violation{'s' if violation_count > 1 else ''}."]

@@ -9,7 +9,7 @@ from chanmesh.model.rules import Separation
 from chanmesh.workloads.network import MAX_CELL_COUNT, PlantedNetwork
 
 CONSTRAINTS_PER_OPERATOR = 7.5
-CELL_SCALE = 1.33
+CELL_SCALE = 0.35
 HUB_COUNT = 10
 REPEAT_PROBABILITY = 0.4
 """How often a constraint between two non-hubs goes to the smaller operator's previous neighbour instead.
@@ -23,7 +23,7 @@ class Level(NamedTuple):
     domain_sizes: tuple[int, int]
     max_distance: int
     cell_scale: float = CELL_SCALE
-    """An operator has about cell_scale * sqrt(its expected constraint count) cells."""
+    """An operator has about `cell_scale` cells per expected constraint, from 1 to 50."""
 
 
 def compute_weights(operator_count: int) -> list[float]:
@@ -33,8 +33,8 @@ def compute_weights(operator_count: int) -> list[float]:
 def draw_cell_counts(operator_count: int, cell_scale: float, random: Random) -> list[int]:
     weights = compute_weights(operator_count)
     degree_scale = 2 * CONSTRAINTS_PER_OPERATOR * operator_count / sum(weights)
-    means = (cell_scale * (weight * degree_scale) ** 0.5 for weight in weights)
-    return [min(MAX_CELL_COUNT, 1 + int(mean * random.uniform(0.15, 1.85))) for mean in means]
+    means = (cell_scale * weight * degree_scale for weight in weights)
+    return [min(MAX_CELL_COUNT, 1 + int(mean * random.uniform(0.5, 1.5))) for mean in means]
 
 
 def connect_operators(

@@ -6,7 +6,6 @@ from itertools import combinations
 from typing import NamedTuple
 
 from ortools.sat.python import cp_model
-from ortools.util.python.sorted_interval_list import Domain
 
 from chanmesh.checkers.central_sat import CentralResult, Stopwatch
 from chanmesh.checkers.problem import Problem, Relation, is_satisfied
@@ -24,7 +23,7 @@ class Model:
         self.model = cp_model.CpModel()
         self.solver = cp_model.CpSolver()
         self.variables = {
-            cell: self.model.new_int_var_from_domain(Domain.from_values(problem.domains[cell]), "")
+            cell: self.model.new_int_var_from_domain(cp_model.Domain.from_values(problem.domains[cell]), "")
             for cell in cells
         }
         for relation in relations:
@@ -45,11 +44,11 @@ class Model:
             case "separation" if definition["distance"] == 1:
                 model.add_all_different(variables)
             case "separation":
-                too_close = Domain(1 - definition["distance"], definition["distance"] - 1)
+                too_close = cp_model.Domain(1 - definition["distance"], definition["distance"] - 1)
                 for first, second in combinations(variables, 2):
                     model.add_linear_expression_in_domain(first - second, too_close.complement())
             case "offset":
-                offsets = Domain.from_values([-definition["distance"], definition["distance"]])
+                offsets = cp_model.Domain.from_values([-definition["distance"], definition["distance"]])
                 model.add_linear_expression_in_domain(variables[0] - variables[1], offsets)
             case "forbidden":
                 model.add_forbidden_assignments(variables, definition["tuples"])
@@ -98,7 +97,7 @@ def compute_minimum_retuning(
 ) -> Retuning:
     """Find the fewest cells of `previous` to retune so that `problem`, the state after a change, is solved.
 
-    The model holds only the relations of cells that are new or have moved so far. That relaxation gives a lower
+    The model holds only the relations of cells that are new or have moved so far. That gives a lower
     bound, and it grows until its optimum, with every other cell unchanged, satisfies all relations.
     """
     deadline = time.monotonic() + timeout_s

@@ -7,6 +7,8 @@ from chanmesh.checkers.central_sat import CentralResult, Stopwatch
 from chanmesh.checkers.problem import Problem, is_satisfied
 
 UNASSIGNED = -1
+RANDOM_WALK_PROBABILITY = 0.002
+"""Weights alone never escape a violation that needs two cells of one relation to move."""
 
 
 class MinConflicts:
@@ -49,9 +51,12 @@ class MinConflicts:
                 listed.remove(index)
                 continue
             moves = []
+            is_random_walk = random.random() < RANDOM_WALK_PROBABILITY
             for cell in relations[index].cells:
                 costs = self._compute_costs(cell)
                 current_cost = costs.pop(channels[cell])
+                if is_random_walk:
+                    costs = dict.fromkeys(costs, current_cost)
                 if costs:
                     cost, channel = self._choose_cheapest(costs)
                     moves.append((cost - current_cost, random.random(), cell, channel))
