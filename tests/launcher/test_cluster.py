@@ -1,0 +1,129 @@
+import asyncio
+import json
+import os
+import socket
+import subprocess
+import sys
+import tarfile
+from pathlib import Path
+
+import pytest
+import uvloop
+
+from benchmarks.session import Session
+from chanmesh.errors import InputError
+from chanmesh.launcher import keys, polling
+from chanmesh.launcher.layout import ClusterOptions
+from chanmesh.launcher.local import LocalCluster
+from chanmesh.workloads.generate import generate_workload
+from tests.launcher.commands import REPOSITORY, VALLEY, list_processes, run_chanmesh
+
+SCRIPTS_ENVIRONMENT = {"PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"}
+
+
+def run_on_cluster(directory, options, check_cluster):
+    workload = generate_workload("medium", 30, seed=2)
+
+    async def run_check():
+        async with LocalCluster(workload.documents, directory, options) as cluster:
+            session = Session(cluster.driver, workload, seed=2)
+            await cluster.supervise(session.measure_solve("cold"))
+            await cluster.supervise(check_cluster(cluster, session))
+
+    uvloop.run(run_check())
+    assert list_processes(directory) == []
+
+
+def test_addition_refutation_and_retraction(tmp_path, monkeypatch):
+    monkeypatch.setattr(keys, "OPERATORS_PER_BATCH", 20)
+
+    async def check_cluster(cluster, session):
+        (change,) = session.generate_changes(1)
+        await session.apply_changes([change])
+        with monkeypatch.context() as patch:
+            patch.setattr(polling, "POLLS_PER_WORKER", 20)
+            results = {result.operator: result for result in await session.verify_solution()}
+        assert {result.epoch for result in results.values()} == {2}
+        assert change.patch["cells"].keys() <= results[change.operator].assignment.keys()
+
+        client = cluster.driver.get_agent_client(change.operator)
+        saved = await client.get_document()
+        with pytest.raises(InputError, match="missing"):
+            await client.patch_document(
+                {"rules": {"r": {"type": "separation", "cells": ["missing", "x"], "distance": 1}}}
+            )
+        assert await client.get_document() == saved
+
+        nightly = await cluster.driver.solve("nightly")
+        assert all(result.assignment == results[result.operator].assignment for result in nightly.results)
+        monkeypatch.setattr("chanmesh.workloads.contradictions.PHASE_GAP_S", 0.1)
+        await session.measure_refutation("odd-cycle", span=5)
+
+    run_on_cluster(tmp_path, ClusterOptions(process_count=2), check_cluster)
+
+
+def test_replicated_cluster_decides_after_each_kind_of_process_fails(tmp_path):
+    async def check_cluster(cluster, session):
+        stream = asyncio.create_task(session.apply_changes(session.generate_changes(20)))
+        leader = await cluster.driver.find_leader()
+        cluster.pause_process("agent-1")
+        await cluster.restart_process("agent-0")
+        await cluster.kill_process(leader)
+        await cluster.kill_process("etcd-0")
+        cluster.resume_process("agent-1")
+        await stream
+        await session.verify_solution()
+        assert await cluster.driver.find_leader() != leader
+
+    run_on_cluster(tmp_path, ClusterOptions(process_count=2, coordinator_count=3), check_cluster)
+
+
+def test_cluster_resumes_after_down(tmp_path):
+    directory = ("--data-dir", tmp_path / "cluster")
+    try:
+        assert "Epoch 1 is solved" in run_chanmesh("cluster", "up", VALLEY, *directory).stdout
+        assert "already holds" in run_chanmesh("cluster", "up", VALLEY, *directory, expected_code=2).stderr
+        run_chanmesh("cluster", "env", "oak", *directory, expected_code=2)
+        run_chanmesh("cluster", "down", *directory)
+        assert list_processes(tmp_path) == []
+        run_chanmesh("cluster", "status", *directory, expected_code=1)
+        run_chanmesh("cluster", "up", *directory)
+        assert "Epoch 2 is solved" in run_chanmesh("cluster", "solve", "--cold", *directory).stdout
+        status = json.loads(run_chanmesh("cluster", "status", "--json", *directory).stdout)
+        assert (status["epoch"], status["verdict"], status["online_count"]) == (2, "solved", 5)
+    finally:
+        run_chanmesh("cluster", "down", "--delete", *directory)
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs several loopback addresses")
+def test_bundles_run_on_separate_addresses(tmp_path):
+    hosts = ["127.0.0.2", "127.0.0.3"]
+    (tmp_path / "hosts").write_text("\n".join(hosts))
+    with socket.create_server((hosts[0], 0)) as probe:
+        first_port = min(probe.getsockname()[1], 65_000)
+    prepared = ("--data-dir", tmp_path / "prepared")
+    run_chanmesh(
+        "cluster", "prepare", VALLEY, "--hosts", tmp_path / "hosts", "--first-port", first_port, *prepared
+    )
+    for host in hosts:
+        with tarfile.open(tmp_path / "prepared" / f"{host}.tar.gz") as archive:
+            archive.extractall(tmp_path / host, filter="tar")
+    try:
+        for host in hosts:
+            run_chanmesh("cluster", "up", "--data-dir", tmp_path / host / "bundle")
+        run_chanmesh("cluster", "drive", "--output", tmp_path / "r.jsonl", *prepared)
+    finally:
+        for host in hosts:
+            run_chanmesh("cluster", "down", "--data-dir", tmp_path / host / "bundle")
+    run_chanmesh("verify", VALLEY, tmp_path / "r.jsonl")
+
+
+def test_demo(tmp_path):
+    environment = os.environ | SCRIPTS_ENVIRONMENT | {"TMPDIR": str(tmp_path)}
+    script = REPOSITORY / "examples" / "demo.sh"
+    completed = subprocess.run(["bash", script], capture_output=True, text=True, env=environment)
+    assert completed.returncode == 0, completed.stderr
+    assert "harbour" in completed.stdout
+    assert "Epoch 2: solved" in completed.stdout
+    assert list_processes(tmp_path) == []
