@@ -78,6 +78,7 @@ class Session:
             for name, samples in after.items()
         }
         return {
+            "started_at": round(time.time() - time.monotonic() + outcome.started_at, 3),
             "solve_s": round(outcome.duration_s, 3),
             "report_latency_s": summarize_distribution(outcome.latencies_s),
             "agent_cpu_s": round(sum(cpu_s.values()), 2),

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
@@ -10,7 +11,6 @@ from typing import Literal, Self, TypeVar
 
 import aiohttp
 from msgspec import Struct
-from prometheus_client.parser import text_string_to_metric_families
 
 from chanmesh.client import AgentClient, AgentUnreachableError, RateLimitError
 from chanmesh.coordinator.api_client import CooperativeClient
@@ -32,6 +32,8 @@ STATUS_INTERVAL_S = 0.5
 PROBE_TIMEOUT_S = 10.0
 MAX_CONCURRENT_REQUESTS = 1000
 BARRIER_PROCESS_COUNT = 100
+_UNLABELLED_SAMPLE = re.compile(r"^(\w+) (\S+)$", re.MULTILINE)
+"""prometheus_client's parser takes milliseconds per response, which is too slow for 20,000 processes."""
 _TRANSIENT_ERRORS = (AgentUnreachableError, RateLimitError, UndecidedError, aiohttp.ClientError, TimeoutError)
 
 
@@ -40,6 +42,8 @@ class SolveOutcome(Struct, frozen=True):
     """Each polled agent's first answer with a new epoch."""
     latencies_s: list[float]
     """From the solve request until each of those answers."""
+    started_at: float
+    """`time.monotonic()` at the solve request."""
 
     @property
     def duration_s(self) -> float:
@@ -87,7 +91,8 @@ class ClusterDriver:
 
     @cached_property
     def session(self) -> aiohttp.ClientSession:
-        return create_session()
+        """Keeps connections open unless one for each process could exhaust the open-file limit."""
+        return create_session(is_keeping_alive=len(self.agent_processes) < get_open_file_limit() // 2)
 
     async def close(self) -> None:
         while self._cooperative_clients:
@@ -203,7 +208,7 @@ class ClusterDriver:
         await join_tasks([polling, asyncio.create_task(request_solve())])
         self._on_progress("Solving: votes", len(polls), len(polls))
         latencies_s = [answer.received_at - started_at for answer in answers]
-        return SolveOutcome([answer.result for answer in answers], latencies_s)
+        return SolveOutcome([answer.result for answer in answers], latencies_s, started_at)
 
     async def apply_changes(self, changes: Sequence[Change]) -> list[ChangeOutcome]:
         """Submit each change `at_s` seconds from now, and return once epochs cover them all.
@@ -262,9 +267,8 @@ class ClusterDriver:
             url, headers = f"http://{process.api_address}/metrics", {"Authorization": f"Bearer {token}"}
             async with asyncio.timeout(PROBE_TIMEOUT_S), self.session.get(url, headers=headers) as response:
                 response.raise_for_status()
-                families = text_string_to_metric_families(await response.text())
-            samples = (sample for family in families for sample in family.samples)
-            return {sample.name: sample.value for sample in samples if not sample.labels}
+                samples = _UNLABELLED_SAMPLE.findall(await response.text())
+            return {name: float(value) for name, value in samples}
 
         processes = processes or self.agent_processes
         metrics = await self.map_concurrently(

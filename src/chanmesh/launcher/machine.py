@@ -6,6 +6,7 @@ import os
 import signal
 import sys
 from collections.abc import Awaitable, Iterable
+from ipaddress import ip_address
 from pathlib import Path
 from typing import TypeVar
 
@@ -25,12 +26,21 @@ from chanmesh.launcher.manifests import (
 from chanmesh.launcher.processes import ProcessTable, ResourceUsage
 from chanmesh.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.launcher.provisioning import convert_to_etcd_member
+from chanmesh.net.connection import format_address
 from chanmesh.workloads.files import read_scenario
 
 T = TypeVar("T")
 
 SUPERVISION_INTERVAL_S = 0.2
 STOP_GRACE_S = 15.0
+
+
+def _get_listen_host(host: str) -> str:
+    """A machine often resolves its own name to loopback, so a name listens on all interfaces."""
+    try:
+        return str(ip_address(host))
+    except ValueError:
+        return "0.0.0.0"
 
 
 class Machine:
@@ -67,8 +77,9 @@ class Machine:
             member = convert_to_etcd_member(process)
             return build_etcd_command(member, members, directory / "data", directory / ETCD_TLS_DIRECTORY)
         command = [sys.executable, "-m", "chanmesh", process.role, f"--data-dir={directory}"]
-        command += [f"--listen={process.address}", f"--advertise={process.address}"]
-        command += [f"--api-listen={process.api_address}"]
+        listen_host = _get_listen_host(process.host)
+        command += [f"--listen={format_address(listen_host, process.port)}", f"--advertise={process.address}"]
+        command += [f"--api-listen={format_address(listen_host, process.api_port)}"]
         if process.role == "coordinator":
             command += ["--hold", "--no-nightly", *(f"--etcd={member.client_url}" for member in members)]
             return command + ([f"--etcd-tls-dir={directory / ETCD_TLS_DIRECTORY}"] if members else [])

@@ -45,9 +45,11 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     """`time.monotonic()`, which all processes of a machine share."""
 
 
-def create_session(*trace_configs: aiohttp.TraceConfig) -> aiohttp.ClientSession:
+def create_session(
+    *trace_configs: aiohttp.TraceConfig, is_keeping_alive: bool = True
+) -> aiohttp.ClientSession:
     """Return a session without a connection limit, so that no request waits behind a long poll."""
-    connector = aiohttp.TCPConnector(limit=0, ttl_dns_cache=None)
+    connector = aiohttp.TCPConnector(limit=0, ttl_dns_cache=None, force_close=not is_keeping_alive)
     return aiohttp.ClientSession(connector=connector, trace_configs=list(trace_configs))
 
 
