@@ -84,8 +84,7 @@ class AgentService:
             self._runner.change_follower_count(-1)
 
     async def get_explanation(self) -> Explanation:
-        result = await self.read_assignment()
-        raise EpochUnavailableError(f"epoch {result.epoch} ({result.status}) has no explanation")
+        return (await self._establish_read(READ_TIMEOUT_S)).get_explanation()
 
     async def _save_document(
         self,

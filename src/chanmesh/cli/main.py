@@ -31,10 +31,12 @@ COMMANDS = {
     # The cooperative
     "cooperative": "cooperative:cooperative_command",
     "coordinator": "coordinator:coordinator_command",
+    "audit": "cooperative.audit:audit_command",
     # Test clusters
     "run": "run:run_command",
     "cluster": "cluster:cluster_command",
     "simulate": "simulate:simulate_command",
+    "chaos": "chaos:chaos_command",
     # Scenarios
     "generate": "scenarios:generate_command",
     "import": "scenarios:import_command",

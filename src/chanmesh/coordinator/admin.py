@@ -46,6 +46,10 @@ class Solve(Request, frozen=True):
     kind: Literal["nightly", "cold"]
 
 
+class Audit(Request, frozen=True):
+    pass
+
+
 class ChangeSettings(Request, frozen=True):
     changes: dict[str, str | list[str] | None]
     """New values for fields of `Settings`."""
@@ -65,7 +69,9 @@ class Depart(Request, frozen=True):
     generation: int
 
 
-AnyRequest = GetStatus | ListMembers | Invite | Revoke | Solve | ChangeSettings | ReadRows | Redeem | Depart
+AnyRequest = (
+    GetStatus | ListMembers | Invite | Revoke | Solve | Audit | ChangeSettings | ReadRows | Redeem | Depart
+)
 
 
 class ReplicaStatus(Struct, frozen=True):
@@ -109,6 +115,11 @@ class InvitationToken(Struct, frozen=True):
 class Enrolment(Struct, frozen=True):
     operator: str
     generation: int
+
+
+class AuditReceipt(Struct, frozen=True):
+    epoch: int
+    round: int
 
 
 class SolveReceipt(Struct, frozen=True):

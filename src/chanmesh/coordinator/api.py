@@ -56,6 +56,7 @@ class CooperativeApi:
             ("GET", "/v1/status", self._get_status),
             ("GET", "/v1/epochs", self._list_epochs),
             ("POST", "/v1/solve", self._request_solve),
+            ("POST", "/v1/audit", self._request_audit),
             ("GET", "/v1/members", self._list_members),
             ("DELETE", "/v1/members/{operator}", self._revoke_member),
             ("POST", "/v1/invitations", self._create_invitations),
@@ -95,6 +96,9 @@ class CooperativeApi:
         receipt = await self._call_leader(solve, admin.SolveReceipt)
         logger.info("solve requested", extra={"kind": solve.kind})
         return create_json_response(receipt)
+
+    async def _request_audit(self, request: web.Request) -> web.Response:
+        return create_json_response(await self._call_leader(admin.Audit(), admin.AuditReceipt))
 
     async def _list_members(self, request: web.Request) -> web.Response:
         return create_json_response(await self._call_leader(admin.ListMembers(), list[admin.MemberStatus]))

@@ -2,13 +2,14 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Mapping, Sequence
+from contextlib import suppress
 from typing import Literal, Self, TypeVar
 
 import aiohttp
 import msgspec
 
 from chanmesh.coordinator import admin
-from chanmesh.core.leader_status import EpochSummary
+from chanmesh.core.leader_status import AuditStatus, EpochSummary
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, UndecidedError
 from chanmesh.model.parsing import validate_operator_name
 
@@ -69,6 +70,18 @@ class CooperativeClient:
     async def request_solve(self, kind: Literal["nightly", "cold"]) -> admin.SolveReceipt:
         """Return once the request is durable."""
         return await self._call("POST", "solve", admin.SolveReceipt, {"kind": kind})
+
+    async def audit_refutation(self) -> AuditStatus:
+        """Have the latest refutation rechecked, and wait for the outcome through any loss of the leader."""
+        receipt = await self._call("POST", "audit", admin.AuditReceipt)
+        while True:
+            with suppress(UndecidedError, CoordinatorUnreachableError):
+                audit = (await self.get_status()).audit
+                if audit is None:
+                    raise ConflictError(f"a solved epoch replaced epoch {receipt.epoch} during its audit")
+                if audit.state != "running":
+                    return audit
+            await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def list_members(self) -> list[admin.MemberStatus]:
         return await self._call("GET", "members", list[admin.MemberStatus])

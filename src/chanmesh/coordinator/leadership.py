@@ -265,6 +265,9 @@ class Leadership:
                 case admin.Solve():
                     result = admin.SolveReceipt(self._core.get_status(time.monotonic()).epoch)
                     self._core.request_solve(is_cold=request.kind == "cold")
+                case admin.Audit():
+                    epoch = self._core.get_status(time.monotonic()).epoch
+                    result = admin.AuditReceipt(epoch, self._core.request_audit())
                 case admin.ChangeSettings():
                     self._schedule.change_settings(request.changes, now)
                     result = self._schedule.settings

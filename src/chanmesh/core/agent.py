@@ -17,6 +17,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from chanmesh.core.attempt_rows import AttemptRows
+from chanmesh.core.auditor import Auditor
 from chanmesh.core.committed import CommittedState
 from chanmesh.core.history import History
 from chanmesh.core.io import AgentOutput, StoreReader
@@ -29,6 +30,7 @@ from chanmesh.core.search_feed import SearchFeed
 from chanmesh.core.transaction import Transaction
 from chanmesh.errors import ConflictError, EpochUnavailableError, PeerProtocolError, UndecidedError
 from chanmesh.model.document import Document, split_reference
+from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest, Result
 from chanmesh.protocol.control import (
     AgentMessage,
@@ -67,6 +69,7 @@ class Agent:
             operator, transaction, self._revisions, self._history, random_bytes, self._counters
         )
         self._rows = AttemptRows(transaction)
+        self._auditor = Auditor(operator, self._committed, self._rows, self._counters)
         self._feed = SearchFeed(SearchEngine(operator, options.search, int.from_bytes(random_bytes(8))))
         self._presence: dict[str, Presence] = {}
         self._unreachable: dict[str, float] = {}
@@ -115,7 +118,9 @@ class Agent:
         self._updates.append(message)
 
     def receive_peer(self, sender: str, message: PeerMessage) -> None:
-        if sender != self.operator and len(self._frames) < MAX_WAITING_FRAMES:
+        if not isinstance(message, Frame):
+            self._auditor.receive(sender, message)
+        elif sender != self.operator and len(self._frames) < MAX_WAITING_FRAMES:
             self._frames.append((sender, message))
 
     def set_presence(self, peer: str, presence: Presence) -> None:
@@ -191,6 +196,10 @@ class Agent:
             self.operator, self.applied_epoch, covered, "pending", saved_revision=self.saved_revision
         )
 
+    def get_explanation(self) -> Explanation:
+        """Return this operator's part in the refutation of the latest applied epoch."""
+        return self._auditor.get_explanation()
+
     def _describe_loss(self) -> str:
         return (
             f"the store of {self.operator!r} lacks revision {self._committed.header.lost_revision}, "
@@ -257,11 +266,15 @@ class Agent:
         if self._participation is not None:
             self._deliver_frames(self._participation, now)
             wake_at = self._participation.step(now, output)
+        audit_at = self._auditor.step(now, output)
+        if self._auditor.take_sync_request():
+            self._session.is_sync_due = True
         messages = self._collect_control_messages(now)
         is_polling = bool(self._participation or self._frames or self._sent_request or self._is_following)
-        retry_at = self._session.schedule_retry(now, is_polling or bool(self._committed.candidates))
-        output.wake_at = (
-            retry_at if wake_at is None else wake_at if retry_at is None else min(wake_at, retry_at)
+        is_polling = is_polling or bool(self._committed.candidates) or audit_at is not None
+        retry_at = self._session.schedule_retry(now, is_polling)
+        output.wake_at = min(
+            (time for time in (wake_at, audit_at, retry_at) if time is not None), default=None
         )
         output.watched, self._new_watched = self._new_watched, []
         self._transaction.move_to(output)
@@ -310,6 +323,7 @@ class Agent:
         if update.lineage != lineage or self._counters["rejoin_count"] != rejoin_count:
             self._leave_attempt()
             self._rows.prune(max(self._rows.numbers, default=0), ())
+            self._auditor.set_refutation(None, update.record.covered)
             self._sent_request, self._asked_attempt = None, 0
             self._session.is_sync_due = self._session.is_sync_due or bool(lineage) or header.is_rejoining
         participation = self._participation
@@ -319,6 +333,7 @@ class Agent:
                 self._leave_attempt()
         retained = [known.attempt.number for known in (opened, update.refutation) if known is not None]
         self._rows.prune(update.last_attempt, retained)
+        self._auditor.set_refutation(update.refutation, update.record.covered)
 
     def _leave_attempt(self) -> None:
         if self._participation is not None:

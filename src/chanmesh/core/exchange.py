@@ -85,6 +85,8 @@ class Exchange:
         """Links that changed since the ballot last verified them."""
         self.held_values: dict[str, int] = {}
         """This agent's committed values, as neighbours that resynchronize a link hold them."""
+        self.unsaved_declarations: dict[str, Declaration] = {}
+        """Received declarations, until they are stored beside the derivations that may use them."""
         self.values: Mapping[str, int] | None = None
         self._incarnation = incarnation
         self._committed = committed
@@ -222,6 +224,7 @@ class Exchange:
     def _apply_offer(self, peer: str, session: Session, offer: Offer) -> None:
         if offer.declaration is not None:
             validate_declaration(offer.declaration, self.operator)
+            self.unsaved_declarations[peer] = offer.declaration
         session.is_heard = True
         base = session.base
         if not session.is_resync and (offer.is_resync or offer.link_epoch != (base.epoch if base else 0)):

@@ -16,13 +16,16 @@ from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.core.roster import MemberSession, Roster
 from chanmesh.core.scheduler import Scheduler
 from chanmesh.core.tally import Tally
+from chanmesh.errors import ConflictError
 from chanmesh.protocol.control import (
     AgentMessage,
+    Audited,
     Presence,
     Progress,
     RefutationRecord,
     Refuted,
     Request,
+    Retry,
     Sync,
     Update,
     Vote,
@@ -92,6 +95,16 @@ class Leader:
         self._ledger.save_header()
         self._is_held = False
 
+    def request_audit(self) -> int:
+        """Have the participants of the latest refutation recheck it. Return the audit's round."""
+        refutation = self._ledger.restart_audit()
+        if refutation is None:
+            raise ConflictError(
+                f"epoch {self._ledger.header.epoch} is not unsatisfiable, so it has no refutation"
+            )
+        self._recipients[refutation.refuter] = None
+        return refutation.round
+
     # Queries
 
     def get_presence(self, operator: str) -> Presence:
@@ -125,6 +138,7 @@ class Leader:
             deferred_count=len(scheduler.deferred),
             blocked_count=len(scheduler.blocked),
             refuted=tuple(ledger.refuted),
+            audit=ledger.get_audit_status(),
             is_starting=self._startup is not None,
         )
 
@@ -137,6 +151,9 @@ class Leader:
                 self._handle_sync(operator, message, now)
             elif message is None:
                 self._end_session(operator)
+            elif isinstance(message, Audited):
+                self._ledger.record_audit(operator, message)
+                self._recipients[operator] = None
             elif operator in self._roster.sessions:
                 self._handle_attempt_message(operator, message, now)
         output = LeaderOutput()
@@ -249,8 +266,9 @@ class Leader:
         if self._tally is not None:
             self._abandon_attempt("removal")
 
-    def _handle_attempt_message(self, operator: str, message: AgentMessage, now: float) -> None:
-        assert not isinstance(message, Sync)
+    def _handle_attempt_message(
+        self, operator: str, message: Vote | Progress | Refuted | Retry, now: float
+    ) -> None:
         tally = self._tally
         number = message.attempt.number if isinstance(message, Refuted) else message.attempt
         if tally is None or number != tally.record.attempt.number:

@@ -29,6 +29,17 @@ class AttemptStatus(Struct, frozen=True):
     """Agents that have reported a continuing search in the last few seconds."""
 
 
+class AuditStatus(Struct, frozen=True):
+    """The audit of the latest epoch's refutation."""
+
+    epoch: int
+    round: int
+    state: Literal["running", "verified", "failed"]
+    depth: int = 0
+    """The longest chain of derivation steps that was checked."""
+    failed_at: str | None = None
+
+
 class LeaderStatus(Struct, frozen=True):
     epoch: int
     verdict: Verdict | None
@@ -43,5 +54,6 @@ class LeaderStatus(Struct, frozen=True):
     blocked_count: int
     refuted: tuple[str, ...] = ()
     """The operators whose changes the latest epoch refuted."""
+    audit: AuditStatus | None = None
     is_starting: bool = False
     """The leader is waiting for members to reconnect, and answers none yet."""

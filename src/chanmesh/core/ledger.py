@@ -5,14 +5,15 @@ and not on the number of epochs.
 """
 
 from collections.abc import Callable, Mapping
+from typing import Literal
 
 from msgspec import Struct
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
-from chanmesh.core.leader_status import AttemptKind, EpochSummary, Verdict
+from chanmesh.core.leader_status import AttemptKind, AuditStatus, EpochSummary, Verdict
 from chanmesh.core.transaction import format_number
-from chanmesh.protocol.control import Mail, MemberRecord, RefutationRecord, Request, Vote
+from chanmesh.protocol.control import Audited, Mail, MemberRecord, RefutationRecord, Request, Vote
 from chanmesh.protocol.peer import AttemptId
 
 RESTORED_KEY = "restored"
@@ -185,6 +186,35 @@ class Ledger:
         self.writes["unsatisfiable"] = encode(ranges)
         self.header.refutation = refutation
         self._finish_epoch("unsatisfiable", 0, duration_s)
+
+    def restart_audit(self) -> RefutationRecord | None:
+        refutation = self.header.refutation
+        if refutation is not None:
+            self.header.refutation = replace(refutation, round=refutation.round + 1, finding=None)
+            self.save_header()
+        return self.header.refutation
+
+    def record_audit(self, operator: str, report: Audited) -> None:
+        refutation = self.header.refutation
+        if refutation is None or refutation.finding is not None:
+            return
+        if (operator, report.attempt, report.round) == (
+            refutation.refuter,
+            refutation.attempt.number,
+            refutation.round,
+        ):
+            self.header.refutation = replace(refutation, finding=report.finding)
+            self.save_header()
+
+    def get_audit_status(self) -> AuditStatus | None:
+        refutation = self.header.refutation
+        if refutation is None:
+            return None
+        epoch, finding = refutation.attempt.epoch, refutation.finding
+        if finding is None:
+            return AuditStatus(epoch, refutation.round, "running")
+        state: Literal["verified", "failed"] = "verified" if finding.failed_at is None else "failed"
+        return AuditStatus(epoch, refutation.round, state, finding.depth, finding.failed_at)
 
     def _set_record(self, operator: str, record: MemberRecord) -> None:
         self.records[operator] = record

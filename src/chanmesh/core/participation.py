@@ -255,7 +255,8 @@ class Participation:
         for peer, key, item in result.items:
             exchange.send_item(peer, key, item)
         if result.writes:
-            self._resources.rows.write(self.attempt.number, result.writes)
+            self._resources.rows.write(self.attempt.number, result.writes, exchange.unsaved_declarations)
+            exchange.unsaved_declarations = {}
         if result.refutation is not None and not isinstance(self.report, Refuted):
             nogood_id, offline, provisional = result.refutation
             self.report = Refuted(self.attempt, nogood_id, self._cause, offline, provisional)

@@ -8,7 +8,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from chanmesh.protocol.peer import AttemptId, Counter
+from chanmesh.protocol.peer import AttemptId, Counter, Finding
 
 Identifier = Annotated[bytes, Meta(max_length=32)]
 
@@ -69,6 +69,10 @@ class RefutationRecord(Struct, frozen=True, array_like=True, gc=False):
     attempt: AttemptId
     refuter: str
     nogood_id: bytes
+    round: int = 1
+    """Grows with each request for a new audit."""
+    finding: Finding | None = None
+    """None while this round's audit runs."""
 
 
 class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
@@ -128,6 +132,14 @@ class Retry(Struct, frozen=True, array_like=True, tag=4, gc=False):
     attempt: Counter
 
 
+class Audited(Struct, frozen=True, array_like=True, tag=5, gc=False):
+    """From the author of the empty nogood: every participant has rechecked its steps."""
+
+    attempt: Counter
+    round: Counter
+    finding: Finding
+
+
 class OpenAttempt(Struct, frozen=True, array_like=True, gc=False):
     attempt: AttemptId
     is_full: bool
@@ -167,5 +179,5 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     waiting_for: tuple[str, ...]
 
 
-AgentMessage = Sync | Vote | Progress | Refuted | Retry
+AgentMessage = Sync | Vote | Progress | Refuted | Retry | Audited
 LeaderMessage = Update

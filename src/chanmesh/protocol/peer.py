@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh.model.rules import Constraint
-from chanmesh.search.messages import SearchItem
+from chanmesh.search.messages import Nogood, NogoodId, SearchItem
 
 Channel = Annotated[int, Meta(ge=0, le=2**31 - 1)]
 Counter = Annotated[int, Meta(ge=0, le=2**63 - 1)]
@@ -64,4 +64,28 @@ class Frame(Struct, array_like=True, tag=0, gc=False):
     items: list[SearchItem]
 
 
-PeerMessage = Frame
+class Finding(Struct, frozen=True, array_like=True, gc=False):
+    """The outcome of checking a nogood's whole derivation."""
+
+    depth: Counter
+    """The longest chain of steps that was checked."""
+    failed_at: str | None = None
+    """An operator whose step is invalid or missing from its log."""
+
+
+class TraceRequest(Struct, frozen=True, array_like=True, tag=1, gc=False):
+    """Asks the author of some nogoods to audit their derivations. It is repeated until answered."""
+
+    attempt: AttemptId
+    round: Counter
+    nogood_ids: list[NogoodId]
+
+
+class TraceReply(Struct, frozen=True, array_like=True, tag=2, gc=False):
+    attempt: AttemptId
+    round: Counter
+    findings: list[tuple[NogoodId, Nogood | None, Finding]]
+
+
+TraceMessage = TraceRequest | TraceReply
+PeerMessage = Frame | TraceMessage
