@@ -22,6 +22,19 @@ class Epoch(NamedTuple):
     covered: dict[str, SavedRevision]
 
 
+class Attempt(NamedTuple):
+    number: int
+    tag: bytes
+    base_epoch: int
+    """The last solved epoch."""
+    revisions: dict[str, SavedRevision]
+    """The attempt's problem."""
+    changed: list[str]
+    """The operators that asked for an epoch or were removed."""
+    derivations: list[bytes]
+    """The log rows that agents wrote, durable or not."""
+
+
 class Read(NamedTuple):
     """A read of the latest epoch."""
 
@@ -66,6 +79,9 @@ class History:
     epochs: list[Epoch] = field(default_factory=list)
     results: dict[tuple[str, int], list[Result]] = field(default_factory=dict)
     """(operator, epoch) to each distinct answer that the operator's agent gave for the epoch."""
+    attempts: list[Attempt] = field(default_factory=list)
+    link_keys: dict[str, list[bytes]] = field(default_factory=dict)
+    """Operator to every key under which a literal about its cells can be sealed."""
     reads: list[Read] = field(default_factory=list)
     restarts: list[Restart] = field(default_factory=list)
     settled: list[Snapshot] = field(default_factory=list)

@@ -5,16 +5,19 @@ from collections.abc import Callable, Mapping
 from msgspec import msgpack
 
 from chanmesh.checkers.problem import JsonObject
+from chanmesh.core.committed import Header
 from chanmesh.core.io import AgentOutput, LeaderOutput
 from chanmesh.core.leader_status import EpochSummary
 from chanmesh.core.ledger import AttemptRecord, LedgerHeader
+from chanmesh.core.links import derive_literal_key
+from chanmesh.core.participation import get_attempt_tag
 from chanmesh.core.transaction import format_number
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.result import Result
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, MemberRecord, Revision, Sync
-from chanmesh.protocol.peer import PeerMessage
+from chanmesh.protocol.peer import Declaration, Frame, PeerMessage
 from chanmesh.simulator.agent_driver import AgentDriver
-from chanmesh.simulator.history import Epoch, History, SavedRevision
+from chanmesh.simulator.history import Attempt, Epoch, History, SavedRevision
 from chanmesh.simulator.network import COORDINATOR
 from chanmesh.simulator.observer import Observer
 from chanmesh.simulator.scheduler import Scheduler
@@ -44,6 +47,8 @@ class Recorder(Observer):
         self._header = LedgerHeader(0)
         self._attempt: AttemptRecord | None = None
         self._covered: dict[str, Revision] = {}
+        self._attempts: dict[tuple[int, int], Attempt] = {}
+        self._declarations: dict[tuple[str, str], dict[bytes, Declaration]] = {}
         self._undetected_loss: LedgerHeader | None = None
 
     def log(self, text: str) -> None:
@@ -88,9 +93,27 @@ class Recorder(Observer):
             if table == "revision" and data is not None:
                 revision = Revision(int(name), msgpack.decode(data))
                 self._revisions[revision] = SavedRevision(int(name), self._submitted[operator, int(name)])
+            elif table == "attempt" and "/log/" in key and data is not None:
+                header = msgpack.decode(
+                    output.writes.get("header") or driver.store.rows["header"], type=Header
+                )
+                self._attempts[header.lineage, int(name.partition("/")[0])].derivations.append(data)
+        for peer, frame in (*output.peer_messages, *output.synced_peer_messages):
+            if isinstance(frame, Frame) and frame.offer is not None and frame.offer.declaration is not None:
+                self._record_link_keys(operator, peer, frame.offer.declaration)
         if self._applied_epochs.get(operator) != driver.agent.applied_epoch:
             self._applied_epochs[operator] = driver.agent.applied_epoch
             self.read_past_epochs(driver)
+
+    def _record_link_keys(self, sender: str, receiver: str, declaration: Declaration) -> None:
+        declarations = self._declarations.setdefault((sender, receiver), {})
+        if declaration.nonce not in declarations:
+            declarations[declaration.nonce] = declaration
+            for other in self._declarations.get((receiver, sender), {}).values():
+                for owner in (sender, receiver):
+                    self.history.link_keys.setdefault(owner, []).append(
+                        derive_literal_key(declaration, other)
+                    )
 
     def on_send(self, sender: str, receiver: str, payload: bytes) -> None:
         if self._trace is not None:
@@ -127,6 +150,26 @@ class Recorder(Observer):
         if attempt != self._attempt:
             self.log(f"open attempt: {attempt}")
             self._attempt = attempt
+            if attempt is not None:
+                self._record_attempt(attempt, rows)
+
+    def _record_attempt(self, opened: AttemptRecord, rows: Mapping[str, bytes]) -> None:
+        revisions = {operator: record.solved for operator, record in _decode_records(rows).items()}
+        revisions |= {operator: request.revision for operator, request in opened.requests.items()}
+        attempt = Attempt(
+            opened.attempt.number,
+            get_attempt_tag(opened.attempt),
+            max((epoch.number for epoch in self.history.epochs if epoch.is_solved), default=0),
+            {
+                operator: self._revisions[revision]
+                for operator, revision in revisions.items()
+                if revision.number and operator not in opened.removed
+            },
+            [*opened.requests, *opened.removed],
+            [],
+        )
+        self._attempts[opened.attempt.lineage, attempt.number] = attempt
+        self.history.attempts.append(attempt)
 
     def _record_epoch(self, number: int, header: LedgerHeader, rows: Mapping[str, bytes]) -> None:
         """One transaction can decide several epochs, so `rows` may be ahead of epoch `number`."""

@@ -91,6 +91,7 @@ class SeedRun:
         counters["checked.solved_epoch_count"] = sum(epoch.is_solved for epoch in history.epochs)
         counters["checked.unsatisfiable_epoch_count"] = sum(not epoch.is_solved for epoch in history.epochs)
         counters["checked.result_count"] = len(history.results)
+        counters["checked.nogood_count"] = sum(len(attempt.derivations) for attempt in history.attempts)
         counters["checked.read_count"] = len(history.reads)
         counters["checked.restart_count"] = len(history.restarts)
         counters["checked.probe_count"] = len(history.probes)

@@ -4,12 +4,18 @@ from chanmesh.simulator.checkers.availability import check_availability
 from chanmesh.simulator.checkers.completeness import check_completeness
 from chanmesh.simulator.checkers.durability import check_durability
 from chanmesh.simulator.checkers.linearizability import check_linearizability
+from chanmesh.simulator.checkers.nogoods import check_nogoods
 from chanmesh.simulator.checkers.refutation import check_refutations
 from chanmesh.simulator.checkers.retuning import check_retuning
 from chanmesh.simulator.checkers.validity import check_validity
 from chanmesh.simulator.history import History
 
-_EPOCH_CHECKERS = {"P1": check_validity, "P2": check_linearizability, "P3": check_refutations}
+_EPOCH_CHECKERS = {
+    "P1": check_validity,
+    "P2": check_linearizability,
+    "P3": check_refutations,
+    "nogood": check_nogoods,
+}
 _OTHER_CHECKERS = {
     "P4": check_durability,
     "P6": check_completeness,
