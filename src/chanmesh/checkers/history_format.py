@@ -1,0 +1,92 @@
+"""A history: everything that clients sent and received during a fault test, one JSON event a line.
+
+All times are seconds on one monotonic clock. Documents, patches and results are plain JSON. An operator has
+at most one write in progress, and repeats it under the same `key` while its outcome is unknown.
+"""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from chanmesh.checkers.problem import JsonObject
+from chanmesh.errors import InputError
+
+Outcome = Literal["ok", "refused", "unknown"]
+"""`refused` promises that nothing changed. `unknown` is a lost reply, a timeout or a server error."""
+
+
+class Initial(Struct, tag="initial", gc=False):
+    """A document that was acknowledged as revision 1 before the history began."""
+
+    document: JsonObject
+
+
+class Request(Struct, kw_only=True, omit_defaults=True, gc=False):
+    operator: str
+    invoked_at: float
+    completed_at: float
+    outcome: Outcome
+    error: str | None = None
+
+
+class Write(Request, tag="write", kw_only=True):
+    method: Literal["PUT", "PATCH"]
+    key: str
+    body: JsonObject
+    revision: int | None = None
+
+
+class DocumentRead(Request, tag="document", kw_only=True):
+    revision: int | None = None
+    document: JsonObject | None = None
+
+
+class AssignmentRead(Request, tag="assignment", kw_only=True):
+    epoch: int | None = None
+    """The requested epoch. None asks for the latest, with or without a long poll."""
+    result: JsonObject | None = None
+
+
+class Fault(Struct, tag="fault", omit_defaults=True, gc=False):
+    """A fault or its repair. Only `lost_disks` affects the check."""
+
+    at: float
+    action: str
+    targets: tuple[str, ...] = ()
+    lost_disks: tuple[str, ...] = ()
+    """Stopped operators whose store was replaced by an older or an empty one."""
+
+
+class Healed(Struct, tag="healed", gc=False):
+    """No fault remains. Within `timeout_s`, every agent must report an epoch that covers all its changes."""
+
+    at: float
+    timeout_s: float
+
+
+class QuietNightly(Struct, tag="quiet_nightly", gc=False):
+    """A nightly run was requested after `epoch`, which covers every change. No change follows."""
+
+    at: float
+    epoch: int
+
+
+Event = Initial | Write | DocumentRead | AssignmentRead | Fault | Healed | QuietNightly
+
+
+class Violation(Struct, frozen=True):
+    promise: Literal["P1", "P2", "P3", "P4", "P6", "P9"]
+    message: str
+
+
+def read_history(path: Path) -> Iterator[Event]:
+    decoder = msgspec.json.Decoder(Event)
+    with path.open("rb") as file:
+        for line_number, line in enumerate(file, 1):
+            try:
+                yield decoder.decode(line)
+            except (msgspec.DecodeError, UnicodeError) as error:
+                raise InputError(f"{path}:{line_number}: {error}") from None

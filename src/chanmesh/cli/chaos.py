@@ -1,0 +1,201 @@
+"""`chanmesh chaos`: record what clients send and receive under faults, and check it against the promises."""
+
+import functools
+import shutil
+import tempfile
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from chanmesh.checkers.history import check_history
+from chanmesh.checkers.history_format import read_history
+from chanmesh.cli.run import (
+    DEFAULT_TIMEOUT_S,
+    DIRECTORY,
+    INPUT_FILE,
+    OUTPUT_FILE,
+    add_cluster_options,
+    check_output_paths,
+    run_with_timeout,
+)
+from chanmesh.errors import ExitCode, InputError
+from chanmesh.launcher.chaos import FaultOptions, LoadOptions, record_history, run_chaos
+from chanmesh.launcher.chaos_clients import ChangeTiming
+from chanmesh.launcher.chaos_faults import FAULT_WEIGHTS
+from chanmesh.launcher.chaos_workload import MIN_OPERATOR_COUNT, generate_chaos_changes
+from chanmesh.launcher.driver import ClusterDriver
+from chanmesh.launcher.layout import ClusterOptions
+from chanmesh.launcher.manifests import Access, read_manifest
+from chanmesh.launcher.progress import ProgressCallback
+from chanmesh.launcher.provisioning import create_empty_directory
+from chanmesh.launcher.report import summarize_distribution
+from chanmesh.model.document import Document
+from chanmesh.workloads.files import Change
+from chanmesh.workloads.generate import SCENARIO_KINDS, generate_workload
+from chanmesh.workloads.network import Workload
+
+MAX_PRINTED_VIOLATION_COUNT = 20
+_POSITIVE = click.FloatRange(0, 1e6, min_open=True)
+_LOAD, _FAULTS = LoadOptions(), FaultOptions()
+
+
+def _add_load_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Pass the generated `workload`, its `changes` and the `load` options to `command`."""
+
+    @click.option("--kind", type=click.Choice(list(SCENARIO_KINDS)), default="medium", help="The scenario.")
+    @click.option("--operators", type=click.IntRange(MIN_OPERATOR_COUNT), default=200)
+    @click.option("--seed", type=int, default=0, help="Selects the scenario, the changes and the faults.")
+    @click.option("--duration", type=_POSITIVE, default=_LOAD.duration_s, help="Seconds of load.")
+    @click.option("--rate", type=_POSITIVE, default=10.0, help="Ordinary changes a second.")
+    @click.option(
+        "--read-rate", type=click.FloatRange(0, 1e6), default=_LOAD.read_rate, help="Reads a second."
+    )
+    @click.option(
+        "--recovery-timeout",
+        type=_POSITIVE,
+        default=_LOAD.recovery_timeout_s,
+        help="Seconds after the last repair, within which every change must be decided.",
+    )
+    @functools.wraps(command)
+    def run_command(
+        kind: str,
+        operators: int,
+        seed: int,
+        duration: float,
+        rate: float,
+        read_rate: float,
+        recovery_timeout: float,
+        **arguments: Any,
+    ) -> None:
+        workload = generate_workload(kind, operators, seed)
+        changes = generate_chaos_changes(workload, seed, duration, rate)
+        load = LoadOptions(seed, duration, read_rate, recovery_timeout)
+        command(workload=workload, changes=changes, load=load, **arguments)
+
+    return run_command
+
+
+def _get_timeout(load: LoadOptions) -> float:
+    return DEFAULT_TIMEOUT_S + load.duration_s + 2 * load.recovery_timeout_s
+
+
+def _report_history(path: Path, timings: Sequence[ChangeTiming] = (), failed_logs: Sequence[str] = ()) -> int:
+    """Check the history, print the report as JSON, and return the exit code."""
+    report = check_history(read_history(path))
+    latencies_s = [timing.covered_at - timing.due_at for timing in timings if timing.covered_at is not None]
+    summary = {
+        "violation_count": len(report.violations),
+        "violations": report.violations[:MAX_PRINTED_VIOLATION_COUNT],
+        "logs_with_exceptions": failed_logs,
+        "convergence_s": report.convergence_s and round(report.convergence_s, 2),
+        "change_latency_s": summarize_distribution(latencies_s),
+        **report.counts,
+    }
+    click.echo(msgspec.json.format(msgspec.json.encode(summary)))
+    if report.violations or failed_logs:
+        return ExitCode.FAILURE
+    return ExitCode.UNDECIDED if report.counts.get("undecided_refutation_count") else ExitCode.DONE
+
+
+@click.group("chaos", context_settings={"show_default": True})
+def chaos_command() -> None:
+    """Test the promises under faults.
+
+    Exit code: 0 no violation, 1 violation, 2 bad input, 4 timeout or a refutation that could not be checked.
+    """
+
+
+@chaos_command.command("run")
+@click.option(
+    "--fault",
+    "kinds",
+    type=click.Choice(list(FAULT_WEIGHTS)),
+    multiple=True,
+    help="Inject only this kind of fault. Repeatable. Default: all.",
+)
+@click.option(
+    "--fault-interval", type=_POSITIVE, default=_FAULTS.interval_s, help="Mean seconds between faults."
+)
+@click.option(
+    "--fault-duration", type=_POSITIVE, default=_FAULTS.max_duration_s, help="Longest fault, in seconds."
+)
+@click.option(
+    "--data-dir",
+    "data_directory",
+    type=DIRECTORY,
+    help="An empty directory for the history, stores and logs. Default: temporary, kept after a failure.",
+)
+@_add_load_options
+@add_cluster_options
+def run_command(
+    workload: Workload,
+    changes: list[Change],
+    load: LoadOptions,
+    options: ClusterOptions,
+    kinds: tuple[str, ...],
+    fault_interval: float,
+    fault_duration: float,
+    data_directory: Path | None,
+) -> None:
+    """Start a local cluster, inject faults under load, and check the recorded history."""
+    directory = data_directory or Path(tempfile.mkdtemp(prefix="chanmesh-chaos-"))
+    create_empty_directory(directory)
+    click.echo(f"History, stores and logs: {directory}", err=True)
+    history_path = directory / "history.jsonl"
+    faults = FaultOptions(kinds or _FAULTS.kinds, fault_interval, fault_duration)
+    timings, failed_logs = run_with_timeout(
+        lambda on_progress: run_chaos(
+            workload, changes, directory / "cluster", history_path, options, load, faults, on_progress
+        ),
+        _get_timeout(load),
+    )
+    exit_code = _report_history(history_path, timings, failed_logs)
+    if data_directory is None and exit_code == ExitCode.DONE:
+        shutil.rmtree(directory)
+    raise click.exceptions.Exit(exit_code)
+
+
+@chaos_command.command("record")
+@click.argument("access_path", metavar="ACCESS", type=INPUT_FILE)
+@click.option("--history", "history_path", type=OUTPUT_FILE, required=True, help="The history file to write.")
+@_add_load_options
+def record_command(
+    workload: Workload, changes: list[Change], load: LoadOptions, access_path: Path, history_path: Path
+) -> None:
+    """Record and check a history on the test cluster of the access file, while you inject the faults.
+
+    The cluster must hold the unchanged scenario of `chanmesh generate` with the same kind, operator count and
+    seed. Repair every fault before --duration ends, and replace no disk.
+    """
+    check_output_paths([history_path], [access_path])
+    access = read_manifest(access_path, Access)
+
+    async def record(on_progress: ProgressCallback) -> list[ChangeTiming]:
+        async with ClusterDriver(access, on_progress) as driver:
+
+            async def check_document(document: Document) -> None:
+                if await driver.get_agent_client(document.operator).get_document() != (1, document):
+                    raise InputError(f"{document.operator}: the saved document is not the scenario's")
+
+            if driver.urls.keys() != {document.operator for document in workload.documents}:
+                raise InputError(f"{access_path}: the cluster and the scenario have different operators")
+            await driver.wait_until_ready()
+            await driver.map_concurrently(check_document, workload.documents, "Comparing documents")
+            if (await driver.get_leader_status()).epoch == 0:
+                await driver.wait_for_requests()
+                await driver.solve("cold", [workload.documents[0].operator])
+            return await record_history(
+                driver, workload.documents, changes, load, history_path, None, on_progress
+            )
+
+    raise click.exceptions.Exit(_report_history(history_path, run_with_timeout(record, _get_timeout(load))))
+
+
+@chaos_command.command("check")
+@click.argument("history_path", metavar="HISTORY", type=INPUT_FILE)
+def check_command(history_path: Path) -> None:
+    """Check a recorded history."""
+    raise click.exceptions.Exit(_report_history(history_path))

@@ -1,0 +1,111 @@
+"""A fault test: clients record a history while faults strike a local cluster."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from chanmesh.launcher.chaos_clients import ChangeTiming, ClientLoad
+from chanmesh.launcher.chaos_cluster import ChaosCluster
+from chanmesh.launcher.chaos_faults import FAULT_WEIGHTS, FaultInjector, plan_faults
+from chanmesh.launcher.chaos_recorder import Recorder
+from chanmesh.launcher.driver import ClusterDriver, retry_request
+from chanmesh.launcher.layout import ClusterOptions
+from chanmesh.launcher.polling import join_tasks
+from chanmesh.launcher.progress import ProgressCallback, ignore_progress
+from chanmesh.model.document import Document
+from chanmesh.workloads.files import Change
+from chanmesh.workloads.network import Workload
+
+HUB_COUNT = 2
+"""The largest hubs get a process each, so that a fault can strike one alone."""
+
+
+@dataclass(frozen=True, slots=True)
+class LoadOptions:
+    seed: int = 0
+    duration_s: float = 60.0
+    read_rate: float = 200.0
+    recovery_timeout_s: float = 120.0
+
+
+@dataclass(frozen=True, slots=True)
+class FaultOptions:
+    kinds: tuple[str, ...] = tuple(FAULT_WEIGHTS)
+    interval_s: float = 3.0
+    """The mean time between the starts of two faults."""
+    max_duration_s: float = 10.0
+
+
+async def record_history(
+    driver: ClusterDriver,
+    documents: Sequence[Document],
+    changes: Sequence[Change],
+    options: LoadOptions,
+    history_path: Path,
+    inject_faults: Callable[[Recorder, ClientLoad], Awaitable[None]] | None = None,
+    on_progress: ProgressCallback = ignore_progress,
+) -> list[ChangeTiming]:
+    """Run the clients on a solved cluster. Faults must be repaired when `inject_faults` and the load end."""
+    clients = {operator: driver.get_agent_client(operator) for operator in driver.urls}
+
+    async def request_nightly() -> None:
+        await retry_request(lambda: driver.get_cooperative_client().request_solve("nightly"))
+
+    async def report_time() -> None:
+        total_s = int(options.duration_s)
+        for elapsed_s in range(total_s):
+            on_progress("Recording: seconds", elapsed_s, total_s)
+            await asyncio.sleep(1)
+        on_progress("Recording: seconds", total_s, total_s)
+
+    with Recorder(clients, documents, history_path) as recorder:
+        load = ClientLoad(recorder, documents, options.seed)
+        operations = [load.run_changes(changes, options.read_rate, options.duration_s), report_time()]
+        try:
+            faults = [asyncio.ensure_future(inject_faults(recorder, load))] if inject_faults else []
+            await join_tasks([*map(asyncio.create_task, operations), *faults])
+            on_progress("Reading after the repair", 0, 1)
+            await load.finish(options.recovery_timeout_s, request_nightly)
+            on_progress("Reading after the repair", 1, 1)
+        finally:
+            await load.close()
+    return load.timings
+
+
+async def run_chaos(
+    workload: Workload,
+    changes: Sequence[Change],
+    directory: Path,
+    history_path: Path,
+    cluster_options: ClusterOptions,
+    load_options: LoadOptions,
+    fault_options: FaultOptions,
+    on_progress: ProgressCallback = ignore_progress,
+) -> tuple[list[ChangeTiming], list[str]]:
+    """Return the timing of each change, and the logs in which a process reported an exception."""
+    hubs = [document.operator for document in workload.rank_operators()[:HUB_COUNT]]
+    faults = plan_faults(
+        fault_options.kinds,
+        load_options.seed,
+        load_options.duration_s,
+        fault_options.interval_s,
+        fault_options.max_duration_s,
+        has_etcd=cluster_options.coordinator_count > 1,
+    )
+
+    async def inject_faults(recorder: Recorder, load: ClientLoad) -> None:
+        await FaultInjector(cluster, recorder, load, hubs).run_faults(faults, load_options.duration_s)
+
+    documents, groups = workload.documents, [[hub] for hub in hubs]
+    async with ChaosCluster(
+        documents, directory, cluster_options, on_progress, dedicated_groups=groups
+    ) as cluster:
+        await cluster.supervise(cluster.driver.solve("cold", hubs))
+        cluster.is_held = False
+        timings = await cluster.supervise(
+            record_history(
+                cluster.driver, documents, changes, load_options, history_path, inject_faults, on_progress
+            )
+        )
+        return timings, cluster.list_exceptions()
