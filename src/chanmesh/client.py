@@ -212,6 +212,8 @@ class AgentClient:
             raise InputError(f"url is {self.url!r}; expected http://HOST:PORT") from None
         except (aiohttp.ClientError, TimeoutError) as error:
             reason = str(error) or type(error).__name__
+            if isinstance(error, aiohttp.ClientConnectorError):
+                reason = "cannot connect"
             raise AgentUnreachableError(f"no response from the agent at {self.url}: {reason}") from error
         try:
             if response.status == 200:

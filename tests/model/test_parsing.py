@@ -181,6 +181,12 @@ def test_patches_cannot_grow_a_document_past_the_limit():
         apply_patch(parse_document({"operator": "a", "cells": cells}), {"cells": {"new": {"channels": [1]}}})
 
 
+def test_near_miss_shows_an_invisible_difference():
+    rule = {"type": "max_distinct", "cells": ["no\u0308rth"], "count": 1}
+    with pytest.raises(InputError, match="Unicode normalization"):
+        parse_document({"operator": "a", "cells": {"n\xf6rth": {"channels": [1]}}, "rules": {"r": rule}})
+
+
 def test_patch_shares_unchanged_entries():
     document = parse_document(DOCUMENT)
     patched = apply_patch(document, {"constraints": {"k1": {"distance": 5}}})

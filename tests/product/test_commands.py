@@ -94,6 +94,8 @@ def test_apply_merges_tables_and_replaces_documents(run_command, backend, tmp_pa
     assert backend.revision == 2
     assert "Remove from shared_with of north: cedar" in run_command("apply", "cells.csv", "--replace")
     assert (set(backend.document.cells), backend.document.rules) == ({"north", "south"}, {})
+    (tmp_path / "empty.csv").write_text("cell;channels\n")
+    assert "remove every cell" in run_command("apply", "empty.csv", "--replace", exit_code=2)
     assert json.loads(run_command("apply", "-", "--json", stdin=json.dumps(DOCUMENT)))["revision"] == 4
     run_command("patch", "-", stdin='{"rules": {"r1": {"distance": 3}}}')
     assert backend.document.rules["r1"].distance == 3

@@ -4,6 +4,7 @@ import reprlib
 from collections.abc import Iterable
 from difflib import get_close_matches
 from itertools import islice
+from unicodedata import normalize
 
 MAX_CANDIDATE_COUNT = 5_000
 
@@ -23,4 +24,9 @@ def suggest_name(name: object, candidates: Iterable[str]) -> str:
     """Return "; did you mean ...?" for the candidate closest to `name`, or "" if none is close."""
     folded = {candidate.casefold(): candidate for candidate in islice(candidates, MAX_CANDIDATE_COUNT)}
     matches = get_close_matches(str(name)[:256].casefold(), folded, n=1)
-    return f"; did you mean {folded[matches[0]]!r}?" if matches else ""
+    if not matches:
+        return ""
+    match = folded[matches[0]]
+    if match != name and normalize("NFC", match) == normalize("NFC", str(name)):
+        return f"; did you mean {match!a}? It differs from {name!a} only in Unicode normalization"
+    return f"; did you mean {match!r}?"

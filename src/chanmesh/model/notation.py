@@ -15,7 +15,7 @@ from chanmesh.model.rules import Rule
 _DASH = re.compile(r"\s*(?:[-\N{EN DASH}\N{EM DASH}\N{MINUS SIGN}]|\.\.)\s*")
 _INTEGER = re.compile(r"([0-9]{1,18})(?:[.,]00?)?")
 _CHANNEL_RANGE = re.compile(r"([0-9]{1,18})(?:\.00?|-([0-9]{1,18}))?")
-_DATE = re.compile(r"\d+([-/.])\d+\1\d+.*|\d+[-/. ]+[^\W\d]{3,}.*|[^\W\d]{3,}[-/. ]+\d+.*|\d+/\d+")
+_DATE = re.compile(r"\d+([-/.])\d+\1\d+.*|\d+[-/. ]+[^\W\d]{3,}.*|[^\W\d]{3}[-/. ]+\d+.*|\d+/\d+")
 _BRACKETED_ROW = re.compile(r"[(\[]([^()\[\]]*)[)\]]")
 
 RULE_PARAMETERS: dict[str, object] = {

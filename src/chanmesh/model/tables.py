@@ -35,7 +35,8 @@ COLUMNS = {
     "rules": (("rule", "type", "cells"), tuple(notation.RULE_PARAMETERS)),
     "cells": (("cell", "channels"), ("shared_with",)),
 }
-IGNORED_COLUMNS = ("note", "notes", "comment", "comments")
+IGNORED_COLUMNS = ("note", "notes", "comment", "comments", "remark", "remarks", "description")
+SUMMARY_NAMES = ("total", "totals", "subtotal", "grand total", "sum")
 
 _GROUPED_NUMBER = re.compile(r"[0-9]{1,3}([,\N{NO-BREAK SPACE}\N{NARROW NO-BREAK SPACE}][0-9]{3}){1,3}")
 _CHANNEL_LIST = re.compile(r"[0-9][-0-9]*")
@@ -119,7 +120,7 @@ def _check_header(section: str, columns: Sequence[str]) -> None:
     known = (*required, *optional)
     for column in columns:
         if column and column not in (*known, *IGNORED_COLUMNS):
-            hint = suggest_name(column, known) or f"; the columns are {', '.join(known)} and notes"
+            hint = suggest_name(column, known) or f"; expected {', '.join(known)}, or notes to ignore it"
             raise InputError(f"unknown column {format_value(column)} in a table of {section}{hint}")
         if column and columns.count(column) > 1:
             raise InputError(f"duplicate column {column!r}")
@@ -151,15 +152,17 @@ def parse_table(text: str, source: str) -> Table:
         with prefix_errors(f"row {header_number}"):
             _check_header(section, columns)
         name_column = COLUMNS[section][0][0]
-        rows = []
+        rows: list[Row] = []
+        header: list[str] = []
         for number, values in _read_records(text, delimiter, True):
-            if number <= header_number or (
-                _normalize_header(values[:1], section) == columns[:1]
-                and (_normalize_header(values, section) == columns)
-            ):
+            if number == header_number:
+                header = values
+            if number <= header_number or values == header:
                 continue
             with prefix_errors(f"row {number}"):
                 fields = _map_fields(columns, values, delimiter)
+                if fields[name_column].casefold().rstrip(":") in SUMMARY_NAMES:
+                    raise InputError(f"{fields[name_column]!r} looks like a summary row; delete or rename it")
                 for column in COLUMNS[section][0]:
                     if not fields[column]:
                         raise InputError(f"{column} is empty in {format_value(list(filter(None, values)))}")

@@ -103,6 +103,8 @@ async def apply_command(
         return await submit_change(client, options, lambda _: loaded, is_replacement=True)
     if is_replacing:
         document = merge_tables(Document(client.operator, {}), loaded)
+        if not document.cells:
+            raise InputError("--replace would remove every cell, because the files list none")
         return await submit_change(client, options, lambda _: document, is_replacement=True)
     return await submit_change(client, options, lambda saved: merge_tables(saved, loaded))
 

@@ -53,6 +53,8 @@ def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None
 
 
 def describe_result(result: Result) -> str:
+    if result.status == "pending" and not result.saved_revision:
+        return "Pending: no document is saved yet. Load one with `chanmesh apply`."
     if result.status == "pending":
         return f"Pending: no epoch covers revision {result.saved_revision} yet. Pass --wait to wait for one."
     summary = f"Epoch {result.epoch}, revision {result.revision}: {result.status}."

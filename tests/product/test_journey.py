@@ -1,0 +1,145 @@
+"""Runs the commands of docs/quickstart.md on real processes, and compares exit codes and output."""
+
+import asyncio
+import csv
+import json
+import os
+import re
+import shlex
+import shutil
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+COMMAND = [sys.executable, "-m", "chanmesh"]
+
+
+def read_blocks(page, language):
+    return re.findall(rf"```{language}\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
+
+
+def normalize_line(line):
+    """Epoch numbers and channels differ between runs."""
+    return re.sub(r"\d+", "N", " ".join(line.split()))
+
+
+class Shell:
+    """Interprets the few shell constructs of the page, with free ports instead of the documented ones."""
+
+    def __init__(self, directory, coordinator_port):
+        self.directory = directory
+        self.environment = {
+            **os.environ,
+            "CHANMESH_LISTEN": "127.0.0.1:0",
+            "CHANMESH_API_LISTEN": "127.0.0.1:0",
+        }
+        self.jobs = {}
+        self.substitutions = {":7410": f":{coordinator_port}", ":7402": ":0", ":7403": ":0"}
+
+    def start_process(self, arguments, **options):
+        return subprocess.Popen(
+            [*COMMAND, *arguments], cwd=self.directory, env=self.environment, text=True, **options
+        )
+
+    def start_job(self, arguments, log_name):
+        log_path = self.directory / log_name
+        with log_path.open("w") as log:
+            job = self.jobs[log_name] = self.start_process(arguments, stderr=log)
+        while not re.search("agent started|leading", log_path.read_text()):
+            assert job.poll() is None, log_path.read_text()
+            time.sleep(0.05)
+
+    def stop_job(self, log_name):
+        job = self.jobs.pop(log_name)
+        job.terminate()
+        assert job.wait(60) == 0
+
+    def run_line(self, line):
+        for old, new in self.substitutions.items():
+            line = line.replace(old, new)
+        program, *arguments = shlex.split(line, comments=True)
+        if program == "export":
+            self.environment.update(argument.split("=") for argument in arguments)
+            return ""
+        assert program == "chanmesh"
+        if arguments[-1] == "&":
+            self.start_job(arguments[:-3], log_name=arguments[-2])
+            return ""
+        process = self.start_process(arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        output = process.communicate()[0]
+        assert process.returncode == int(line.partition("# exit code")[2] or 0), f"{line}\n{output}"
+        for operator, token in re.findall(r"# For (\w+).*\nchanmesh join (\S+)", output):
+            self.substitutions[f"{operator.upper()}_TOKEN"] = token
+        return output
+
+
+@pytest.fixture
+def shell(tmp_path):
+    directory = shutil.copytree(ROOT / "examples" / "operator", tmp_path / "quickstart")
+    # A bound socket that does not listen reserves the port while the coordinator is down.
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        shell = Shell(directory, reservation.getsockname()[1])
+        yield shell
+    for job in shell.jobs.values():
+        job.kill()
+        job.wait()
+
+
+@pytest.mark.timeout(300)
+def test_quickstart(shell):
+    assert read_blocks("quickstart.md", "csv") == [(shell.directory / "cells.csv").read_text()]
+    steps = re.split(r"^\$ ", "".join(read_blocks("quickstart.md", "console")), flags=re.MULTILINE)[1:]
+    assert len(steps) > 20
+    for step in steps:
+        command, *expected_lines = step.splitlines()
+        output = shell.run_line(command)
+        missing = set(map(normalize_line, expected_lines)) - set(map(normalize_line, output.splitlines()))
+        assert not missing, f"{command}\n{output}"
+
+    with (shell.directory / "channels.csv").open(encoding="utf-8-sig", newline="") as file:
+        rows = list(csv.DictReader(file))
+    alder = {row["cell"]: int(row["channel"]) for row in rows}
+    output = shell.run_line(f"chanmesh get --data-dir birch --epoch {rows[0]['epoch']} --json")
+    birch = json.loads(output)["assignment"]
+    assert set(alder) == {"north", "south", "core", "mast"}
+    assert abs(alder["north"] - birch["east"]) >= 2 and abs(alder["north"] - alder["core"]) >= 2
+    assert abs(birch["east"] - birch["west"]) == 3
+
+    # The Python example of the API page, with the address and token that `chanmesh page` prints.
+    url, token = re.fullmatch(r"(.*)/#operator=alder&token=(.*)\n", shell.run_line("chanmesh page")).groups()
+    namespace = {}
+    exec(read_blocks("api.md", "python")[0], namespace)
+    assert asyncio.run(namespace["add_cell"](url, "alder", token))["south"] in (2, 9)
+
+    # A change is saved without the coordinator, survives a restart, and is solved afterwards.
+    shell.stop_job("coordinator.log")
+    assert "stays saved" in shell.run_line(
+        "chanmesh add cell kiosk --channels 7 --wait --timeout 1 # exit code 4"
+    )
+    shell.stop_job("alder.log")
+    assert "is `chanmesh agent` running?" in shell.run_line("chanmesh get # exit code 1")
+    shell.run_line("chanmesh agent 2> alder.log &")
+    shell.run_line("chanmesh coordinator --listen 127.0.0.1:7410 2> coordinator.log &")
+    assert json.loads(shell.run_line("chanmesh get --wait --json"))["assignment"]["kiosk"] == 7
+
+    # After the loss of its store, an operator gets its channels again by applying its own file.
+    shell.stop_job("birch.log")
+    for path in (shell.directory / "birch").glob("store.sqlite*"):
+        path.unlink()
+    shell.run_line("chanmesh agent --data-dir birch 2> birch.log &")
+    while "Lost" not in shell.run_line("chanmesh status --data-dir birch"):
+        time.sleep(0.1)
+    shell.run_line("chanmesh apply birch.toml --data-dir birch --wait")
+    # The file predates the consent, so the neighbour's constraint waits again.
+    shell.run_line("chanmesh get --wait # exit code 5")
+    while "ridge" not in shell.run_line("chanmesh get requests --data-dir birch"):
+        time.sleep(0.1)
+    shell.run_line("chanmesh accept alder --data-dir birch --wait")
+    shell.run_line("chanmesh get")
