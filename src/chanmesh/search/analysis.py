@@ -1,6 +1,7 @@
 """Turns an unsatisfiable core into a nogood over other agents' shared cells."""
 
-from operator import itemgetter
+from collections.abc import Iterable
+from operator import attrgetter, itemgetter
 
 from chanmesh.model.channel_sets import ChannelSet, has_channel, intersect_sets, unite_sets
 from chanmesh.search.interface import AttemptContext
@@ -12,6 +13,8 @@ from chanmesh.search.problem import Arc, Cell, Peer, iterate_bits
 from chanmesh.search.restrictions import Exclusion, Reason, Restrictions
 from chanmesh.search.solver import Core
 from chanmesh.search.store import Clause, StoredNogood
+
+_get_rank = attrgetter("rank")
 
 
 class DeadEnd:
@@ -77,11 +80,10 @@ class Resolvent:
         options: SearchOptions,
         term_width: int,
     ) -> None:
-        self.terms: list[SealedTerm] = []
+        self._witnesses: dict[SealedTerm, Peer] = {}
+        """For each term, the highest agent that makes it true."""
         self.false_literals: set[SealedLiteral] = set()
         self.owners: dict[Peer, None] = {}
-        self.target: Peer | None = None
-        """The lowest agent that the nogood needs, or None if it is empty."""
         self.linked_peers: dict[Peer, None] = {}
         """The neighbours whose constraints it uses."""
         self.offline: set[str] = set()
@@ -99,16 +101,16 @@ class Resolvent:
                 self.offline.add(arc.peer.name)
             else:
                 arcs[arc] = mask
-                self._add_witness(arc.peer)
         if term_width > 1:
             self._add_wide_terms(arcs)
         else:
             self._add_single_terms(arcs)
-        self.terms = _remove_implied_terms(self.terms)
+        self.terms = _remove_implied_terms(self._witnesses)
+        self.target = min(map(self._witnesses.__getitem__, self.terms), key=_get_rank, default=None)
+        """The lowest agent that the nogood needs, or None if it is empty."""
 
-    def _add_witness(self, peer: Peer) -> None:
-        if self.target is None or peer.rank < self.target.rank:
-            self.target = peer
+    def _add_term(self, term: SealedTerm, witness: Peer) -> None:
+        self._witnesses[term] = max(witness, self._witnesses.get(term, witness), key=_get_rank)
 
     def _add_premise(self, stored: StoredNogood) -> None:
         """Copy the terms that higher agents satisfy. The rest were resolved on this agent's own cells."""
@@ -121,9 +123,8 @@ class Resolvent:
             if term.rank == TOP_RANK:
                 self.offline.add(term.witness.name)
                 continue
-            self._add_witness(term.witness)
             literals = [literal for literal in term.literals if own_rank < literal.owner.rank < TOP_RANK]
-            self.terms.append(tuple([literal.sealed for literal in literals]))
+            self._add_term(tuple([literal.sealed for literal in literals]), term.witness)
             for literal in literals:
                 self.owners[literal.owner] = None
                 if not literal.is_true:
@@ -151,7 +152,7 @@ class Resolvent:
             else:
                 conflicts.append((arc.peer_channel, arc.peer_channel + 1))
         for (peer, cell), conflicts in sets.items():
-            self.terms.append((self._seal_literal(peer, cell, intersect_sets(conflicts)),))
+            self._add_term((self._seal_literal(peer, cell, intersect_sets(conflicts)),), peer)
 
     def _add_wide_terms(self, arcs: dict[Arc, int]) -> None:
         """One term for each excluded channel: any higher neighbour may be the one that excludes it."""
@@ -174,7 +175,7 @@ class Resolvent:
                 literals = [
                     self._seal_literal(*key, unite_sets(conflicts)) for key, conflicts in sets.items()
                 ]
-                self.terms.append(tuple(sorted(literals)))
+                self._add_term(tuple(sorted(literals)), chosen.peer)
 
     def _list_alternative_arcs(self, cell: Cell) -> list[Arc]:
         own_rank, relaxed = self._restrictions.own_rank, self._restrictions.relaxed
@@ -187,9 +188,9 @@ class Resolvent:
         return [arc for arc in arcs[: self._term_width] if self._context.is_current(arc.peer.name)]
 
 
-def _remove_implied_terms(terms: list[SealedTerm]) -> list[SealedTerm]:
-    """Sort `terms`, without duplicates and without those that have all the literals of another."""
-    unique = sorted(set(terms), key=lambda term: (len(term), term))
+def _remove_implied_terms(terms: Iterable[SealedTerm]) -> list[SealedTerm]:
+    """Sort `terms`, without those that have all the literals of another."""
+    unique = sorted(terms, key=lambda term: (len(term), term))
     if not unique or len(unique[-1]) == 1:
         return unique
     kept: list[SealedTerm] = []
