@@ -217,6 +217,8 @@ class Auditor:
             derivation = trace.open_steps[nogood_id]
             premises = [trace.findings[premise.id] for premise in derivation.premises]
             failed_at = next((finding.failed_at for _, finding in premises if finding.failed_at), None)
+            if failed_at is None and not self._committed.has_document(self._covered):
+                failed_at = self._operator  # An old disk has the log but not the refuted revision.
             if failed_at is None:
                 review = trace.review = trace.review or self._create_review(refutation)
                 if not trace.is_checking:
@@ -277,7 +279,7 @@ class Auditor:
             )
         involvement = self._involvement or Involvement()
         is_complete = refutation.finding is not None and refutation.finding.failed_at is None
-        if self._involvement is None:
+        if self._involvement is None or not self._committed.has_document(self._covered):
             return Explanation(self._operator, refutation.attempt.epoch, self._covered.number, is_complete)
         document, declarations = (
             self._committed.get_sharing(self._covered).document,

@@ -84,6 +84,9 @@ class CommittedState:
         """`revision` must have a document."""
         return self.sharing if revision == self.header.solved else self._build_sharing(revision)
 
+    def has_document(self, revision: Revision) -> bool:
+        return self._revisions.find_document(revision) is not None
+
     def _build_sharing(self, revision: Revision) -> Sharing:
         document = self._revisions.find_document(revision)
         assert document is not None, f"revision {revision.number} has no document"
@@ -189,10 +192,9 @@ class CommittedState:
             self._start_rejoin()
             return
         self._counters["mail_count"] += 1
-        unbound = self._unbound.get(peer)
         self._set_link(peer, Link(mail.epoch, link.own, end))
-        if self._unbound.get(peer) != unbound and mail.first_epoch < mail.epoch:
-            # The mail replaced earlier mail, so the epoch at which the binding changed is not known.
+        if mail.previous_epoch > applied_epoch and link.own.declaration.constraints:
+            # The mail replaced unread mail, so which constraints were bound in between is not known.
             self._history.append(Entry(max(mail.first_epoch, applied_epoch + 1)))
         self._record_solution(mail.epoch)
 

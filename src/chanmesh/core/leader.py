@@ -274,17 +274,17 @@ class Leader:
         if tally is None or number != tally.record.attempt.number:
             self._recipients[operator] = None
             return
-        tally.active_at = now
         tally.listeners[operator] = None
         if isinstance(message, Vote):
             if message.term != self._ledger.header.term or tally.is_stale(operator, message):
                 self.counters["stale_vote_count"] += 1
                 self._recipients[operator] = None
-            elif tally.is_valid(operator, message):
-                tally.add_vote(operator, message)
-            else:
+            elif not tally.is_valid(operator, message):
                 self.counters["invalid_vote_count"] += 1
+            elif tally.add_vote(operator, message):
+                tally.active_at = now  # A repeated vote is no progress, and must not postpone the timeout.
         elif isinstance(message, Progress):
+            tally.active_at = now
             tally.progress[operator] = (now, message.cause)
         elif self._startup is not None:
             pass  # The agent repeats its report.
@@ -301,8 +301,10 @@ class Leader:
             suspects = [message.cause] if message.cause in requests else list(requests)
             if any(suspect in self._ledger.refuted for suspect in suspects):
                 suspects, is_certain = list(requests), True  # No attempt may omit a refuted change.
+            can_rejoin = set(message.offline) <= set(scheduler.find_rejoining()) - requests.keys()
+            retry_at = now + self._options.blocked_retry_s if is_certain and not can_rejoin else now
             for suspect in suspects:
-                scheduler.block(suspect, message.offline, now + self._options.blocked_retry_s * is_certain)
+                scheduler.block(suspect, message.offline, retry_at)
             self._abandon_attempt("blocked")
             return
         behind = [
@@ -344,6 +346,8 @@ class Leader:
                 waiting = self._scheduler.requests.get(operator)
                 if waiting == request or (waiting and waiting.is_rejoining):
                     self._scheduler.remove_request(operator)
+                if request.is_rejoining:
+                    self._scheduler.unblock(operator)
             self._scheduler.requeue(self._scheduler.requests)
             for operator, vote in tally.votes.items():
                 self._recipients.update(dict.fromkeys(vote.bypassed))

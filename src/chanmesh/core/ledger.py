@@ -150,7 +150,8 @@ class Ledger:
             for peer, sealed in vote.bypassed.items():
                 mailbox = mailboxes.setdefault(peer, {})
                 earlier = self.records[peer].mail.get(operator)
-                mailbox[operator] = Mail(earlier.first_epoch if earlier else epoch, epoch, sealed)
+                replaced = (earlier.first_epoch, earlier.epoch) if earlier else (epoch, 0)
+                mailbox[operator] = Mail(*replaced, epoch, sealed)
         for peer, mailbox in mailboxes.items():
             record = self.records[peer]
             self._set_record(peer, replace(record, head_epoch=epoch, mail=record.mail | mailbox))

@@ -156,6 +156,10 @@ class Participation:
 
     def on_presence(self, peer: str, now: float) -> None:
         self._exchange.on_presence(peer)
+        is_absent = self._resources.presence[peer] is Presence.ABSENT
+        if peer in self._standings and is_absent != (self._standings[peer] is Standing.REMOVED):
+            # The leader rejects a vote that bypasses a removed member, or skips a current one.
+            self._request_retry()
         self._needs_search_step = True
         if self._timer_at is None:
             self._timer_at = now + TIMER_INTERVAL_S

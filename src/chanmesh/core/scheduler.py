@@ -3,7 +3,8 @@
 Requests are fresh, deferred or blocked. Fresh ones run together. When an attempt outlasts its time slice
 while others wait, the initiators that caused the search are deferred. Deferred requests run together with
 a slice that doubles, then yield for several times as long, and run without limit while nobody waits.
-A blocked request waits for the offline operators that it needs, and is then tried alone.
+A blocked request waits for the offline operators that it needs, and is then tried alone, or with the
+rejoining operators if it waits for those: two of them can each need the other.
 """
 
 from collections.abc import Iterable
@@ -67,6 +68,15 @@ class Scheduler:
             if returned in waiting_for:
                 self.blocked[operator] = (0.0, waiting_for)
 
+    def find_rejoining(self) -> list[str]:
+        """Return the operators that count as offline only until an attempt admits their request to rejoin."""
+        rejoining = {name: None for name, request in self.requests.items() if request.is_rejoining}
+        return [
+            name
+            for name in rejoining
+            if name not in self.blocked or all(peer in rejoining for peer in self.blocked[name][1])
+        ]
+
     def get_next_retry(self) -> float | None:
         return min((retry_at for retry_at, _ in self.blocked.values()), default=None)
 
@@ -74,10 +84,13 @@ class Scheduler:
         """Take the operators whose requests form the next attempt."""
         options = self._options
         self.slice_s = options.slice_s
-        for operator, (retry_at, _) in self.blocked.items():
+        for operator, (retry_at, waiting_for) in self.blocked.items():
             if retry_at <= now:
-                del self.blocked[operator]
-                return [operator]
+                rejoining = self.find_rejoining()
+                selected = [operator] if set(waiting_for).isdisjoint(rejoining) else [operator, *rejoining]
+                for name in selected:
+                    self.add_request(name, self.requests[name], is_fresh=False)
+                return selected
         if self.deferred and (now >= self._deferred_at or not self.fresh):
             self.slice_s = self._deferred_slice_s if now >= self._deferred_at else SHORT_SLICE_S
             return list(self.deferred)

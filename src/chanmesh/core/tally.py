@@ -56,11 +56,12 @@ class Tally:
     def _has_solution(self, operator: str) -> bool:
         return self._ledger.get_record(operator).vote_epoch > 0 and operator not in self.record.removed
 
-    def add_vote(self, operator: str, vote: Vote) -> None:
+    def add_vote(self, operator: str, vote: Vote) -> bool:
+        """Return False if the operator's current vote is at least as new."""
         previous = self.votes.get(operator)
         if previous is not None:
             if previous.order >= vote.order:
-                return
+                return False
             self._digest_sum -= int.from_bytes(previous.digest)
             self._solitary.pop(operator, None)
         self.votes[operator] = vote
@@ -68,6 +69,7 @@ class Tally:
         self.missing.discard(operator)
         if vote.bypassed or vote.skipped:
             self._solitary[operator] = vote
+        return True
 
     @property
     def is_balanced(self) -> bool:

@@ -42,6 +42,8 @@ class Mail(Struct, frozen=True, array_like=True, gc=False):
 
     first_epoch: int
     """The epoch of the oldest mail that this one replaced."""
+    previous_epoch: int
+    """The epoch of the newest mail that this one replaced, or 0."""
     epoch: int
     sealed: bytes
 
