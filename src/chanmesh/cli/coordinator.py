@@ -11,8 +11,9 @@ import uvloop
 
 from chanmesh.cli.cooperative.connection import add_directory_option, add_etcd_options
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.coordinator.registry.selection import open_registry
 from chanmesh.coordinator.replica import ReplicaOptions
-from chanmesh.coordinator.service import open_registry, serve_coordinator
+from chanmesh.coordinator.service import serve_coordinator
 from chanmesh.core.options import LeaderOptions
 from chanmesh.settings import ADDRESS, add_config_option, add_logging_options, add_setting
 

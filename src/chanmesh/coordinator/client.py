@@ -24,7 +24,8 @@ _FAILOVER_OPTIONS = ConnectionOptions(heartbeat_interval_s=2, heartbeat_timeout_
 _SINGLE_REPLICA_OPTIONS = ConnectionOptions(heartbeat_interval_s=2, heartbeat_timeout_s=8)
 _NO_CONDITIONS = NetworkConditions()
 _MAX_RECONNECT_DELAY_S = 3.0
-_LEADERLESS_TIMEOUT_S = 12.0
+_MAX_HANDSHAKE_TIMEOUT_S = 60
+_LEADERLESS_TIMEOUT_S = 8.0
 """A replica that opens no session for one to two times this long may be partitioned, so another is tried."""
 _REGISTER_RETRY_DELAY_S = 2.0
 _RENEWAL_CHECK_INTERVAL_S = 3_600.0
@@ -150,7 +151,7 @@ class ControlClient:
             address = candidates.pop(0)
             connected_at = self._loop.time()
             try:
-                await self._serve_connection(address, failure_count // len(self._coordinators))
+                await self._serve_connection(address, failure_count)
             except OSError as error:
                 level = logging.WARNING if failure_count % 20 == 0 else logging.DEBUG
                 fields = {"replica": address, "error": str(error) or "timeout"}
@@ -162,12 +163,12 @@ class ControlClient:
             delay_s = min(0.1 * 2**round_count, _MAX_RECONNECT_DELAY_S) if not candidates else 0.05
             await asyncio.sleep(delay_s * random.uniform(0.5, 1))
 
-    async def _serve_connection(self, address: str, round_count: int) -> None:
+    async def _serve_connection(self, address: str, failure_count: int) -> None:
         """Return or raise OSError when the connection has ended."""
         options = _FAILOVER_OPTIONS if len(self._coordinators) > 1 else _SINGLE_REPLICA_OPTIONS
-        if round_count:
-            # All replicas failed. They may be overloaded by handshakes, which a short timeout would repeat.
-            options = replace(options, handshake_timeout_s=30)
+        # The replicas may be overloaded by handshakes, which a constant timeout would keep repeating.
+        timeout_s = min(options.handshake_timeout_s * 2 ** min(failure_count, 3), _MAX_HANDSHAKE_TIMEOUT_S)
+        options = replace(options, handshake_timeout_s=timeout_s)
         context = self.identity.coordinator_context
         connection = await connect(address, context, options, pki.COORDINATOR_SERVER_NAME)
         is_closed = asyncio.Event()

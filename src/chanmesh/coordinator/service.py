@@ -1,43 +1,20 @@
 """Assembles a coordinator process: the registry, the replica and the HTTP API."""
 
 import logging
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
-from pathlib import Path
 
 from aiohttp import web
 
 from chanmesh.coordinator.api import CooperativeApi
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
-from chanmesh.coordinator.registry.etcd import EtcdRegistry
 from chanmesh.coordinator.registry.interface import Registry
-from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.coordinator.replica import Replica, ReplicaOptions
-from chanmesh.errors import ChanmeshError, InputError
+from chanmesh.errors import ChanmeshError
 from chanmesh.net.connection import format_address, parse_address
 from chanmesh.net.pki import write_private_file
 
 logger = logging.getLogger(__name__)
-
-
-def open_registry(
-    directory: CooperativeDirectory, etcd_urls: Sequence[str], etcd_tls_directory: Path | None
-) -> Registry:
-    """Return etcd if `etcd_urls` is not empty, and otherwise the embedded registry."""
-    directory.load_authority()
-    if not etcd_urls:
-        if directory.etcd_marker_path.exists():
-            # Each replica would lead its own registry, and agents would see two histories.
-            raise InputError(
-                f"{directory.path} belongs to a replica on etcd, but --etcd is missing; to change to the "
-                f"embedded registry, stop all replicas and delete {directory.etcd_marker_path}"
-            )
-        return SqliteRegistry(directory.registry_path)
-    if etcd_tls_directory is None:
-        raise InputError("--etcd needs --etcd-tls-dir")
-    registry = EtcdRegistry(etcd_urls, etcd_tls_directory)
-    write_private_file(directory.etcd_marker_path, b"")
-    return registry
 
 
 @asynccontextmanager

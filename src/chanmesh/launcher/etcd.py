@@ -59,7 +59,8 @@ def build_etcd_command(
         "initial-cluster": ",".join(f"{peer.name}={peer.peer_url}" for peer in members),
         "pre-vote": "true",
         "logger": "zap",
-        "log-level": "warn",
+        # At "warn", etcd 3.4 logs a line for every gateway request.
+        "log-level": "error",
     }
     for prefix in ("", "peer-"):
         options |= {

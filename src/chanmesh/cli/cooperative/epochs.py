@@ -20,8 +20,8 @@ _STATUS_EPOCH_COUNT = 5
 def _describe_epoch(summary: EpochSummary) -> str:
     return (
         f"Epoch {summary.epoch}: {summary.verdict} ({summary.kind}, "
-        f"{format_count(summary.initiator_count, 'initiator')}, {format_count(summary.voter_count, 'voter')}, "
-        f"{summary.duration_s:.2f} s)"
+        f"{format_count(summary.initiator_count, 'initiator')}, "
+        f"{format_count(summary.voter_count, 'voter')}, {summary.duration_s:.2f} s)"
     )
 
 
@@ -76,7 +76,8 @@ async def status_command(client: CooperativeClient, is_json: bool) -> None:
         "Refuted": format_names(status.refuted),
         "Attempt": _describe_attempt(status),
         "Changes": (
-            f"{status.waiting_count} waiting, {status.deferred_count} deferred, {status.blocked_count} blocked"
+            f"{status.waiting_count} waiting, {status.deferred_count} deferred, "
+            f"{status.blocked_count} blocked"
         ),
         "Members": f"{status.online_count} of {status.member_count} online",
         "Offline": format_names(status.offline),

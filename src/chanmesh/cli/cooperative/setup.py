@@ -17,8 +17,8 @@ from chanmesh.coordinator.api_client import CooperativeClient
 from chanmesh.coordinator.backup import read_backup, restore_backup
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.registry.etcd_certificates import create_etcd_certificates
+from chanmesh.coordinator.registry.selection import open_registry
 from chanmesh.coordinator.schedule import validate_addresses
-from chanmesh.coordinator.service import open_registry
 from chanmesh.errors import InputError
 from chanmesh.net.pki import write_private_file
 from chanmesh.settings import ADDRESS

@@ -35,7 +35,8 @@ _MIN_SNAPSHOT_LOG_BYTES = 2**20
 _MAX_LOG_ENTRY_COUNT = 1_000
 _PAGE_KEY_COUNT = 256
 _RENEWAL_INTERVAL_S = 0.5
-_REQUEST_DEADLINE_S = 10.0
+_REQUEST_DEADLINE_S = 6.0
+"""Outlasts an election in etcd, and ends the term of a leader that is cut off from it."""
 
 _entry_decoder = msgspec.msgpack.Decoder(dict[str, bytes | None])
 

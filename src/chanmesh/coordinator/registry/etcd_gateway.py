@@ -50,7 +50,7 @@ class EtcdGateway:
 
     async def call(self, method: str, request: dict[str, Any], timeout_s: float) -> dict[str, Any]:
         """Send one request. After a failure, whose outcome is unknown, the next call uses another member."""
-        index = self._index
+        index, error_type = self._index, RegistryError
         url = f"{self._urls[index]}/v3/{method}"
         try:
             async with (
@@ -61,12 +61,12 @@ class EtcdGateway:
             if response.status == 200 and "error" not in reply:
                 return reply
             if reply.get("code", 2) not in _RETRYABLE_CODES:
-                raise EtcdRefusalError(f"{url}: {reply.get('message')}")
+                error_type = EtcdRefusalError
             reason = str(reply.get("message") or reply.get("error"))
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             reason = str(error) or f"no reply within {timeout_s:g} s"
         self._index = (index + 1) % len(self._urls)
-        raise RegistryError(f"{url}: {reason}")
+        raise error_type(f"{url}: {reason}")
 
     async def call_until(
         self, deadline: float, method: str, request: dict[str, Any], timeout_s: float = 1.0

@@ -1,0 +1,226 @@
+"""The control plane with one connection per agent: `python -m benchmarks.control_plane`.
+
+Every agent is the production core with its own key, `ControlClient` and TLS connection, as with one process
+per agent. To fit one machine, worker processes hold many of them, and an agent has one cell, no neighbour
+and a store in memory. The replicas and the three etcd members are real processes. No delay is injected.
+"""
+
+import asyncio
+import contextlib
+import gc
+import json
+import logging
+import multiprocessing
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import click
+import psutil
+import uvloop
+
+from chanmesh.coordinator.admin import CooperativeStatus
+from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.coordinator.client import ControlClient
+from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.coordinator.wire import DirectoryEntry
+from chanmesh.core.agent import Agent
+from chanmesh.errors import ChanmeshError
+from chanmesh.launcher.etcd import LocalEtcdCluster
+from chanmesh.launcher.layout import count_cores, raise_open_file_limit
+from chanmesh.model.parsing import parse_document
+from chanmesh.net import pki
+from chanmesh.protocol.control import LeaderMessage
+from chanmesh.simulator.store import SimulatedStore
+
+WATCH_COUNT = 15
+"""The reference network's mean number of neighbours."""
+IDLE_DURATION_S = 5.0
+
+
+class SingleAgentHost:
+    def __init__(self, credentials: pki.Credentials, watched: list[str]) -> None:
+        self._operator = credentials.operator
+        self._store = SimulatedStore()
+        self._agent = Agent(self._operator, self._store)
+        self._timer: asyncio.TimerHandle | None = None
+        self.client = ControlClient([credentials], self)
+        self.client.watch(watched)
+        document = {"operator": self._operator, "cells": {"north": {"channels": [1, 2]}}}
+        self._agent.save_document(parse_document(document))
+        self._step_agent()
+
+    def on_session_opened(self, operator: str) -> None:
+        self._agent.on_control_connected()
+        self._step_agent()
+
+    def on_session_lost(self, operator: str) -> None:
+        self._agent.on_control_lost()
+
+    def on_leader_message(self, operator: str, message: LeaderMessage) -> None:
+        self._agent.receive_control(message)
+        self._step_agent()
+
+    def on_directory_changed(self, changes: dict[str, DirectoryEntry]) -> None:
+        """The agent has no neighbours. The watches only load the replicas."""
+
+    def on_identity_changed(self) -> None:
+        """No certificate is revoked here."""
+
+    def _step_agent(self) -> None:
+        now = time.monotonic()
+        output = self._agent.step(now)
+        self._store.write(output.deleted_prefixes, output.writes)
+        self._store.sync()
+        for message in (*output.control_messages, *output.synced_control_messages):
+            self.client.send(self._operator, message)
+        if self._timer is not None:
+            self._timer.cancel()
+        if output.wake_at is not None:
+            self._timer = asyncio.get_running_loop().call_later(
+                output.wake_at - now + 0.001, self._step_agent
+            )
+
+
+def run_worker(directory: Path, indexes: range, operator_count: int) -> None:
+    async def run_agents() -> None:
+        cooperative = CooperativeDirectory(directory / "replica0")
+        authority, addresses = cooperative.load_authority(), cooperative.read_addresses()
+        hosts = [
+            SingleAgentHost(
+                pki.provision_operator(authority, f"op{index}", directory / f"op{index}", addresses),
+                [f"op{(index + 7 * step) % operator_count}" for step in range(1, WATCH_COUNT + 1)],
+            )
+            for index in indexes
+        ]
+        gc.freeze()
+        for host in hosts:
+            host.client.start("127.0.0.1:1")
+            await asyncio.sleep(0)
+        await asyncio.Event().wait()
+
+    logging.disable(logging.WARNING)
+    raise_open_file_limit()
+    uvloop.run(run_agents())
+
+
+class ControlPlane:
+    def __init__(self, directory: Path, replica_count: int, stack: contextlib.ExitStack) -> None:
+        self.etcd = LocalEtcdCluster(directory)
+        stack.callback(self.etcd.stop)
+        self.etcd.start()
+        sockets = [stack.enter_context(socket.socket()) for _ in range(replica_count)]
+        for reservation in sockets:
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+        addresses = [f"127.0.0.1:{reservation.getsockname()[1]}" for reservation in sockets]
+        first = CooperativeDirectory(directory / "replica0")
+        first.create(addresses)
+        copies = [first.copy_to(directory / f"replica{index}") for index in range(1, replica_count)]
+        self.directories = dict(zip(addresses, [first, *copies], strict=True))
+        self.replicas: dict[str, subprocess.Popen[bytes]] = {}
+        for address, replica in self.directories.items():
+            command = [sys.executable, "-m", "chanmesh", "coordinator", "--hold", "--no-nightly"]
+            command += [f"--data-dir={replica.path}", f"--listen={address}", "--api-listen=127.0.0.1:0"]
+            command += [f"--etcd-tls-dir={self.etcd.tls_directory}", "--log-level=error"]
+            process = subprocess.Popen([*command, *(f"--etcd={url}" for url in self.etcd.urls)])
+            stack.callback(process.wait)
+            stack.callback(process.kill)
+            self.replicas[address] = process
+
+    def create_client(self) -> CooperativeClient:
+        directory = self.directories[next(iter(self.replicas))]
+        return CooperativeClient(f"http://{directory.read_api_address()}", directory.read_token())
+
+    async def wait_for_status(self, condition: Callable[[CooperativeStatus], object]) -> CooperativeStatus:
+        while True:
+            with contextlib.suppress(ChanmeshError):
+                async with self.create_client() as client:
+                    if condition(status := await client.get_status()):
+                        return status
+            await asyncio.sleep(0.2)
+
+    async def run_solve(self, is_cold: bool) -> dict[str, float]:
+        started_at = time.monotonic()
+        async with self.create_client() as client:
+            receipt = await client.request_solve("cold" if is_cold else "nightly")
+        status = await self.wait_for_status(lambda status: status.epoch > receipt.after_epoch)
+        summary = status.history[-1]
+        return {"solve_s": time.monotonic() - started_at, "voter_count": summary.voter_count}
+
+    def read_cpu_times(self) -> dict[str, float]:
+        return {
+            address: sum(psutil.Process(process.pid).cpu_times()[:2])
+            for address, process in self.replicas.items()
+        }
+
+
+def print_measurement(name: str, **values: float) -> None:
+    print(json.dumps({"measure": name} | {key: round(value, 3) for key, value in values.items()}), flush=True)
+
+
+async def measure_control_plane(plane: ControlPlane, operator_count: int) -> None:
+    status = await plane.wait_for_status(lambda status: status.online_count)
+    started_at = time.monotonic()
+    status = await plane.wait_for_status(lambda status: status.waiting_count == operator_count)
+    print_measurement("connect", duration_s=time.monotonic() - started_at)
+    for is_cold in (True, False):
+        await asyncio.sleep(2)
+        before = plane.read_cpu_times()[status.leader]
+        outcome = await plane.run_solve(is_cold)
+        cpu_s = plane.read_cpu_times()[status.leader] - before
+        print_measurement("cold" if is_cold else "nightly", **outcome, leader_cpu_s=cpu_s)
+    await asyncio.sleep(2)
+    cpu_times = plane.read_cpu_times()
+    await asyncio.sleep(IDLE_DURATION_S)
+    cpu_s = max(cpu_s - cpu_times[address] for address, cpu_s in plane.read_cpu_times().items())
+    rss_mib = psutil.Process(plane.replicas[status.leader].pid).memory_info().rss / 2**20
+    print_measurement(
+        "idle", busiest_replica_cpu_percent=100 * cpu_s / IDLE_DURATION_S, leader_rss_mib=rss_mib
+    )
+    for signal_number in (signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM):
+        leader = status.leader
+        plane.replicas.pop(leader).send_signal(signal_number)
+        started_at = time.monotonic()
+        await plane.wait_for_status(lambda status: status.leader != leader)  # noqa: B023
+        elected_s = time.monotonic() - started_at
+        await plane.wait_for_status(lambda status: not status.is_starting)
+        answering_s = time.monotonic() - started_at
+        outcome = await plane.run_solve(is_cold=False)
+        nightly_s = time.monotonic() - started_at
+        status = await plane.wait_for_status(lambda status: status.online_count == operator_count)
+        print_measurement(
+            signal_number.name,
+            elected_s=elected_s,
+            answering_s=answering_s,
+            nightly_decided_s=nightly_s,
+            voter_count=outcome["voter_count"],
+        )
+        await asyncio.sleep(2)
+
+
+@click.command()
+@click.option("--operators", "operator_count", default=20_000, show_default=True)
+@click.option("--replicas", "replica_count", type=click.IntRange(4), default=20, show_default=True)
+@click.option("--workers", "worker_count", default=count_cores(), show_default=True)
+def main(operator_count: int, replica_count: int, worker_count: int) -> None:
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="chanmesh-benchmark-")))
+        plane = ControlPlane(directory, replica_count, stack)
+        uvloop.run(asyncio.wait_for(plane.wait_for_status(lambda _: True), 60))
+        for index in range(worker_count):
+            arguments = (directory, range(index, operator_count, worker_count), operator_count)
+            worker = multiprocessing.get_context("spawn").Process(target=run_worker, args=arguments)
+            worker.start()
+            stack.callback(worker.join)
+            stack.callback(worker.kill)
+        uvloop.run(asyncio.wait_for(measure_control_plane(plane, operator_count), 150))
+
+
+if __name__ == "__main__":
+    main()

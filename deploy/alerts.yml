@@ -1,0 +1,52 @@
+# Prometheus alert rules for a job named chanmesh-coordinator that scrapes every replica.
+# Only the leader exports the metrics about epochs and members. Runbook: docs/operations.md.
+groups:
+  - name: chanmesh
+    rules:
+      - alert: ChanmeshNoLeader
+        expr: absent(chanmesh_coordinator_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No replica leads, so no epoch is decided. Check the replicas and etcd's quorum.
+      - alert: ChanmeshReplicaDown
+        expr: up{job="chanmesh-coordinator"} == 0 or chanmesh_coordinator_has_leader == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or reaches no leader."
+      - alert: ChanmeshFrequentElections
+        expr: sum(increase(chanmesh_coordinator_elections_total[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: The leader keeps changing. Check the registry's disks and the replicas' logs.
+      - alert: ChanmeshUnsatisfiable
+        expr: max(chanmesh_coordinator_is_unsatisfiable) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The latest epoch is unsatisfiable. `chanmesh cooperative status` names the operators.
+      - alert: ChanmeshSlowAttempt
+        expr: max(chanmesh_coordinator_attempt_age_seconds) > 600
+        labels: {severity: warning}
+        annotations:
+          summary: An attempt has been open for more than ten minutes.
+      - alert: ChanmeshNightlyMissed
+        expr: >-
+          time() - max(chanmesh_coordinator_last_nightly_timestamp_seconds) > 26 * 3600
+          and count(chanmesh_coordinator_next_nightly_timestamp_seconds) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: No nightly run was decided in the last 26 hours.
+      - alert: ChanmeshChangesHeld
+        expr: max(chanmesh_coordinator_blocked_changes + chanmesh_coordinator_deferred_changes) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Changes are waiting for an offline operator, or were deferred as hard.
+      - alert: ChanmeshManyOffline
+        expr: max(chanmesh_coordinator_offline_members / chanmesh_coordinator_members) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 5% of the members are offline.

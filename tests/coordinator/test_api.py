@@ -1,0 +1,129 @@
+"""The cooperative's HTTP API, its metrics and its page."""
+
+import asyncio
+import os
+import re
+import shutil
+from pathlib import Path
+
+import aiohttp
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from chanmesh.coordinator import router
+from chanmesh.coordinator.registry.interface import RegistryError
+from chanmesh.coordinator.registry.sqlite import SqliteRegistry
+from tests.coordinator.helpers import Cooperative, wait_for_solution
+from tests.net.helpers import run_async
+from tests.product.test_page import start_browser, wait_for_text
+
+PROTECTED_ROUTES = [
+    ("GET", "/v1/status"),
+    ("GET", "/v1/epochs"),
+    ("POST", "/v1/solve"),
+    ("POST", "/v1/audit"),
+    ("GET", "/v1/members"),
+    ("DELETE", "/v1/members/alder"),
+    ("POST", "/v1/invitations"),
+    ("PATCH", "/v1/settings"),
+    ("GET", "/v1/backup"),
+]
+
+
+async def send_request(cooperative, method, path, token=None, body=None):
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    async with aiohttp.request(method, cooperative.client.url + path, headers=headers, data=body) as response:
+        return response.status, await response.text()
+
+
+@run_async
+async def test_requests_need_the_token(tmp_path):
+    async with Cooperative(tmp_path) as cooperative:
+        for method, path in PROTECTED_ROUTES:
+            for token in (None, "wrong", "é", cooperative.client.token[:-1]):
+                assert (await send_request(cooperative, method, path, token))[0] == 401
+
+
+@run_async
+async def test_bad_requests_name_the_cause_and_change_nothing(tmp_path):
+    requests = [
+        ("POST", "/v1/solve", '{"kind": "warm"}', 400, "warm"),
+        ("POST", "/v1/solve", '{"kind": "cold", "wait": true}', 400, "wait"),
+        ("POST", "/v1/solve", '{"kind": "cold", "kind": "nightly"}', 400, "duplicate"),
+        ("POST", "/v1/solve", "{", 400, "request body"),
+        ("POST", "/v1/solve", " " * 2**21, 413, "size"),
+        ("POST", "/v1/invitations", '{"operators": ["alder", "../birch"]}', 400, "../birch"),
+        ("POST", "/v1/invitations", '{"operators": ["alder"], "lifetime_s": -1}', 400, "lifetime_s"),
+        ("PATCH", "/v1/settings", '{"nightly_time": "2 am"}', 400, "2 am"),
+        ("GET", "/v1/epochs?after=last", None, 400, "last"),
+        ("DELETE", "/v1/members/alder", None, 400, "not a member"),
+    ]
+    async with Cooperative(tmp_path) as cooperative:
+        for method, path, body, expected_status, expected_text in requests:
+            status, text = await send_request(cooperative, method, path, cooperative.client.token, body)
+            assert status == expected_status and expected_text in text, text
+        assert await cooperative.get_member_states() == {}
+        assert (await cooperative.client.get_status()).epoch == 0
+
+
+@run_async
+async def test_replica_without_a_leader_is_unavailable(tmp_path, monkeypatch):
+    async def fail_election(*arguments):
+        raise RegistryError("no quorum")
+
+    monkeypatch.setattr(SqliteRegistry, "elect_leader", fail_election)
+    monkeypatch.setattr(router, "CALL_TIMEOUT_S", 0.05)
+    async with Cooperative(tmp_path) as cooperative:
+        for path in ("/healthz", "/v1/status"):
+            assert (await send_request(cooperative, "GET", path, cooperative.client.token))[0] == 503
+        assert "chanmesh_coordinator_has_leader 0" in (await send_request(cooperative, "GET", "/metrics"))[1]
+
+
+@run_async
+async def test_metrics_name_no_operator_and_cover_the_alert_rules(tmp_path):
+    async with Cooperative(tmp_path) as cooperative:
+        services = [await cooperative.start_agent(*pair) for pair in (("alder", "birch"), ("birch", "alder"))]
+        epoch, _ = await wait_for_solution(services)
+        await cooperative.client.request_solve("nightly")
+        epoch, _ = await wait_for_solution(services, after=epoch)
+        _, text = await send_request(cooperative, "GET", "/metrics")
+    samples = {
+        item.name: item.value for family in text_string_to_metric_families(text) for item in family.samples
+    }
+    assert samples["chanmesh_coordinator_epoch"] == epoch
+    assert samples["chanmesh_coordinator_online_members"] == 2
+    assert "alder" not in text
+    rules = (Path(__file__).parents[2] / "deploy/alerts.yml").read_text()
+    names = set(re.findall(r"chanmesh_coordinator_\w+", rules))
+    assert names and names <= samples.keys()
+
+
+@run_async
+async def test_page_shows_epochs_and_offline_members(tmp_path):
+    if not (shutil.which("chromium") and shutil.which("chromedriver")):
+        (pytest.fail if os.environ.get("CI") else pytest.skip)("chromium and chromedriver are not on PATH")
+
+    def check_page(url, token):
+        with start_browser() as browser:
+            browser.get(f"{url}/#token=wrong")
+            wait_for_text(browser, "#error", "refused")
+            wait_for_text(browser, "#login", "API token")
+            browser.find_element("id", "token").send_keys(token + "\n")
+            wait_for_text(browser, "#history", "unsatisfiable")
+            wait_for_text(browser, "#refuted", "alder")
+            wait_for_text(browser, "#offline", "cedar")
+            wait_for_text(browser, "#replicas", "leader")
+            browser.save_screenshot(tmp_path / "page.png")
+            assert "north" not in browser.page_source
+            assert not [entry for entry in browser.get_log("browser") if entry["source"] != "network"]
+
+    async with Cooperative(tmp_path) as cooperative:
+        services = [await cooperative.start_agent(*pair) for pair in (("alder", "birch"), ("birch", "alder"))]
+        await wait_for_solution(services)
+        cedar = await cooperative.start_agent("cedar", "dogwood")
+        await cedar.read_assignment(revision=1, timeout_s=60)
+        await cooperative.stop_agent("cedar")
+        for service in reversed(services):
+            revision = await service.patch_document({"cells": {"north": {"channels": [1]}}}, None, None)
+            await service.read_assignment(revision=revision, timeout_s=60)
+        await asyncio.to_thread(check_page, cooperative.client.url, cooperative.client.token)

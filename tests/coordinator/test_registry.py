@@ -1,0 +1,219 @@
+"""The registries, against a real SQLite file and a real three-member etcd."""
+
+import asyncio
+import contextlib
+import random
+import sqlite3
+
+import pytest
+
+from chanmesh.coordinator.registry import etcd as etcd_module
+from chanmesh.coordinator.registry.etcd import EtcdRegistry
+from chanmesh.coordinator.registry.etcd_gateway import EtcdGateway, EtcdRefusalError
+from chanmesh.coordinator.registry.interface import RegistryError
+from chanmesh.coordinator.registry.sqlite import SqliteRegistry
+from chanmesh.errors import ChanmeshError, InputError
+from chanmesh.net import pki
+from tests.coordinator.helpers import wait_until
+from tests.net.helpers import run_async
+
+
+@contextlib.asynccontextmanager
+async def open_etcd(cluster, tmp_path, lease_ttl_s=120):
+    registry = EtcdRegistry(cluster.urls, cluster.tls_directory, f"{tmp_path}/", lease_ttl_s)
+    try:
+        yield registry
+    finally:
+        await registry.close()
+
+
+async def acquire_lease(registry, address="a:1"):
+    """Return the lease and its rows."""
+    lease = await registry.elect_leader(address)
+    assert not isinstance(lease, str)
+    return lease, await lease.read_rows()
+
+
+def create_rows(seed, row_count=20_000, row_bytes=100):
+    generator = random.Random(seed)
+    return {f"member/op{index}": generator.randbytes(row_bytes) for index in range(row_count)}
+
+
+def intercept_transactions(registry, monkeypatch, intercept):
+    """Pass each transaction through `intercept(index, send)`, where `send()` makes the real call."""
+    call, indexes = registry.gateway.call, iter(range(10**6))
+
+    async def call_intercepted(method, request, timeout_s):
+        if method != "kv/txn":
+            return await call(method, request, timeout_s)
+        return await intercept(next(indexes), lambda: call(method, request, 30))
+
+    monkeypatch.setattr(registry.gateway, "call", call_intercepted)
+
+
+@pytest.mark.parametrize("kind", ["sqlite", "etcd"])
+@run_async
+async def test_each_leader_reads_what_earlier_ones_committed(kind, etcd, tmp_path, monkeypatch):
+    monkeypatch.setattr(etcd_module, "_MAX_LOG_ENTRY_COUNT", 13)
+    monkeypatch.setattr(etcd_module, "_PAGE_KEY_COUNT", 5)
+    generator, expected = random.Random(1), {}
+    for term in range(6):
+        registry = (
+            SqliteRegistry(tmp_path / "registry")
+            if kind == "sqlite"
+            else EtcdRegistry(etcd.urls, etcd.tls_directory, f"{tmp_path}/", 120)
+        )
+        lease, rows = await acquire_lease(registry)
+        assert rows == expected
+        commits = [
+            {f"k{generator.randrange(20)}": generator.choice([None, b"", generator.randbytes(9)])}
+            for _ in range(10)
+        ]
+        if term in (1, 3):
+            commits.insert(3, create_rows(1, row_bytes=250) if term == 1 else dict.fromkeys(create_rows(1)))
+        for writes in commits:
+            await lease.commit(writes)
+            expected = {key: value for key, value in (expected | writes).items() if value is not None}
+        await lease.confirm()
+        assert await lease.read_rows() == expected
+        await lease.release()
+        await registry.close()
+
+
+@run_async
+async def test_sqlite_admits_one_coordinator_and_one_format(tmp_path):
+    path = tmp_path / "registry"
+    for _ in range(2):
+        registry = SqliteRegistry(path)
+        with pytest.raises(ChanmeshError, match="a running coordinator holds it"):
+            SqliteRegistry(path)
+        assert {child.stat().st_mode & 0o777 for child in tmp_path.iterdir()} == {0o600}
+        await registry.close()
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.execute("PRAGMA user_version = 2")
+    with pytest.raises(ChanmeshError, match="format version is 2"):
+        SqliteRegistry(path)
+
+
+@run_async
+async def test_one_of_many_candidates_is_elected(etcd, tmp_path):
+    async with open_etcd(etcd, tmp_path) as registry:
+        await registry.gateway.call_until(asyncio.get_running_loop().time() + 30, "kv/range", {"key": b"a"})
+        outcomes = await asyncio.gather(*(registry.elect_leader(f"host{index}:1") for index in range(6)))
+        (winner,) = [index for index, outcome in enumerate(outcomes) if not isinstance(outcome, str)]
+        assert {outcome for outcome in outcomes if isinstance(outcome, str)} == {f"host{winner}:1"}
+
+
+@run_async
+async def test_expired_leader_can_neither_commit_nor_confirm(etcd, tmp_path):
+    async with open_etcd(etcd, tmp_path, lease_ttl_s=2) as expiring, open_etcd(etcd, tmp_path) as registry:
+        deposed, _ = await acquire_lease(expiring)
+        await deposed.commit({"epoch": b"1"})
+
+        async def try_election():
+            outcome = await registry.elect_leader("b:1")
+            return None if isinstance(outcome, str) else outcome
+
+        successor = await wait_until(try_election)
+        for call in (deposed.confirm, deposed.keep_alive, lambda: deposed.commit({"epoch": b"2"})):
+            with pytest.raises(RegistryError, match="lease"):
+                await call()
+        await deposed.release()
+        await successor.confirm()
+        assert await successor.read_rows() == {"epoch": b"1"}
+
+
+@run_async
+async def test_interrupted_chunked_commit_has_no_effect(etcd, tmp_path, monkeypatch):
+    async with open_etcd(etcd, tmp_path) as failing, open_etcd(etcd, tmp_path) as registry:
+        lease, _ = await acquire_lease(failing)
+        await lease.commit({"epoch": b"1"})
+
+        async def depose_after_three_chunks(index, send):
+            if index == 3:
+                await lease.release()
+            return await send()
+
+        intercept_transactions(failing, monkeypatch, depose_after_three_chunks)
+        with pytest.raises(RegistryError):
+            await lease.commit(create_rows(2))
+        successor, rows = await acquire_lease(registry)
+        assert rows == {"epoch": b"1"}
+        # This commit reuses the sequence number, with fewer chunks than were left behind.
+        await successor.commit({"epoch": b"2"})
+        await successor.release()
+        assert (await acquire_lease(registry))[1] == {"epoch": b"2"}
+
+
+@run_async
+async def test_lost_replies_and_late_duplicates_are_harmless(etcd, tmp_path, monkeypatch):
+    async with open_etcd(etcd, tmp_path) as registry:
+        lease, _ = await acquire_lease(registry)
+        duplicates = []
+
+        async def lose_every_first_reply(index, send):
+            reply = await send()
+            if index % 2 == 0:
+                duplicates.append(send)
+                raise RegistryError("no reply")
+            return reply
+
+        intercept_transactions(registry, monkeypatch, lose_every_first_reply)
+        rows = create_rows(3, 8_000)
+        await lease.commit(rows | {"epoch": b"1"})
+        await lease.commit({"epoch": b"2"})
+        assert [(await send()).get("succeeded") for send in duplicates] == [None] * 3
+        monkeypatch.undo()
+        await lease.release()
+        assert (await acquire_lease(registry))[1] == rows | {"epoch": b"2"}
+
+
+@run_async
+async def test_unknown_outcome_is_an_error(etcd, tmp_path, monkeypatch):
+    async with open_etcd(etcd, tmp_path) as registry:
+        lease, _ = await acquire_lease(registry)
+
+        async def lose_every_reply(index, send):
+            await send()
+            raise RegistryError("no reply")
+
+        intercept_transactions(registry, monkeypatch, lose_every_reply)
+        monkeypatch.setattr(etcd_module, "_REQUEST_DEADLINE_S", 0.2)
+        with pytest.raises(RegistryError, match="no reply"):
+            await lease.commit({"epoch": b"1"})
+        monkeypatch.undo()
+        await lease.release()
+        assert (await acquire_lease(registry))[1] == {"epoch": b"1"}
+
+
+@run_async
+async def test_log_and_history_stay_bounded_while_members_die(private_etcd, tmp_path, monkeypatch):
+    monkeypatch.setattr(etcd_module, "_MAX_LOG_ENTRY_COUNT", 20)
+    async with open_etcd(private_etcd, tmp_path) as registry:
+        lease, _ = await acquire_lease(registry)
+        for epoch in range(150):
+            if epoch == 30:
+                # The member that this client uses.
+                private_etcd.kill_member(registry.gateway._index)
+            await lease.commit({"epoch": b"%d" % epoch})
+        await lease.confirm()
+        everything = {"key": b"\0", "range_end": b"\0", "count_only": True}
+        assert int((await registry.gateway.call("kv/range", everything, 30))["count"]) <= 22
+        with pytest.raises(EtcdRefusalError, match="compacted"):
+            await registry.gateway.call("kv/range", everything | {"revision": 100}, 30)
+        private_etcd.kill_member(next(iter(private_etcd.processes)))
+        monkeypatch.setattr(etcd_module, "_REQUEST_DEADLINE_S", 0.5)
+        with pytest.raises(RegistryError):
+            await lease.confirm()
+
+
+@run_async
+async def test_etcd_refuses_the_cooperatives_certificates(etcd, tmp_path):
+    (tmp_path / "ca.pem").write_bytes((etcd.tls_directory / "ca.pem").read_bytes())
+    pki.Authority.create().issue_identity_file(tmp_path / "client.pem", pki.Role.OPERATOR, "alder")
+    gateway = EtcdGateway(etcd.urls, tmp_path)
+    with pytest.raises(RegistryError):
+        await gateway.call("kv/range", {"key": b"a"}, 30)
+    await gateway.close()
+    with pytest.raises(InputError, match="https"):
+        EtcdGateway(["http://127.0.0.1:1"], etcd.tls_directory)
