@@ -19,7 +19,7 @@ SCENARIO_KINDS: dict[str, Callable[[int, Random], PlantedNetwork]] = {
     "medium": partial(generate_scale_free, Level(16, (6, 12), 3)),
     "tight": partial(generate_scale_free, Level(16, (2, 8), 4)),
     "very-tight": partial(generate_scale_free, Level(8, (6, 8), 3)),
-    "small-operators": partial(generate_scale_free, Level(6, (4, 6), 1, cell_scale=0.1)),
+    "small-operators": partial(generate_scale_free, Level(7, (4, 6), 2, cell_scale=0.16)),
     "duplex": generate_duplex,
     "geographic": generate_geographic,
 }

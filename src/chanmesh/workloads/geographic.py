@@ -29,7 +29,7 @@ RURAL_MAX_DISTANCE = 2
 CITY_CELLS_PER_OPERATOR = 0.45
 CITY_SIZES = (40, 400)
 """The range of cells in a city. Sizes follow Zipf's law."""
-PROPOSALS_PER_UNIT_AREA = 9.0
+PROPOSALS_PER_UNIT_AREA = 14.0
 ADJACENT_CHANNEL_RADIUS = 0.25
 """Transmitters within this radius need separation 2. Those within radius 1 need separation 1."""
 HUB_PROBABILITY = 0.03
