@@ -3,6 +3,8 @@
 # Documents and patches
 MAX_CHANNEL = 2**31 - 1
 MAX_DOCUMENT_BYTES = 32 * 2**20
+MAX_LINK_BYTES = 4 * 2**20
+"""The constraints with one neighbour, as JSON. They travel in one frame."""
 MAX_OPERATOR_NAME_LENGTH = 64
 MAX_NAME_LENGTH = 128
 MAX_CELL_COUNT = 2_000

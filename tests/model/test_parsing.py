@@ -187,6 +187,21 @@ def test_near_miss_shows_an_invisible_difference():
         parse_document({"operator": "a", "cells": {"n\xf6rth": {"channels": [1]}}, "rules": {"r": rule}})
 
 
+def test_patches_cannot_grow_a_link_or_document_past_its_size(monkeypatch):
+    monkeypatch.setattr(limits, "MAX_LINK_BYTES", 1000)
+    monkeypatch.setattr(limits, "MAX_DOCUMENT_BYTES", 2500)
+
+    def add_table(document, name, neighbour):
+        table = {"type": "allowed", "cells": ["core", f"{neighbour}/x"], "tuples": [[4, 4]] * 100}
+        return apply_patch(document, {"constraints": {name: table}})
+
+    document = add_table(add_table(parse_document(DOCUMENT), "t1", "op1"), "t2", "op2")
+    with pytest.raises(InputError, match="the limit is 2500"):
+        add_table(document, "t3", "op3")
+    with pytest.raises(InputError, match="the constraints with op1 exceed"):
+        add_table(document, "t2", "op1")
+
+
 def test_patch_shares_unchanged_entries():
     document = parse_document(DOCUMENT)
     patched = apply_patch(document, {"constraints": {"k1": {"distance": 5}}})

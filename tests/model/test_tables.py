@@ -69,6 +69,7 @@ def test_rules_and_constraints_in_any_file_order():
         ("cell,channels,shared_with\neast,1-5,9\n", "row 2: shared_with is '9'"),
         ("cell,channels,notes\neast,1-5,9\n", "row 2: notes is '9'"),
         ("cell,channels\neast,1\nTotal,1\n", "row 3: 'Total' looks like a summary row"),
+        ("cell,channels\neast,1\n\nrule,type,cells,count\nr1,max_distinct,north,1\n", "row 4: column 3"),
         ("cell,channels\neast,05-Jan\n", "converted a range to a date"),
         ("cell,channels\neast,1/5/2027\n", "converted a range to a date"),
         ("cell,channels\neast,2027-01-05\n", "converted a range to a date"),

@@ -262,6 +262,24 @@ def _parse_section(
     return parsed
 
 
+def _check_size(document: Document) -> Document:
+    """Bound the encoded size, which a series of small patches could otherwise grow without limit."""
+    size = len(msgspec.json.encode(document))
+    if size > limits.MAX_DOCUMENT_BYTES:
+        raise InputError(f"the document has {size} bytes as JSON; the limit is {limits.MAX_DOCUMENT_BYTES}")
+    if size > limits.MAX_LINK_BYTES:
+        link_sizes: Counter[str] = Counter()
+        for name, constraint in document.constraints.items():
+            neighbour = split_reference(constraint.cells[1])[0]
+            link_sizes[neighbour] += len(msgspec.json.encode((name, constraint)))
+            if link_sizes[neighbour] > limits.MAX_LINK_BYTES:
+                raise InputError(
+                    f"constraints.{name}: the constraints with {neighbour} exceed the limit of "
+                    f"{limits.MAX_LINK_BYTES} bytes as JSON"
+                )
+    return document
+
+
 def parse_document(data: object, source: str = "") -> Document:
     """Validate decoded builtins as an operator document."""
     with prefix_errors(source):
@@ -276,7 +294,7 @@ def parse_document(data: object, source: str = "") -> Document:
         constraints = _parse_section(
             fields, "constraints", partial(parse_constraint, operator=operator, cells=cells)
         )
-        return Document(operator, cells, rules, constraints)
+        return _check_size(Document(operator, cells, rules, constraints))
 
 
 def _merge_entry(entry: msgspec.Struct | None, patch: object) -> object:
@@ -352,4 +370,4 @@ def apply_patch(document: Document, patch: object) -> Document:
     patched = Document(operator, cells, rules, constraints)
     if removed := {name for name in fields.get("cells", ()) if name in document.cells and name not in cells}:
         _check_removed_cells(patched, removed)
-    return patched
+    return _check_size(patched)

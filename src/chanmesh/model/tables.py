@@ -99,7 +99,10 @@ def _normalize_header(fields: Sequence[str], section: str) -> list[str]:
 
 
 def _find_header(text: str) -> tuple[str, int, str, list[str]]:
-    """Return (delimiter, row number, section, columns) of the row with the most known column names."""
+    """Return (delimiter, row number, section, columns) of the header.
+
+    That is the first row with all required columns of a table, or else the closest to one, for the error.
+    """
     best_score, best = (0, 0), None
     for delimiter in DELIMITERS:
         for number, fields in islice(_read_records(text, delimiter, False), MAX_TITLE_ROW_COUNT):
@@ -107,6 +110,8 @@ def _find_header(text: str) -> tuple[str, int, str, list[str]]:
                 columns = _normalize_header(fields[:256], section)
                 missing_count = len(set(required) - set(columns))
                 score = (len({*required, *optional}.intersection(columns)), -missing_count)
+                if not missing_count:
+                    return delimiter, number, section, columns
                 if score > best_score and sum(map(bool, columns)) > 1:
                     best_score, best = score, (delimiter, number, section, columns)
     if best is None:

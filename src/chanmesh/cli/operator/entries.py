@@ -1,5 +1,6 @@
 """`add`, `remove`, `share`, `unshare` and `accept`: changes to single entries."""
 
+import contextlib
 from collections.abc import Mapping
 
 import click
@@ -8,7 +9,7 @@ from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, sub
 from chanmesh.cli.operator.connection import Command, pass_client
 from chanmesh.cli.operator.output import print_requests
 from chanmesh.client import AgentClient
-from chanmesh.errors import ExitCode
+from chanmesh.errors import ExitCode, UndecidedError
 from chanmesh.model import editing, notation
 from chanmesh.model.document import Document
 from chanmesh.model.parsing import CONSTRAINT_TYPES, RULE_TYPES
@@ -151,7 +152,8 @@ async def accept_command(
     cell binds, now and later. `chanmesh get requests` lists what waits.
     """
     # A read of the latest epoch brings the agent's list of requests up to date.
-    await client.get_assignment()
+    with contextlib.suppress(UndecidedError):
+        await client.get_assignment()
     waiting = (await client.get_status()).consent_requests
     selected = editing.select_requests(waiting, neighbour, names)
     if not options.is_json:
