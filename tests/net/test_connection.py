@@ -12,6 +12,7 @@ from chanmesh.net.connection import (
     ConnectionOptions,
     FrameDecoder,
     Listener,
+    _Monitor,
     connect,
     format_address,
     parse_address,
@@ -213,3 +214,20 @@ async def test_heartbeats_keep_a_live_peer_and_close_a_silent_one(server, client
         assert not live.is_closed
     silent_writers[0].close()
     silent_server.close()
+
+
+@run_async
+async def test_dial_cancelled_at_any_point_leaves_later_handshakes_working(server, client, caplog):
+    async with run_echo_server(server) as listener:
+        for iteration_count in list(range(12)) * 3:
+            dial = asyncio.create_task(connect(listener.address, client.client_context))
+            for _ in range(iteration_count):
+                await asyncio.sleep(0)
+            if not dial.cancel():
+                dial.result().close()
+            await asyncio.wait([dial])
+        connection = await connect(listener.address, client.client_context)
+        connection.close()
+        monitor = _Monitor.get_instance(asyncio.get_running_loop())
+        await wait_until(lambda: not monitor.connections, timeout_s=10)
+    assert not caplog.records

@@ -10,7 +10,7 @@ import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 
-from chanmesh.agent.directory import OperatorDirectory, sync_path
+from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.store import StorageError, lock_directory, read_store_owner, remove_wal_files
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.net import pki
@@ -39,9 +39,9 @@ def _copy_database(source: sqlite3.Connection, path: Path) -> Iterator[tuple[sql
 
 
 def _publish_file(temporary_path: Path, path: Path) -> None:
-    sync_path(temporary_path)
+    pki.sync_path(temporary_path)
     temporary_path.replace(path)
-    sync_path(path.parent)
+    pki.sync_path(path.parent)
 
 
 def create_backup(directory: OperatorDirectory, backup_path: Path) -> str:
@@ -99,12 +99,12 @@ def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: b
                 # In this order, a crash leaves no store, never one without its log.
                 directory.store_path.unlink(missing_ok=True)
                 remove_wal_files(directory.store_path)
-                sync_path(directory.path)
+                pki.sync_path(directory.path)
                 _publish_file(temporary_path, directory.store_path)
             for path, content in contents:
                 if not path.exists():
                     pki.write_private_file(path, content)
-            sync_path(directory.path.absolute().parent)
+            pki.sync_path(directory.path.absolute().parent)
         except (sqlite3.Error, OSError) as error:
             raise StorageError(f"cannot restore into {directory.path}: {error}") from error
     return operator

@@ -1,6 +1,5 @@
 """The agent's own files in an operator's data directory. `net.pki` defines the credentials beside them."""
 
-import os
 import secrets
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,15 +18,6 @@ class Endpoints(msgspec.Struct, frozen=True):
     api_address: str
     peer_address: str
     pid: int
-
-
-def sync_path(path: Path) -> None:
-    """Make a file's content, or a directory's entries, durable."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 @dataclass(frozen=True, slots=True)

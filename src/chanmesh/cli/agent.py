@@ -3,7 +3,6 @@
 import asyncio
 import gc
 import logging
-import resource
 import signal
 from pathlib import Path
 
@@ -15,6 +14,7 @@ from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.host import Host, HostSettings
 from chanmesh.core.options import AgentOptions
 from chanmesh.net.conditions import NetworkConditions
+from chanmesh.net.descriptors import raise_open_file_limit
 from chanmesh.search.options import SearchOptions
 from chanmesh.settings import (
     ADDRESS,
@@ -73,16 +73,8 @@ def agent_command(
     """
     options = AgentOptions(search=SearchOptions.textbook() if search == "textbook" else SearchOptions())
     settings = HostSettings(data_directory, listen, advertise, api_listen, coordinators, conditions, options)
-    _raise_descriptor_limit()
+    raise_open_file_limit()
     uvloop.run(_run_host(settings))
-
-
-def _raise_descriptor_limit() -> None:
-    """An agent holds four descriptors, and a hub one more per neighbour."""
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    limit = 65_536 if hard_limit == resource.RLIM_INFINITY else hard_limit
-    if 0 < soft_limit < limit:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
 
 
 async def _run_host(settings: HostSettings) -> None:

@@ -6,6 +6,7 @@ halves the CPU time of a small frame compared with the event loop's TLS transpor
 """
 
 import asyncio
+import contextlib
 import logging
 import ssl
 import struct
@@ -129,15 +130,26 @@ class _Monitor:
             if time.monotonic() > deadline:
                 self._loop.call_soon(self._run_handshakes)
                 return
-            self._handshakes.popleft().resume_handshake()
+            self._run_guarded(self._handshakes.popleft(), Connection.resume_handshake)
 
     def _check_connections(self) -> None:
         for connection in list(self.connections):
-            connection.check_liveness()
+            self._run_guarded(connection, Connection.check_liveness)
         if self.connections:
             self._loop.call_later(1, self._check_connections)
         else:
             del self._instances[self._loop]
+
+    @staticmethod
+    def _run_guarded(connection: "Connection", method: Callable[["Connection"], None]) -> None:
+        """An exception must not end the timer or the queue that all other connections depend on."""
+        try:
+            method(connection)
+        except Exception as error:
+            logger.exception("connection failed", extra={"peer": connection.peer_host})
+            with contextlib.suppress(Exception):
+                connection.close(str(error))
+            connection.connection_lost(error)
 
 
 class Connection(asyncio.Protocol):
@@ -268,18 +280,18 @@ class Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(high=self._options.max_buffer_bytes)
         self.peer_host = (transport.get_extra_info("peername") or ("",))[0]
-        self._monitor = _Monitor.get_instance(self._loop)
-        self._monitor.connections.add(self)
         if self.is_closed:
             transport.close()
-        elif not self._tls.server_side:
+            return
+        _Monitor.get_instance(self._loop).connections.add(self)
+        if not self._tls.server_side:
             self.process_input()
 
     def data_received(self, data: bytes) -> None:
         self._incoming.write(data)
         if self._is_handshaking:
             self._transport.pause_reading()
-            self._monitor.queue_handshake(self, is_started=self._has_started_handshake)
+            _Monitor.get_instance(self._loop).queue_handshake(self, self._has_started_handshake)
             self._has_started_handshake = True
         else:
             self.process_input()
@@ -331,7 +343,7 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close_reason = self.close_reason or str(exc or "closed by the peer")
-        self._monitor.connections.discard(self)
+        _Monitor.get_instance(self._loop).connections.discard(self)
         self._wake_receiver()
         callbacks, self._close_callbacks = self._close_callbacks, []
         self._on_frame = self.on_drain = None
@@ -401,8 +413,13 @@ async def connect(
     connection = Connection(
         context, options, lambda _: settled.set(), lambda _: settled.set(), False, server_hostname
     )
-    async with asyncio.timeout(options.handshake_timeout_s):
-        await loop.create_connection(lambda: connection, *parse_address(address))
+    try:
+        async with asyncio.timeout(options.handshake_timeout_s):
+            await loop.create_connection(lambda: connection, *parse_address(address))
+    except BaseException:
+        # A cancelled `create_connection` can close the transport after `connection_made` without notice.
+        connection.connection_lost(None)
+        raise
     try:
         await settled.wait()
     except asyncio.CancelledError:
