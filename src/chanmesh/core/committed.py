@@ -128,6 +128,11 @@ class CommittedState:
         if update.epoch > applied:
             self._apply_epochs(update, is_new_vote)
         self._check_revisions(update)
+        if header.is_rejoining and update.refutation is not None and header.covered != record.covered:
+            # The verdict needs no links, and no epoch follows an unsatisfiable one until a document changes.
+            header.covered = record.covered
+            self._history.append(Entry(update.epoch, record.covered.number))
+            self._save_header()
         self._prune(update)
         return True
 
@@ -144,6 +149,8 @@ class CommittedState:
         if is_new_vote:
             # The leader lists a vote only if its sender had applied every earlier event of its record.
             self._commit_candidate(record.vote_id, record.vote_epoch)
+        elif record.vote_epoch > applied:
+            self._history.append(Entry(applied + 1))  # A vote from the lost disk was listed.
         events: list[tuple[int, int, str, Revision | Mail | None]] = []
         events += [(epoch, 0, "", revision) for epoch, revision in record.refuted]
         if not header.is_rejoining:

@@ -120,6 +120,7 @@ class FaultInjector:
         downtime_s = self._draw_duration()
         self._stop_agent(driver, downtime_s)
         driver.store = SimulatedStore(rows)
+        self._recorder.history.has_lost_disk = True
         self._clients.forget_saves(driver.operator)
         for _ in range(2):
             self._call_later(

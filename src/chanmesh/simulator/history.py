@@ -62,6 +62,8 @@ class Snapshot(NamedTuple):
 
     results: dict[str, Result]
     saved: dict[str, SavedRevision]
+    audit_state: str | None
+    """None unless the last epoch is unsatisfiable."""
 
 
 class Probe(NamedTuple):
@@ -87,6 +89,7 @@ class History:
     settled: list[Snapshot] = field(default_factory=list)
     """Taken with every agent up and connected, when the results were final or the timeout had passed."""
     probes: list[Probe] = field(default_factory=list)
+    has_lost_disk: bool = False
     is_forked: bool = False
     """The registry lost state and resumed before any member that knew better reached it.
 

@@ -8,6 +8,7 @@ from random import Random
 from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.core.options import AgentOptions, LeaderOptions
 from chanmesh.model.result import Result
+from chanmesh.simulator.checkers.audit import check_audit
 from chanmesh.simulator.checkers.availability import check_progress
 from chanmesh.simulator.checkers.completeness import check_snapshot
 from chanmesh.simulator.clients import Clients, get_saved_revision
@@ -169,32 +170,39 @@ class SeedRun:
         for driver in drivers:
             self._clients.read_latest(driver.operator, partial(results.__setitem__, driver.operator))
         self._run_for(QUIET_PERIOD_S, lambda: len(results) == len(drivers))
-        return Snapshot(dict(results), {driver.operator: get_saved_revision(driver) for driver in drivers})
+        saved = {driver.operator: get_saved_revision(driver) for driver in drivers}
+        leader = self.cluster.leader
+        audit = leader.leader.get_status(leader.read_clock()).audit
+        return Snapshot(dict(results), saved, audit.state if audit else None)
 
-    def _wait_for_snapshot(self, find_violations: Callable[[Snapshot], Iterable[str]]) -> Snapshot:
-        """Return the first snapshot without violations, or the last one before the timeout."""
+    def _wait_for_snapshot(
+        self, find_violations: Callable[[Snapshot], Iterable[str]]
+    ) -> tuple[Snapshot, bool]:
+        """Return the first snapshot without violations and True, or the last before the timeout and False."""
         deadline, interval_s = self._scheduler.now + SETTLE_TIMEOUT_S, 2.0
         while True:
             for operator in self.cluster.agents:
                 self._clients.supply_lost_document(operator)
             self._run_for(interval_s)
             snapshot = self._take_snapshot()
-            if not any(find_violations(snapshot)) or self._scheduler.now > deadline:
-                return snapshot
+            is_final = not any(find_violations(snapshot))
+            if is_final or self._scheduler.now > deadline:
+                return snapshot, is_final
             interval_s = min(2 * interval_s, QUIET_PERIOD_S)
 
     def _settle(self) -> Snapshot | None:
         """Wait for the right verdict and then for a quiet period. Return None on a timeout."""
-        snapshot = self._wait_for_snapshot(self._find_unsettled)
+        snapshot, is_settled = self._wait_for_snapshot(self._find_unsettled)
         self.history.settled.append(snapshot)
-        if any(check_snapshot(snapshot)):
+        if any(check_snapshot(snapshot)) or any(check_audit(snapshot, self.history)):
             return None
-        if any(self._find_unsettled(snapshot)):
+        if not is_settled:
             raise LivelockError("attempts continue although every saved revision is covered")
         return snapshot
 
     def _find_unsettled(self, snapshot: Snapshot) -> Iterable[str]:
         yield from check_snapshot(snapshot)
+        yield from check_audit(snapshot, self.history)
         registry = dict(self.cluster.registry)
         self._run_for(QUIET_PERIOD_S / 4)
         if "attempt" in registry or registry != self.cluster.registry:
@@ -206,7 +214,7 @@ class SeedRun:
         self.recorder.log(f"PROBE {action}")
         act()
         probe = partial(Probe, action, offline, before, may_retune=may_retune)
-        after = self._wait_for_snapshot(lambda snapshot: check_progress(probe(snapshot)))
+        after, _ = self._wait_for_snapshot(lambda snapshot: check_progress(probe(snapshot)))
         self.history.probes.append(probe(after))
         return after
 

@@ -1,5 +1,6 @@
 """One checker per promise. Each reads a `History` and shares no logic with the core or the search."""
 
+from chanmesh.simulator.checkers.audit import check_audits
 from chanmesh.simulator.checkers.availability import check_availability
 from chanmesh.simulator.checkers.completeness import check_completeness
 from chanmesh.simulator.checkers.durability import check_durability
@@ -21,6 +22,7 @@ _OTHER_CHECKERS = {
     "P6": check_completeness,
     "P8": check_availability,
     "P9": check_retuning,
+    "P10": check_audits,
 }
 
 
