@@ -38,8 +38,10 @@ class DocumentLog:
     def _replay_write(self, attempts: list[Write]) -> None:
         first, previous = attempts[0], self.versions[-1]
         acknowledged = [attempt for attempt in attempts if attempt.outcome == "ok"]
-        if not acknowledged and all(attempt.outcome == "refused" for attempt in attempts):
-            return
+        if attempts[-1].outcome == "refused":
+            self._report(f"the valid write {first.key!r} was refused: {attempts[-1].error}")
+            if len(attempts) == 1:
+                return
         has_lost_disk = self.has_lost_disk(previous.invoked_at, first.invoked_at)
         if first.method == "PATCH" and (has_lost_disk or not self._is_base_known):
             raise InputError(f"write {first.key!r} of {self.operator!r} patches a document that is not known")

@@ -1,7 +1,7 @@
 """A history: everything that clients sent and received during a fault test, one JSON event a line.
 
-All times are seconds on one monotonic clock. Documents, patches and results are plain JSON. An operator has
-at most one write in progress, and repeats it under the same `key` while its outcome is unknown.
+All times are seconds on one monotonic clock. Documents, patches and results are plain JSON. Every write is
+valid. An operator has at most one in progress, and repeats it under one `key` while its outcome is unknown.
 """
 
 from collections.abc import Iterator

@@ -3,6 +3,7 @@
 import functools
 import shutil
 import tempfile
+from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
@@ -88,6 +89,7 @@ def _report_history(path: Path, timings: Sequence[ChangeTiming] = (), failed_log
     latencies_s = [timing.covered_at - timing.due_at for timing in timings if timing.covered_at is not None]
     summary = {
         "violation_count": len(report.violations),
+        "violations_by_promise": Counter(violation.promise for violation in report.violations),
         "violations": report.violations[:MAX_PRINTED_VIOLATION_COUNT],
         "logs_with_exceptions": failed_logs,
         "convergence_s": report.convergence_s and round(report.convergence_s, 2),

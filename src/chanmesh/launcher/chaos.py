@@ -1,10 +1,14 @@
 """A fault test: clients record a history while faults strike a local cluster."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
+from chanmesh.errors import ChanmeshError
 from chanmesh.launcher.chaos_clients import ChangeTiming, ClientLoad
 from chanmesh.launcher.chaos_cluster import ChaosCluster
 from chanmesh.launcher.chaos_faults import FAULT_WEIGHTS, FaultInjector, plan_faults
@@ -17,6 +21,8 @@ from chanmesh.model.document import Document
 from chanmesh.workloads.files import Change
 from chanmesh.workloads.network import Workload
 
+STATUS_FILE = "statuses.jsonl"
+STATUS_TIMEOUT_S = 15.0
 HUB_COUNT = 2
 """The largest hubs get a process each, so that a fault can strike one alone."""
 
@@ -108,4 +114,19 @@ async def run_chaos(
                 cluster.driver, documents, changes, load_options, history_path, inject_faults, on_progress
             )
         )
+        await _write_statuses(cluster.driver, directory / STATUS_FILE)
         return timings, cluster.list_exceptions()
+
+
+async def _write_statuses(driver: ClusterDriver, path: Path) -> None:
+    """Keep the status of the leader and of each agent that is not idle, which explains a missed timeout."""
+
+    async def write_agent_status(operator: str) -> None:
+        status = await driver.get_agent_client(operator).get_status()
+        if status.state != "idle":
+            file.write(msgspec.json.encode(status) + b"\n")
+
+    with path.open("wb") as file, contextlib.suppress(ChanmeshError, TimeoutError):
+        async with asyncio.timeout(STATUS_TIMEOUT_S):
+            file.write(msgspec.json.encode(await driver.get_leader_status()) + b"\n")
+            await driver.map_concurrently(write_agent_status, list(driver.urls))

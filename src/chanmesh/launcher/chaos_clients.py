@@ -143,7 +143,9 @@ class ClientLoad:
                 change_count = 1
                 write = await self._recorder.write_document(operator, "PATCH", writer.backlog[0][0])
             if write.revision is None:
-                raise ChanmeshError(f"{operator} refused the valid write {write.key!r}: {write.error}")
+                writer.needs_replacement = True  # The checker reports the refusal.
+                await asyncio.sleep(RETRY_INTERVAL_S)
+                continue
             writer.revision, writer.needs_replacement = write.revision, False
             timings = [writer.backlog.popleft()[1] for _ in range(change_count)]
             self._start_task(self._follow_change(operator, write.revision, timings))

@@ -1,0 +1,182 @@
+"""The history checker accepts a correct history, and reports each bug that is seeded into it."""
+
+import copy
+
+import msgspec
+import pytest
+from click.testing import CliRunner
+
+from chanmesh.checkers.history import check_history
+from chanmesh.checkers.history_format import (
+    AssignmentRead,
+    DocumentRead,
+    Fault,
+    Healed,
+    Initial,
+    QuietNightly,
+    Write,
+)
+from chanmesh.checkers.problem import merge_patch
+from chanmesh.cli.main import main
+
+DIFFERENT = {"type": "separation", "distance": 1}
+DOCUMENT_A = {
+    "operator": "a",
+    "cells": {"x": {"channels": [1, 2]}, "y": {"channels": [1, 2, 3]}},
+    "rules": {"r": {**DIFFERENT, "cells": ["x", "y"]}},
+    "constraints": {"k": {**DIFFERENT, "cells": ["x", "b/x"]}},
+}
+DOCUMENT_B = {"operator": "b", "cells": {"x": {"channels": [1, 2], "shared_with": ["a"]}}}
+ONLY_ONE, BOTH = {"cells": {"x": {"channels": [1]}}}, {"cells": {"x": {"channels": [1, 2]}}}
+
+
+def build_request(operator, at, outcome="ok"):
+    return {"operator": operator, "invoked_at": at, "completed_at": at + 0.5, "outcome": outcome}
+
+
+def build_write(operator, at, key, body, revision, method="PATCH"):
+    request = build_request(operator, at, "ok" if revision else "unknown")
+    return Write(**request, method=method, key=key, body=body, revision=revision)
+
+
+def build_read(operator, at, epoch, revision, assignment=None, is_by_number=False, **fields):
+    result = {"operator": operator, "epoch": epoch, "revision": revision, "status": "unsatisfiable"}
+    result |= {"status": "solved", "assignment": assignment} if assignment else {}
+    return AssignmentRead(
+        **build_request(operator, at), epoch=epoch if is_by_number else None, result=result | fields
+    )
+
+
+@pytest.fixture
+def history():
+    """Epoch 2 restricts `a`, 3 is refuted, 4 retracts, 5 follows a lost disk and 6 is the nightly run."""
+    restricted = merge_patch(DOCUMENT_A, ONLY_ONE)
+    events = {
+        "initial_a": Initial(DOCUMENT_A),
+        "initial_b": Initial(DOCUMENT_B),
+        "a1": build_read("a", 1, 1, 1, {"x": 2, "y": 3}),
+        "b1": build_read("b", 1, 1, 1, {"x": 1}),
+        "lost_reply": build_write("a", 2, "first", ONLY_ONE, None),
+        "retry": build_write("a", 3, "first", ONLY_ONE, 2),
+        "pending": build_read("a", 4, 1, 1, status="pending", saved_revision=2),
+        "a2": build_read("a", 5, 2, 2, {"x": 1, "y": 3}),
+        "concurrent": build_read("b", 5.2, 1, 1, {"x": 1}),
+        "b2": build_read("b", 6, 2, 1, {"x": 2}),
+        "document": DocumentRead(**build_request("a", 6), revision=2, document=restricted),
+        "contradiction": build_write("b", 7, "second", ONLY_ONE, 2),
+        "a3": build_read("a", 8, 3, 2),
+        "b3": build_read("b", 8, 3, 2),
+        "retraction": build_write("b", 9, "third", BOTH, 3),
+        "b4": build_read("b", 10, 4, 3, {"x": 2}),
+        "by_number": build_read("a", 11, 1, 1, {"x": 2, "y": 3}, is_by_number=True),
+        "disk_loss": Fault(12, "disk_loss", lost_disks=("b",)),
+        "old_document": DocumentRead(**build_request("b", 13), revision=1, document=DOCUMENT_B),
+        "replacement": build_write("b", 14, "fourth", DOCUMENT_B, 4, "PUT"),
+        "healed": Healed(15, 5),
+        "a5": build_read("a", 16, 5, 2, {"x": 1, "y": 3}),
+        "b5": build_read("b", 16, 5, 4, {"x": 2}),
+        "nightly": QuietNightly(17, 5),
+        "a6": build_read("a", 18, 6, 2, {"x": 1, "y": 3}, is_by_number=True),
+    }
+    return copy.deepcopy(events)
+
+
+def assert_violation(history, promise, text):
+    violations = check_history(history.values()).violations
+    assert any(found.promise == promise and text in found.message for found in violations), violations
+
+
+def test_correct_history_is_accepted(history):
+    report = check_history(history.values())
+    assert report.violations == []
+    assert report.counts["confirmed_refutation_count"] == 1
+    assert report.counts["fully_read_epoch_count"] == 3
+    assert report.convergence_s == 1.5
+
+
+@pytest.mark.parametrize(
+    ("name", "fields", "promise", "text"),
+    [
+        ("b2", {"assignment": {"x": 1}}, "P1", "constraints.k: separation is violated"),
+        ("a2", {"assignment": {"x": 1, "y": 1}}, "P1", "rules.r: separation is violated"),
+        ("a2", {"assignment": {"x": 2, "y": 3}}, "P1", "not in its domain"),
+        ("a2", {"assignment": {"x": 1}}, "P1", "has no channel"),
+        ("a2", {"revision": 3}, "P1", "which was not written"),
+        ("a1", {"revision": 2}, "P1", "which was not written"),
+        ("a2", {"status": "incomplete", "unbound": ["k"]}, "P1", "binds, but is reported as unbound"),
+        ("a2", {"status": "incomplete"}, "P1", "with unbound []"),
+        ("b2", {"epoch": 1, "assignment": {"x": 1}}, "P2", "had already reported epoch 2"),
+        ("by_number", {"assignment": {"x": 2, "y": 1}}, "P2", "and an earlier one"),
+        ("by_number", {"epoch": 2}, "P2", "for epoch 1 returned"),
+        (
+            "a3",
+            {"status": "solved", "assignment": {"x": 1, "y": 3}},
+            "P2",
+            "unsatisfiable at b and solved at a",
+        ),
+        ("pending", {"assignment": {"x": 2, "y": 3}}, "P2", "has an assignment"),
+        ("b3", {"revision": 1}, "P3", "a central solver found a solution"),
+        ("pending", {"saved_revision": 1}, "P4", "revision 2 was acknowledged before"),
+        ("a2", {"revision": 1}, "P4", "revision 2 was acknowledged before"),
+        ("b5", {"revision": 1}, "P4", "epoch 4 covered revision 3"),
+        ("b5", {"status": "pending", "assignment": None, "saved_revision": 4}, "P6", "1 agents reported no"),
+        ("a6", {"assignment": {"x": 1, "y": 2}}, "P9", "retunes cells"),
+    ],
+)
+def test_wrong_result_is_reported(history, name, fields, promise, text):
+    history[name].result.update(fields)
+    assert_violation(history, promise, text)
+
+
+@pytest.mark.parametrize(
+    ("name", "fields", "promise", "text"),
+    [
+        ("document", {"revision": 1, "document": DOCUMENT_A}, "P4", "revision 2 was acknowledged before"),
+        ("document", {"document": DOCUMENT_A}, "P4", "content that was not written"),
+        ("retraction", {"revision": 2}, "P4", "acknowledged as revision 2; expected 3"),
+        ("retry", {"revision": 3}, "P4", "acknowledged as revision 3; expected 2"),
+        ("lost_reply", {"outcome": "ok", "revision": 3}, "P4", "each of revisions [2, 3]"),
+        ("contradiction", {"outcome": "refused", "revision": None}, "P1", "which was not written"),
+        ("contradiction", {"outcome": "refused", "revision": None}, "P4", "was refused"),
+        ("disk_loss", {"lost_disks": ()}, "P4", "revision 3 was acknowledged before"),
+        ("healed", {"timeout_s": 1}, "P6", "2 agents reported no"),
+    ],
+)
+def test_wrong_event_is_reported(history, name, fields, promise, text):
+    history[name] = msgspec.structs.replace(history[name], **fields)
+    assert_violation(history, promise, text)
+
+
+@pytest.mark.parametrize(("name", "text"), [("healed", "ends before"), ("a6", "no epoch followed")])
+def test_missing_progress_is_reported(history, name, text):
+    del history[name]
+    assert_violation(history, "P6", text)
+
+
+def test_unbound_constraint_must_be_listed(history):
+    history["initial_b"].document["cells"]["x"]["shared_with"] = []
+    assert_violation(history, "P1", "is unbound, but not listed")
+
+
+def test_refutation_with_an_unobserved_revision_is_undecided_or_false(history):
+    del history["b3"]
+    report = check_history(history.values())
+    assert (report.violations, report.counts["undecided_refutation_count"]) == ([], 1)
+    history["contradiction"].body = {"cells": {"x": {"channels": [2]}}}
+    assert_violation(history, "P3", "epoch 3")
+
+
+def test_check_command_sets_the_exit_code(history, tmp_path):
+    path = tmp_path / "history.jsonl"
+
+    def run_check(suffix=b""):
+        path.write_bytes(msgspec.json.Encoder().encode_lines(history.values()) + suffix)
+        return CliRunner().invoke(main, ["chaos", "check", str(path)])
+
+    assert run_check().exit_code == 0
+    malformed = run_check(b'{"type": "write"}\n')
+    assert malformed.exit_code == 2 and f"{path}:{len(history) + 1}" in malformed.output
+    del history["b3"]
+    assert run_check().exit_code == 4
+    history["b2"].result["assignment"] = {"x": 1}
+    assert run_check().exit_code == 1

@@ -1,0 +1,91 @@
+"""`chanmesh chaos run` on real processes: the product passes, and sabotaged versions of it fail."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+ACKNOWLEDGE_BEFORE_WRITE = """
+from chanmesh.agent.runner import AgentRunner
+from chanmesh.core.transaction import Transaction
+
+async def skip_sync(self):
+    self.request_step()
+
+AgentRunner.wait_until_durable = skip_sync
+Transaction.require_sync = lambda self: None
+"""
+ANSWER_WITHOUT_READ_INDEX = """
+from chanmesh.agent.service import AgentService
+
+async def skip_read_index(self, timeout_s):
+    return self._runner.get_core()
+
+AgentService._establish_read = skip_read_index
+"""
+DECIDE_WITHOUT_BALANCE = """
+from chanmesh.core.tally import Tally
+
+Tally.is_balanced = property(lambda self: not self.missing)
+"""
+REFUTE_ON_NIGHTLY = """
+from chanmesh.core.leader import Leader
+from chanmesh.protocol.control import Refuted
+
+try_decision = Leader._try_decision
+
+def refute_nightly(self, tally, now):
+    if tally.record.kind != "nightly":
+        return try_decision(self, tally, now)
+    self._handle_refutation(tally, "op0", Refuted(tally.record.attempt, b"1", None, (), ()), now)
+
+Leader._try_decision = refute_nightly
+"""
+
+
+def run_chaos(directory, *arguments, environment=None):
+    command = [sys.executable, "-m", "chanmesh", "chaos", "run", f"--data-dir={directory / 'run'}"]
+    command += ["--operators=12", "--processes=2", "--read-rate=100", *arguments]
+    process = subprocess.run(command, capture_output=True, text=True, env=environment)
+    assert process.stdout, process.stderr
+    return process.returncode, json.loads(process.stdout)
+
+
+@pytest.mark.parametrize(("coordinator_count", "seed"), [(1, 1), (3, 2)])
+def test_promises_hold_under_faults(tmp_path, coordinator_count, seed):
+    arguments = ("--duration=8", "--fault-interval=1", "--fault-duration=2", f"--seed={seed}")
+    exit_code, report = run_chaos(tmp_path, f"--coordinators={coordinator_count}", *arguments)
+    assert (report["violations"], report["logs_with_exceptions"]) == ([], [])
+    assert exit_code == (4 if "undecided_refutation_count" in report else 0)
+    assert report["fault_repair_count"] and report["fully_read_epoch_count"] and report["write_ok_count"]
+
+
+@pytest.mark.parametrize(
+    ("sabotage", "arguments", "promise"),
+    [
+        (ACKNOWLEDGE_BEFORE_WRITE, ("--duration=3", "--fault=kill", "--fault-interval=0.5"), "P4"),
+        (ANSWER_WITHOUT_READ_INDEX, ("--duration=2", "--fault=pause"), "P2"),
+        (DECIDE_WITHOUT_BALANCE, ("--duration=2", "--fault=pause", "--rtt-ms=20", "--rate=50"), "P1"),
+        (REFUTE_ON_NIGHTLY, ("--duration=0.5", "--fault=pause"), "P3"),
+    ],
+    ids=[
+        "acknowledge_before_write",
+        "answer_without_read_index",
+        "decide_without_balance",
+        "false_refutation",
+    ],
+)
+def test_sabotaged_system_is_caught(tmp_path, sabotage, arguments, promise):
+    # Python imports this module in every process of the cluster.
+    (tmp_path / "sitecustomize.py").write_text(sabotage)
+    search_path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
+    exit_code, report = run_chaos(
+        tmp_path,
+        *arguments,
+        *("--fault-duration=0.2", "--recovery-timeout=5"),
+        environment={**os.environ, "PYTHONPATH": search_path},
+    )
+    assert exit_code == 1
+    assert report["violations_by_promise"].get(promise), report
