@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import signal
+import sys
 from pathlib import Path
 
 import click
@@ -74,7 +75,16 @@ def agent_command(
     options = AgentOptions(search=SearchOptions.textbook() if search == "textbook" else SearchOptions())
     settings = HostSettings(data_directory, listen, advertise, api_listen, coordinators, conditions, options)
     raise_open_file_limit()
+    _tune_interpreter()
     uvloop.run(_run_host(settings))
+
+
+def _tune_interpreter() -> None:
+    """journal/transport.md has what each setting gains."""
+    # A commit thread waits this long for the GIL while the event loop is busy. The default is 5 ms.
+    sys.setswitchinterval(0.001)
+    # Most objects are long-lived link state, which the default threshold of 700 would scan again and again.
+    gc.set_threshold(10_000, 10, 10)
 
 
 async def _run_host(settings: HostSettings) -> None:

@@ -1,0 +1,238 @@
+"""A process of `benchmarks.hub`'s neighbours. Each is a whole host, with its own key and TLS connections.
+
+They are ordinary agents until SIGUSR1. After it, they never vote, which keeps the next attempt open, and
+they send the hub the traffic of the plan file through the protocol's own `Channel`, which coalesces values.
+"""
+
+import asyncio
+import contextlib
+import gc
+import random
+import signal
+import sys
+import time
+from collections import Counter, deque
+from pathlib import Path
+
+import msgspec
+import uvloop
+from aiohttp import web
+
+from chanmesh.agent.api import create_application
+from chanmesh.agent.directory import find_operator_directories
+from chanmesh.agent.host import Host, HostSettings
+from chanmesh.core.channel import Channel
+from chanmesh.core.links import derive_literal_key
+from chanmesh.core.participation import get_attempt_tag
+from chanmesh.logs import configure_logging
+from chanmesh.net.connection import parse_address
+from chanmesh.net.descriptors import raise_open_file_limit
+from chanmesh.protocol.control import Progress, Sync
+from chanmesh.protocol.peer import Frame, Offer
+from chanmesh.search.messages import Backtrack, Nogood
+from chanmesh.search.sealing import LiteralCipher
+
+HUB = "hub"
+CHANNEL_COUNT = 30
+PLAN_FILE = "plan.json"
+RESULT_FILE = "result.json"
+
+OUTRANKING_PERIOD = 101
+"""One neighbour in this many outranks the hub, so that its values make the hub move."""
+OWN_LITERAL_COUNT = 8
+"""A nogood names a hub channel and one of this many literals about its sender, of which one is true."""
+PROBE_FRACTION = 0.01
+TICK_S = 0.005
+DRAIN_TIMEOUT_S = 20.0
+
+_decode_frame = msgspec.msgpack.Decoder(Frame).decode
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Stage(msgspec.Struct):
+    message_rate: float
+    starts_at: float
+    ends_at: float
+    """On the monotonic clock, which all processes of a machine share."""
+
+
+class Plan(msgspec.Struct):
+    stages: list[Stage]
+    """With this process's share of the rate."""
+    nogood_fraction: float
+
+
+class StageResult(msgspec.Struct):
+    offered_count: int = 0
+    staleness_s: list[float] = []
+    """For sampled messages: from the offer until the hub acknowledged the step that consumed it."""
+
+
+class Neighbour(Host):
+    def __init__(self, settings: HostSettings) -> None:
+        super().__init__(settings)
+        self.name = settings.data_directory.name
+        self.is_flooding = False
+        self.attempt = None
+        self.channel = Channel()
+        self.unsent_probes = []
+        self.sent_probes = deque()
+        self._declarations = {}
+        self._priority = (int(int(self.name[1:]) % OUTRANKING_PERIOD == 0) * 100, 2)
+        self._nogoods = {}
+
+    def send_peer(self, sender, receiver, payload):
+        if not self.is_flooding:
+            self._record_declaration(sender, payload)
+            super().send_peer(sender, receiver, payload)
+
+    def send_control(self, operator, message):
+        if not self.is_flooding or isinstance(message, Sync):
+            super().send_control(operator, message)
+
+    def on_leader_message(self, operator, message):
+        if self.is_flooding and self.attempt is None and message.open_attempt is not None:
+            self.attempt, self._incarnation = message.open_attempt.attempt, message.incarnation
+            key = derive_literal_key(self._declarations[HUB], self._declarations[self.name])
+            self._cipher = LiteralCipher(key, get_attempt_tag(self.attempt), HUB)
+            self._tokens = LiteralCipher(key, get_attempt_tag(self.attempt), self.name)
+            self.channel.enqueue("offer", Offer(self._link_epoch, None))
+            self.offer_value(0)
+        elif self.attempt is None:
+            self._link_epoch = message.record.vote_epoch
+        super().on_leader_message(operator, message)
+
+    def on_peer_message(self, sender, receiver, payload):
+        if not self.is_flooding:
+            self._record_declaration(sender, payload)
+            super().on_peer_message(sender, receiver, payload)
+        elif self.attempt is not None:
+            frame, now = _decode_frame(payload), time.monotonic()
+            self.channel.observe_incarnation(frame.incarnation)
+            self.channel.accept(frame, self._incarnation, now)
+            while self.sent_probes and self.sent_probes[0][0] <= frame.ack:
+                _, offered_at, result = self.sent_probes.popleft()
+                result.staleness_s.append(now - offered_at)
+            self.send_frame()
+
+    def report_progress(self):
+        super().send_control(self.name, Progress(self.attempt.number, None))
+
+    def offer_value(self, channel):
+        self.channel.enqueue("values", (channel,))
+        self.send_frame()
+
+    def offer_nogood(self, channel, literal_index):
+        item = self._nogoods.get((channel, literal_index))
+        if item is None:
+            hub_token = self._cipher.seal(self._declarations[HUB].cells[0], (channel, channel + 1), channel)
+            own_token = self._tokens.seal("c", (literal_index, literal_index + 1), literal_index)
+            terms = (((HUB, hub_token),), ((self.name, own_token),))
+            nogood = Nogood(random.randbytes(16), self.name, terms)
+            item = Backtrack(nogood, {}, b"\x02" if literal_index else b"")
+            self._nogoods[channel, literal_index] = item
+        self.channel.enqueue(item.nogood.id, item)
+        self.send_frame()
+
+    def send_frame(self):
+        channel = self.channel
+        if (taken := channel.take_frame(time.monotonic())) is None:
+            return
+        base, sequence, entries = taken
+        frame = Frame(
+            attempt=self.attempt,
+            incarnation=self._incarnation,
+            peer_incarnation=channel.peer_incarnation,
+            base=base,
+            sequence=sequence,
+            ack=channel.received,
+            priority=self._priority,
+            cause=None,
+            offer=entries.get("offer"),
+            values=entries.get("values"),
+            needs_offer=False,
+            items=[entry for key, entry in entries.items() if isinstance(key, bytes)],
+        )
+        payload = _encode(frame)
+        super().send_peer(self.name, HUB, payload)
+        if self.unsent_probes and entries:
+            self.sent_probes += [(sequence, *probe) for probe in self.unsent_probes]
+            self.unsent_probes = []
+            super().send_peer(self.name, HUB, payload)  # The hub acknowledges a duplicate at once.
+
+    def _record_declaration(self, sender, payload):
+        offer = _decode_frame(payload).offer
+        if offer is not None and offer.declaration is not None:
+            self._declarations[sender] = offer.declaration
+
+
+async def run_stage(neighbours: list[Neighbour], stage: Stage, nogood_fraction: float) -> StageResult:
+    """Offer messages open loop. A message counts as offered when it was due, even if this process is late."""
+    result, draw = StageResult(), random.Random(0).random
+    await asyncio.sleep(max(stage.starts_at - time.monotonic(), 0))
+    progress_at = 0.0
+    while (now := time.monotonic()) < stage.ends_at:
+        due_count = min(int((now - stage.starts_at) * stage.message_rate), result.offered_count + 500)
+        for index in range(result.offered_count, due_count):
+            neighbour = neighbours[int(draw() * len(neighbours))]
+            if draw() < PROBE_FRACTION:
+                neighbour.unsent_probes.append((stage.starts_at + index / stage.message_rate, result))
+            if draw() < nogood_fraction:
+                neighbour.offer_nogood(int(draw() * CHANNEL_COUNT), int(draw() * OWN_LITERAL_COUNT))
+            else:
+                neighbour.offer_value(int(draw() * CHANNEL_COUNT))
+        is_late = due_count - result.offered_count == 500
+        result.offered_count = due_count
+        if now >= progress_at:
+            progress_at = now + 1
+            neighbours[0].report_progress()
+        await asyncio.sleep(0 if is_late else TICK_S)
+    return result
+
+
+async def run_plan(neighbours: list[Neighbour], directory: Path) -> None:
+    plan = msgspec.json.decode((directory / PLAN_FILE).read_bytes(), type=Plan)
+    results = [await run_stage(neighbours, stage, plan.nogood_fraction) for stage in plan.stages]
+    deadline = time.monotonic() + DRAIN_TIMEOUT_S
+    while time.monotonic() < deadline and any(n.sent_probes or n.unsent_probes for n in neighbours):
+        await asyncio.sleep(0.1)
+    for neighbour in neighbours:
+        for *_, offered_at, result in (*neighbour.sent_probes, *neighbour.unsent_probes):
+            result.staleness_s.append(time.monotonic() - offered_at)
+    temporary_path = directory / f".{RESULT_FILE}"
+    temporary_path.write_bytes(msgspec.json.encode(results))
+    temporary_path.replace(directory / RESULT_FILE)
+
+
+async def serve_neighbours(directory: Path, api_address: str) -> None:
+    """One API for all hosts makes this process look like `chanmesh agent` to the launcher."""
+    async with contextlib.AsyncExitStack() as resources:
+        neighbours = [
+            await resources.enter_async_context(Neighbour(HostSettings(child.path)))
+            for child in find_operator_directories(directory)
+        ]
+
+        def sum_metrics():
+            totals = Counter()
+            for neighbour in neighbours:
+                totals.update(neighbour.get_metrics())
+            return totals
+
+        services = {neighbour.name: neighbour.services[neighbour.name] for neighbour in neighbours}
+        runner = web.AppRunner(create_application(services, sum_metrics), access_log=None)
+        await runner.setup()
+        await web.TCPSite(runner, *parse_address(api_address), backlog=4096).start()
+        is_signalled = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, is_signalled.set)
+        await is_signalled.wait()
+        for neighbour in neighbours:
+            neighbour.is_flooding = True
+        await run_plan(neighbours, directory)
+        await asyncio.Event().wait()
+
+
+if __name__ == "__main__":
+    configure_logging()
+    raise_open_file_limit()
+    gc.disable()  # A collection would delay messages, which would count against the hub.
+    uvloop.run(serve_neighbours(Path(sys.argv[1]), sys.argv[2]))
