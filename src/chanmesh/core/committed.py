@@ -178,7 +178,9 @@ class CommittedState:
         previous, self.sharing = self.sharing, self.get_sharing(candidate.revision)
         header.vote_epoch, header.vote_id = epoch, vote_id
         header.solved = header.covered = candidate.revision
-        header.values = candidate.values
+        if candidate.revision.number:
+            # Revision 0 has no cells. The values from before a lost registry remain the preference.
+            header.values = candidate.values
         header.is_rejoining = False
         for peer, link in candidate.links.items():
             self._set_link(peer, link)

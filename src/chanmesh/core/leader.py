@@ -57,6 +57,8 @@ class Leader:
         self._is_recovering = ledger.header.base_epoch == ledger.header.epoch > 0
         self._startup: tuple[float, float] | None = (now, now)
         """While members reconnect: when that began, and when the last one did."""
+        self._requests_due_at: float | None = None
+        """In a new lineage: until when the first attempt waits for the requests of connected members."""
         self._abandon_count = 0
         """Attempts abandoned since the last decision. Timeouts grow with it."""
         self._provisional_count = 0
@@ -159,8 +161,10 @@ class Leader:
         output = LeaderOutput()
         output.wake_at = self._wait_for_members(now)
         if self._startup is None:
+            self._wait_for_requests(now)
             self._advance_attempt(now)
-            output.wake_at = self._get_deadline() if self._tally else self._scheduler.get_next_retry()
+            retry_at = self._requests_due_at or self._scheduler.get_next_retry()
+            output.wake_at = self._get_deadline() if self._tally else retry_at
             if output.wake_at is not None and self._tally is None and output.wake_at <= now:
                 output.wake_at = None  # No attempt can open until an event changes that.
             recipients, self._recipients = self._recipients, {}
@@ -186,12 +190,23 @@ class Leader:
             ready_at = started_at + options.startup_timeout_s
         if (roster.unseen or self._is_recovering) and now < ready_at:
             return ready_at
+        if self._is_recovering:
+            self._requests_due_at = (
+                now + options.startup_timeout_s + SECONDS_PER_MEMBER * len(roster.sessions)
+            )
         self._startup, self._is_recovering = None, False
         for operator in list(roster.unseen):
             self._end_session(operator)
         if self._tally is not None:
             self._tally.active_at = now
         return None
+
+    def _wait_for_requests(self, now: float) -> None:
+        """An epoch of only the quickest members would ignore the constraints of all the others."""
+        if self._requests_due_at is not None:
+            lineage, sessions = self._ledger.header.lineage, self._roster.sessions.values()
+            if now >= self._requests_due_at or all(session.sync.lineage == lineage for session in sessions):
+                self._requests_due_at = None
 
     def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
         roster, ledger = self._roster, self._ledger
@@ -302,7 +317,10 @@ class Leader:
             if any(suspect in self._ledger.refuted for suspect in suspects):
                 suspects, is_certain = list(requests), True  # No attempt may omit a refuted change.
             can_rejoin = set(message.offline) <= set(scheduler.find_rejoining()) - requests.keys()
-            retry_at = now + self._options.blocked_retry_s if is_certain and not can_rejoin else now
+            # No return will unblock a change that waits for an operator whose session is already open.
+            is_connected = any(map(self._roster.is_available, message.offline))
+            delay_s = self._options.unreachable_retry_s if is_connected else self._options.blocked_retry_s
+            retry_at = now + delay_s if is_certain and not can_rejoin else now
             for suspect in suspects:
                 scheduler.block(suspect, message.offline, retry_at)
             self._abandon_attempt("blocked")
@@ -330,7 +348,7 @@ class Leader:
         if self._tally is not None and now >= self._get_deadline():
             is_stalled = self._conflict_at is not None or now >= self._get_stall_deadline(self._tally)
             self._expire_attempt(self._tally, now, is_stalled)
-        if self._tally is None and not self._is_held:
+        if self._tally is None and not self._is_held and self._requests_due_at is None:
             self._open_attempt(now)
             if self._tally is not None and not self._tally.missing:
                 self._advance_attempt(now)

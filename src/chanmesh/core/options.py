@@ -42,6 +42,8 @@ class LeaderOptions:
     stall_timeout_s: float = 3.0
     cold_stall_timeout_s: float = 30.0
     blocked_retry_s: float = 60.0
+    unreachable_retry_s: float = 2.0
+    """Replaces `blocked_retry_s` if an operator that an agent reports as offline has a session here."""
     max_provisional_retries: int = 3
     history_length: int = 200
     """Epoch summaries kept for the status page."""

@@ -41,9 +41,9 @@ def _generate_contradictions(workload: Workload, random: Random, duration_s: flo
     at_s = random.uniform(1, 3)
     while at_s < duration_s:
         yield Change(at_s, trigger.operator, trigger.patch)
-        at_s += random.choice((0.05, 1, 2, 4)) * random.uniform(1, 1.5)
+        at_s += random.choice((0.05, 2, 4, 8)) * random.uniform(1, 1.5)
         yield Change(at_s, retraction.operator, retraction.patch)
-        at_s += random.uniform(5, 15)
+        at_s += random.uniform(3, 12)
 
 
 def _generate_consents(workload: Workload, random: Random, duration_s: float) -> Iterator[Change]:

@@ -1,0 +1,64 @@
+"""Failures that `chanmesh chaos` found on real processes, reproduced deterministically."""
+
+from chanmesh.core.options import LeaderOptions
+from chanmesh.model.parsing import apply_patch, parse_document
+from chanmesh.protocol.control import Presence
+from chanmesh.simulator.scenario import ScenarioOptions, ScenarioRun
+from chanmesh.workloads.generate import generate_scenario
+
+
+def solve_scenario(documents):
+    run = ScenarioRun(documents, ScenarioOptions(seed=1))
+    assert run.start_agents() and run.solve() and run.read_results()
+    return run
+
+
+def lose_registry(run):
+    cluster = run.cluster
+    cluster.leader.crash()
+    cluster.registry, cluster.leader_options = {}, LeaderOptions()
+    cluster.elect_leader()
+
+
+def get_assignments(run):
+    assert run.read_results()
+    return [result.assignment for result in run.results]
+
+
+def test_first_epoch_after_a_lost_registry_covers_every_connected_member():
+    run = solve_scenario(generate_scenario("medium", 60, seed=1))
+    assignments = get_assignments(run)
+    lose_registry(run)
+    run.scheduler.run_until(run.scheduler.now + 60)
+    (summary,) = run.cluster.leader.leader.get_status(run.scheduler.now).history
+    assert summary.initiator_count == 60
+    assert get_assignments(run) == assignments
+
+
+def test_member_that_votes_before_its_request_is_admitted_keeps_its_channels():
+    run = solve_scenario(generate_scenario("medium", 60, seed=1))
+    assignments = get_assignments(run)
+    lose_registry(run)
+    # With no wait for the requests, neighbours of the first initiators take part at revision 0.
+    run.cluster.leader.leader._wait_for_requests = lambda now: setattr(
+        run.cluster.leader.leader, "_requests_due_at", None
+    )
+    run.scheduler.run_until(run.scheduler.now + 60)
+    first = run.cluster.leader.leader.get_status(run.scheduler.now).history[0]
+    assert first.initiator_count < first.voter_count
+    assert get_assignments(run) == assignments
+
+
+def test_change_that_was_blocked_by_stale_presence_is_retried_soon():
+    cells = {"x": {"channels": [1, 2]}}
+    run = solve_scenario([parse_document({"operator": name, "cells": cells}) for name in "ab"])
+    driver, scheduler = run.cluster.agents["a"], run.scheduler
+    constraint = {"type": "separation", "cells": ["x", "b/x"], "distance": 1}
+    driver.refresh_presence = lambda peers: None
+    driver.agent.set_presence("b", Presence.OFFLINE)
+    run.cluster.agents["b"].deliver = lambda sender, payload: None
+    driver.save_document(apply_patch(driver.agent.document, {"constraints": {"k": constraint}}))
+    assert scheduler.run_until(scheduler.now + 10, lambda: driver.agent.get_status().waiting_for == ("b",))
+    del run.cluster.agents["b"].deliver
+    driver.agent.set_presence("b", Presence.ONLINE)
+    assert scheduler.run_until(scheduler.now + 10, lambda: run.get_epoch() == 2)
