@@ -1,6 +1,6 @@
 """Measures a cluster on separate machines: `python -m benchmarks.machines --data-dir DIRECTORY`.
 
-DIRECTORY is the output of `chanmesh cluster prepare`, for the scenario that `chanmesh generate` makes from the
+DIRECTORY is the output of `chanmesh cluster prepare`, for the scenario of `chanmesh generate` with the
 same kind, operator count and seed. Start this before the bundles, so that it sees the whole start-up. The
 machines' clocks must agree. Each phase prints one JSON line, which names no host.
 """
