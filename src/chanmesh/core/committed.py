@@ -14,8 +14,9 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from chanmesh.core.history import Entry, History, find_retuned
-from chanmesh.core.links import Link, Sharing, find_unbound, open_mail
+from chanmesh.core.links import Link, find_unbound, open_mail
 from chanmesh.core.revisions import RevisionLog
+from chanmesh.core.sharing import Sharing
 from chanmesh.core.transaction import Transaction
 from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.control import Mail, Revision, Update
@@ -91,7 +92,7 @@ class CommittedState:
         document = self._revisions.find_document(revision)
         assert document is not None, f"revision {revision.number} has no document"
         if self._last_sharing is None or self._last_sharing.document is not document:
-            self._last_sharing = Sharing(document, self.header.secret)
+            self._last_sharing = Sharing(document, self.header.secret, self._last_sharing)
         return self._last_sharing
 
     @property

@@ -10,9 +10,10 @@ from enum import Enum
 
 from chanmesh.core.channel import Channel
 from chanmesh.core.committed import CommittedState
-from chanmesh.core.links import Link, Sharing, map_values, select_values, validate_declaration
+from chanmesh.core.links import Link, map_values, select_values, validate_declaration
 from chanmesh.core.options import AgentOptions
 from chanmesh.core.search_feed import SearchFeed
+from chanmesh.core.sharing import Sharing
 from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.control import Presence
 from chanmesh.protocol.peer import AttemptId, Declaration, Frame, Offer, PeerMessage

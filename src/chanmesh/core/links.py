@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.msgpack import encode
 
 from chanmesh.errors import PeerProtocolError
-from chanmesh.model.document import Document, split_reference
+from chanmesh.model.document import split_reference
 from chanmesh.model.rules import Allowed, Constraint, Forbidden
 from chanmesh.protocol.peer import Declaration
 from chanmesh.search.interface import BoundConstraint
@@ -35,48 +35,6 @@ class Link(Struct, frozen=True, array_like=True, gc=False):
     def is_empty(self) -> bool:
         """A declaration with a constraint also shares its cell, so no cells means no content."""
         return not self.own.declaration.cells and not self.peer.declaration.cells
-
-
-class Sharing:
-    """What one revision of a document discloses to each neighbour."""
-
-    __slots__ = ("_secret", "declarations", "document", "peers_by_cell")
-
-    def __init__(self, document: Document, secret: bytes) -> None:
-        self.document = document
-        self._secret = secret
-        cells: dict[str, set[str]] = {}
-        constraints: dict[str, list[tuple[str, Constraint]]] = {}
-        for name, cell in document.cells.items():
-            for peer in cell.shared_with:
-                cells.setdefault(peer, set()).add(name)
-        for name, constraint in sorted(document.constraints.items()):
-            peer, _ = split_reference(constraint.cells[1])
-            cells.setdefault(peer, set()).add(constraint.cells[0])
-            constraints.setdefault(peer, []).append((name, constraint))
-        self.declarations = {
-            peer: Declaration(
-                self._derive_nonce(peer), tuple(sorted(names)), tuple(constraints.get(peer, ()))
-            )
-            for peer, names in cells.items()
-        }
-        self.peers_by_cell: dict[str, list[str]] = {}
-        for peer, declaration in self.declarations.items():
-            for name in declaration.cells:
-                self.peers_by_cell.setdefault(name, []).append(peer)
-
-    def _derive_nonce(self, peer: str) -> bytes:
-        return blake2b(peer.encode(), key=self._secret, digest_size=16).digest()
-
-    def get_declaration(self, peer: str) -> Declaration:
-        return self.declarations.get(peer) or Declaration(self._derive_nonce(peer), (), ())
-
-    def find_changed_peers(self, other: "Sharing") -> list[str]:
-        if other is self:
-            return []
-        own, others = self.declarations, other.declarations
-        changed = [peer for peer, declaration in own.items() if others.get(peer) != declaration]
-        return changed + [peer for peer in others if peer not in own]
 
 
 def validate_declaration(declaration: Declaration, receiver: str) -> None:

@@ -6,7 +6,8 @@ from msgspec import to_builtins
 
 from chanmesh.checkers.derivation_step import Atom, Membership, StepChecker
 from chanmesh.core.attempt_rows import Involvement
-from chanmesh.core.links import Sharing, bind_constraints, derive_literal_key
+from chanmesh.core.links import bind_constraints, derive_literal_key
+from chanmesh.core.sharing import Sharing
 from chanmesh.protocol.peer import Declaration
 from chanmesh.search.derivation import Derivation, open_literal
 from chanmesh.search.messages import Nogood, SealedLiteral
