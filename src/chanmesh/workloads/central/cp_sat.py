@@ -74,6 +74,10 @@ def solve_with_cp_sat(
 ) -> CentralResult:
     stopwatch = Stopwatch()
     model = Model(problem, range(len(problem.cells)), problem.relations)
+    # With the defaults, presolve takes most of the time: see journal/workloads.md.
+    parameters = model.solver.parameters
+    parameters.cp_model_presolve = False
+    parameters.cp_model_probing_level = parameters.symmetry_level = parameters.linearization_level = 0
     encode_times = stopwatch.take_lap()
     status = model.solve(timeout_s - encode_times[0], worker_count)
     if status in (cp_model.OPTIMAL, cp_model.FEASIBLE):
