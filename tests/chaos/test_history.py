@@ -153,6 +153,14 @@ def test_missing_progress_is_reported(history, name, text):
     assert_violation(history, "P6", text)
 
 
+@pytest.mark.parametrize(("lost_at", "is_excused"), [(12, True), (8.9, False), (17, False)])
+def test_revision_numbers_restart_only_if_disk_and_registry_were_both_lost(history, lost_at, is_excused):
+    history["replacement"].revision = history["b5"].result["revision"] = 2
+    assert_violation(history, "P4", "epoch 4 covered revision 3")
+    history["registry_loss"] = Fault(lost_at, "registry_loss", is_registry_lost=True)
+    assert (check_history(history.values()).violations == []) == is_excused
+
+
 def test_unbound_constraint_must_be_listed(history):
     history["initial_b"].document["cells"]["x"]["shared_with"] = []
     assert_violation(history, "P1", "is unbound, but not listed")

@@ -1,6 +1,5 @@
 """Failures that `chanmesh chaos` found on real processes, reproduced deterministically."""
 
-from chanmesh.core.options import LeaderOptions
 from chanmesh.model.parsing import apply_patch, parse_document
 from chanmesh.protocol.control import Presence
 from chanmesh.simulator.scenario import ScenarioOptions, ScenarioRun
@@ -16,7 +15,7 @@ def solve_scenario(documents):
 def lose_registry(run):
     cluster = run.cluster
     cluster.leader.crash()
-    cluster.registry, cluster.leader_options = {}, LeaderOptions()
+    cluster.registry = {}
     cluster.elect_leader()
 
 

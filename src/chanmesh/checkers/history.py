@@ -82,6 +82,9 @@ class _Checker:
                 self.counts[f"fault_{event.action}_count"] += 1
                 for operator in event.lost_disks:
                     loss_times[operator].append(event.at)
+        self._registry_loss_times = [
+            event.at for event in events if isinstance(event, Fault) and event.is_registry_lost
+        ]
         self._reads.sort(key=lambda entry: entry[0].completed_at)
         self._logs = {
             operator: DocumentLog(document, writes[operator], loss_times[operator])
@@ -128,22 +131,33 @@ class _Checker:
                 if first.result != result:
                     yield Violation("P2", f"{prefix} returned {result}, and an earlier one {first.result}")
             elif version := self._logs[operator].find_version(result["revision"], read.completed_at):
-                report = Report(result, version.document, read.completed_at)
+                report = Report(result, version.document, version.invoked_at, read.completed_at)
                 self._by_operator[operator][epoch] = self._by_epoch[epoch][operator] = report
             else:
                 yield Violation("P1", f"{prefix} covers revision {result['revision']}, which was not written")
 
     def check_covered_revisions(self) -> Iterator[Violation]:
-        """A later epoch never omits a change that an earlier one covered, whatever disk was lost."""
+        """A later epoch never omits a change that an earlier one covered, whichever one disk was lost."""
         for operator, reports in self._by_operator.items():
-            covered = sorted((epoch, report.result["revision"]) for epoch, report in reports.items())
-            for (epoch, revision), (later_epoch, later_revision) in pairwise(covered):
-                if later_revision < revision:
+            for epoch, later_epoch in pairwise(sorted(reports)):
+                earlier, later = reports[epoch], reports[later_epoch]
+                revision, later_revision = earlier.result["revision"], later.result["revision"]
+                if later_revision >= revision:
+                    continue
+                if self._has_lost_both(operator, earlier.written_at, later.completed_at):
+                    self.counts["forgotten_revision_count"] += 1
+                else:
                     yield Violation(
                         "P4",
                         f"{operator}: epoch {later_epoch} covers revision {later_revision}, but epoch "
                         f"{epoch} covered revision {revision}",
                     )
+
+    def _has_lost_both(self, operator: str, since: float, until: float) -> bool:
+        """Only the operator's store and the registry know which revision was covered."""
+        return self._logs[operator].has_lost_disk(since, until) and any(
+            since <= at <= until for at in self._registry_loss_times
+        )
 
     def check_epochs(self) -> Iterator[Violation]:
         for epoch, reports in sorted(self._by_epoch.items()):
@@ -173,7 +187,10 @@ class _Checker:
             if len(log.versions) == 1 or log.versions[1].invoked_at > decided_by:
                 unchanged.append(log.versions[0].document)
             else:
-                changed.append(list_possible_documents(log, self._by_operator[operator], epoch, decided_by))
+                reports = self._by_operator[operator]
+                if self._has_lost_both(operator, -math.inf, math.inf):
+                    reports = {epoch: reports[epoch]} if epoch in reports else {}
+                changed.append(list_possible_documents(log, reports, epoch, decided_by))
         outcome = check_refutation(changed, unchanged, self._solver_timeout_s)
         self.counts[f"{outcome}_refutation_count"] += 1
         if outcome == "false":

@@ -21,13 +21,14 @@ class Report(NamedTuple):
 
     result: JsonObject
     document: JsonObject
+    written_at: float
     completed_at: float
 
 
 def check_solution(problem: Problem, reports: Mapping[str, Report]) -> Iterator[str]:
     """`problem` holds the documents of `reports`. A constraint on any other operator cannot be checked."""
     yield from check_assignments(problem, [report.result for report in reports.values()])
-    for operator, (result, document, _) in reports.items():
+    for operator, (result, document, *_) in reports.items():
         constraints, reported = document.get("constraints", {}), set(result.get("unbound", ()))
         if (result["status"] == "incomplete") != bool(reported):
             yield f"{operator}: status is {result['status']!r} with unbound {sorted(reported)}"
@@ -44,7 +45,7 @@ def check_solution(problem: Problem, reports: Mapping[str, Report]) -> Iterator[
 def list_possible_documents(
     log: DocumentLog, reports: Mapping[int, Report], epoch: int, decided_by: float
 ) -> list[JsonObject]:
-    """Return the documents that `epoch` may cover, given this operator's `reports` for all epochs."""
+    """Return the documents that `epoch` may cover. Revision numbers must not decrease over `reports`."""
     if epoch in reports:
         return [reports[epoch].document]
     revisions = {number: report.result["revision"] for number, report in reports.items()}

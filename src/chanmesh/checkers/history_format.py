@@ -51,13 +51,14 @@ class AssignmentRead(Request, tag="assignment", kw_only=True):
 
 
 class Fault(Struct, tag="fault", omit_defaults=True, gc=False):
-    """A fault or its repair. Only `lost_disks` affects the check."""
+    """A fault or its repair. Only the losses affect the check."""
 
     at: float
     action: str
     targets: tuple[str, ...] = ()
     lost_disks: tuple[str, ...] = ()
     """Stopped operators whose store was replaced by an older or an empty one."""
+    is_registry_lost: bool = False
 
 
 class Healed(Struct, tag="healed", gc=False):

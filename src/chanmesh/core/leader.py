@@ -52,7 +52,7 @@ class Leader:
         self._scheduler = Scheduler(options)
         self._tally = Tally(ledger.open_attempt, ledger, now) if ledger.open_attempt else None
         self._slice_s = options.max_slice_s if self._is_large_attempt() else options.slice_s
-        self._is_held = options.is_held and ledger.header.last_attempt == 0
+        self._is_held = options.is_held and ledger.header.last_attempt == ledger.header.base_epoch == 0
         self._has_new_removal = bool(ledger.header.removed)
         self._is_recovering = ledger.header.base_epoch == ledger.header.epoch > 0
         self._startup: tuple[float, float] | None = (now, now)
@@ -238,7 +238,7 @@ class Leader:
         self.counters["lineage_count"] += 1
         self._roster.stale.update(dict.fromkeys(self._ledger.records))
         self._ledger.start_lineage(highest_epoch)
-        self._tally, self._has_new_removal = None, False
+        self._tally, self._has_new_removal, self._is_held = None, False, False
         self._startup, self._is_recovering = (now, now), True
         self._scheduler = Scheduler(self._options)
         self._recipients.update(dict.fromkeys(self._roster.sessions))

@@ -108,7 +108,6 @@ async def run_chaos(
         documents, directory, cluster_options, on_progress, dedicated_groups=groups
     ) as cluster:
         await cluster.supervise(cluster.driver.solve("cold", hubs))
-        cluster.is_held = False
         timings = await cluster.supervise(
             record_history(
                 cluster.driver, documents, changes, load_options, history_path, inject_faults, on_progress

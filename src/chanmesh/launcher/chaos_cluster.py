@@ -15,9 +15,6 @@ from chanmesh.launcher.local import LocalCluster
 class ChaosCluster(LocalCluster):
     """A relay listens on each advertised port. Only the HTTP APIs, which the clients use, are direct."""
 
-    is_held = True
-    """Clear this after the first solve, so that a coordinator with an empty registry waits for no other."""
-
     @cached_property
     def relays(self) -> RelayProcess:
         return RelayProcess()
@@ -49,8 +46,7 @@ class ChaosCluster(LocalCluster):
             if argument.startswith("--listen"):
                 prefix, _, port = argument.rpartition(":")
                 argument = f"{prefix}:{ports[port]}"
-            if argument != "--hold" or self.is_held:
-                command.append(argument)
+            command.append(argument)
         return command
 
     def list_registry_processes(self) -> list[str]:

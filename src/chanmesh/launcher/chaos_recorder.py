@@ -56,6 +56,9 @@ class Recorder:
     def record_fault(self, action: str, targets: Iterable[str] = (), lost_disks: Iterable[str] = ()) -> None:
         self._append_event(Fault(self.get_time(), action, tuple(targets), tuple(lost_disks)))
 
+    def record_registry_loss(self) -> None:
+        self._append_event(Fault(self.get_time(), "registry_loss", is_registry_lost=True))
+
     def record_healing(self, timeout_s: float) -> None:
         self._append_event(Healed(self.get_time(), timeout_s))
 
