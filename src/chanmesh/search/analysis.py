@@ -12,7 +12,7 @@ from chanmesh.search.priority import TOP_RANK
 from chanmesh.search.problem import Arc, Cell, Peer, iterate_bits
 from chanmesh.search.restrictions import Exclusion, Reason, Restrictions
 from chanmesh.search.solver import Core
-from chanmesh.search.store import Clause, StoredNogood
+from chanmesh.search.store import StoredNogood
 
 _get_rank = attrgetter("rank")
 
@@ -20,18 +20,18 @@ _get_rank = attrgetter("rank")
 class DeadEnd:
     """The reasons that together leave this agent no values."""
 
-    __slots__ = ("arcs", "premises", "relaxed", "target")
+    __slots__ = ("_channels", "_literals", "arcs", "premises", "relaxed", "target")
 
     def __init__(self, core: Core, restrictions: Restrictions) -> None:
         self.arcs: dict[Arc, int] = {}
         """The channels that each arc must exclude."""
-        self.premises: dict[StoredNogood, Clause] = {joint.reason: joint.clause for joint in core.clauses}
+        self.premises = dict.fromkeys(joint.reason for joint in core.clauses)
         for cell, mask in core.masks.items():
             for _, covered, reason in _cover_mask(mask, restrictions.get_cell(cell).exclusions):
                 if isinstance(reason, Arc):
                     self.arcs[reason] = covered
                 else:
-                    self.premises[reason] = reason.clause
+                    self.premises[reason] = None
         ranks = [arc.peer.rank for arc in self.arcs] + [stored.rank for stored in self.premises]
         rank = min(ranks, default=TOP_RANK)
         self.relaxed: list[Reason] = [arc for arc in self.arcs if arc.peer.rank == rank]
@@ -39,13 +39,21 @@ class DeadEnd:
         self.relaxed += [stored for stored in self.premises if stored.rank == rank]
         self.target: Peer | None = None
         """The agent that was sent the nogood."""
+        self._channels = [arc.peer_channel for arc in self.arcs]
+        self._literals = [
+            literal
+            for stored in self.premises
+            for term in stored.terms
+            for literal in term.literals
+            if literal.is_true and literal.owner is term.witness and term.rank > restrictions.own_rank
+        ]
 
     def is_valid(self, own_rank: int) -> bool:
-        """Whether every reason is still hard, so that the nogood is still violated."""
-        for arc, mask in self.arcs.items():
-            if mask & ~arc.mask or arc.peer.rank < own_rank:
+        """Whether the reasons are hard because of the same values, so that the nogood is still violated."""
+        for arc, channel in zip(self.arcs, self._channels, strict=True):
+            if arc.peer_channel != channel or arc.peer.rank < own_rank:
                 return False
-        return all(stored.is_binding and stored.clause == clause for stored, clause in self.premises.items())
+        return all(literal.is_true and literal.owner.rank > own_rank for literal in self._literals)
 
 
 def _cover_mask(mask: int, exclusions: list[Exclusion]) -> list[Exclusion]:

@@ -148,7 +148,7 @@ class LocalProblem:
         peer = self.get_peer(name)
         for arc in peer.arcs:
             del arc.cell.arcs[arc]
-            arc.mask = 0
+            arc.peer_channel, arc.mask = None, 0
             self.violated_arcs.pop(arc, None)
             self.changed_arcs.pop(arc, None)
         peer.key, peer.view = key, None
