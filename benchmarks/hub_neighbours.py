@@ -80,6 +80,7 @@ class Neighbour(Host):
         self._declarations = {}
         self._priority = (int(int(self.name[1:]) % OUTRANKING_PERIOD == 0) * 100, 2)
         self._nogoods = {}
+        self._pace_timer = None
 
     def send_peer(self, sender, receiver, payload):
         if not self.is_flooding:
@@ -136,7 +137,14 @@ class Neighbour(Host):
 
     def send_frame(self):
         channel = self.channel
-        if (taken := channel.take_frame(time.monotonic())) is None:
+        now = time.monotonic()
+        taken = channel.take_frame(now)
+        paced_until = getattr(channel, "paced_until", 0.0)
+        if channel.has_queued and paced_until > now and self._pace_timer is None:
+            self._pace_timer = asyncio.get_running_loop().call_later(
+                paced_until - now + 0.002, self._end_pause
+            )
+        if taken is None:
             return
         base, sequence, entries = taken
         frame = Frame(
@@ -159,6 +167,10 @@ class Neighbour(Host):
             self.sent_probes += [(sequence, *probe) for probe in self.unsent_probes]
             self.unsent_probes = []
             super().send_peer(self.name, HUB, payload)  # The hub acknowledges a duplicate at once.
+
+    def _end_pause(self):
+        self._pace_timer = None
+        self.send_frame()
 
     def _record_declaration(self, sender, payload):
         offer = _decode_frame(payload).offer

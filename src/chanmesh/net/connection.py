@@ -27,7 +27,7 @@ _HEADER = struct.Struct(">I")
 _PING, _PONG = 0xFFFFFFFF, 0xFFFFFFFE
 _TLS_RECORD_BYTES = 16384
 _MAX_UNREAD_FRAMES = 65536
-_HANDSHAKE_SLICE_S = 0.01
+_TIME_SLICE_S = 0.01
 _UNCONNECTED = asyncio.Transport()
 
 
@@ -99,10 +99,10 @@ class FrameDecoder:
 
 
 class _Monitor:
-    """One heartbeat timer and one handshake queue for all connections of an event loop.
+    """One heartbeat timer and one work queue for all connections of an event loop.
 
-    A handshake costs milliseconds of CPU time. Thousands at once, as after a hub's restart, would stall
-    the event loop for seconds, so they run in time slices, and those that have begun finish first.
+    Thousands of handshakes after a hub's restart, or of writes after its broadcast, would stall the event
+    loop, so they run in time slices. Handshakes that have begun finish before new ones start.
     """
 
     _instances: ClassVar[dict[asyncio.AbstractEventLoop, "_Monitor"]] = {}
@@ -110,7 +110,9 @@ class _Monitor:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
         self.connections: set[Connection] = set()
+        self._flushes: deque[Connection] = deque()
         self._handshakes: deque[Connection] = deque()
+        self._is_slice_scheduled = False
         loop.call_later(1, self._check_connections)
 
     @classmethod
@@ -119,18 +121,30 @@ class _Monitor:
             cls._instances[loop] = cls(loop)
         return cls._instances[loop]
 
-    def queue_handshake(self, connection: "Connection", is_started: bool) -> None:
-        if not self._handshakes:
-            self._loop.call_soon(self._run_handshakes)
-        (self._handshakes.appendleft if is_started else self._handshakes.append)(connection)
+    def queue_flush(self, connection: "Connection") -> None:
+        self._flushes.append(connection)
+        self._schedule_slice()
 
-    def _run_handshakes(self) -> None:
-        deadline = time.monotonic() + _HANDSHAKE_SLICE_S
-        while self._handshakes:
-            if time.monotonic() > deadline:
-                self._loop.call_soon(self._run_handshakes)
-                return
-            self._run_guarded(self._handshakes.popleft(), Connection.resume_handshake)
+    def queue_handshake(self, connection: "Connection", is_started: bool) -> None:
+        (self._handshakes.appendleft if is_started else self._handshakes.append)(connection)
+        self._schedule_slice()
+
+    def _schedule_slice(self) -> None:
+        if not self._is_slice_scheduled:
+            self._is_slice_scheduled = True
+            self._loop.call_soon(self._run_slice)
+
+    def _run_slice(self) -> None:
+        for queue, method in (
+            (self._flushes, Connection.flush),
+            (self._handshakes, Connection.resume_handshake),
+        ):
+            deadline = time.monotonic() + _TIME_SLICE_S
+            while queue and time.monotonic() < deadline:
+                self._run_guarded(queue.popleft(), method)
+        self._is_slice_scheduled = False
+        if self._flushes or self._handshakes:
+            self._schedule_slice()
 
     def _check_connections(self) -> None:
         for connection in list(self.connections):
@@ -229,7 +243,7 @@ class Connection(asyncio.Protocol):
             self._has_dropped = True
             return False
         if not self._unsent:
-            self._loop.call_soon(self.flush)
+            _Monitor.get_instance(self._loop).queue_flush(self)
         self._unsent += (_HEADER.pack(len(frame)), frame)
         self._unsent_bytes += len(frame) + 4
         return True

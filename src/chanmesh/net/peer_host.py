@@ -23,7 +23,7 @@ logger = logging.getLogger(__name__)
 
 _HANDSHAKE_TRIP_COUNT = 6
 """One-way trips before the first frame: a round trip each for TCP, TLS and the preface."""
-_MAX_DIAL_COUNT = 128
+_MAX_DIAL_COUNT = 64
 _QUEUE_ENTRY_OVERHEAD_BYTES = 64
 
 
@@ -59,6 +59,10 @@ class PeerHostEnvironment:
     on_reachability_changed: Callable[["PeerHost"], None]
     metrics: Counter[str] = field(default_factory=Counter)
     dial_slots: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_MAX_DIAL_COUNT))
+    """For dials that a message waits for."""
+    background_dial_slots: asyncio.Semaphore = field(
+        default_factory=lambda: asyncio.Semaphore(_MAX_DIAL_COUNT)
+    )
     generator: random.Random = field(default_factory=random.Random)
 
 
@@ -90,6 +94,7 @@ class PeerHost:
         self._failure_count = 0
         self._dial_task: asyncio.Task[None] | None = None
         self._is_dial_deferred = False
+        """The dial has yet to start, and no message waits for it."""
         self._unreachable_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -121,8 +126,7 @@ class PeerHost:
     def ensure_connection(self) -> None:
         """Start dialling if there is no connection and one is needed."""
         if self._dial_task is None and self._is_dial_needed():
-            is_higher = self._environment.identity.host_id > self.host_id
-            self._is_dial_deferred = is_higher and not self._queue and not self._has_lost_frames
+            self._is_dial_deferred = not self._queue
             self._dial_task = asyncio.get_running_loop().create_task(self._dial_until_connected())
 
     def add_connection(self, connection: Connection, is_outbound: bool) -> None:
@@ -207,9 +211,9 @@ class PeerHost:
     async def _dial_until_connected(self) -> None:
         environment = self._environment
         options, draw = environment.options, environment.generator.uniform
-        if self._is_dial_deferred:
+        is_higher = environment.identity.host_id > self.host_id
+        if self._is_dial_deferred and is_higher and not self._has_lost_frames:
             await asyncio.sleep(options.dial_delay_s * draw(1, 1.5))
-            self._is_dial_deferred = False
         while self._is_dial_needed():
             if self._failure_count:
                 delay_s = min(0.05 * 2 ** min(self._failure_count, 10), options.max_redial_delay_s)
@@ -232,8 +236,10 @@ class PeerHost:
         with contextlib.ExitStack() as slot:
             # The bound lets most of a restarted hub's neighbours connect before it dials them too.
             # A dial that hangs gives its slot up, so that dead peers do not hold up the others.
-            await environment.dial_slots.acquire()
-            slot.callback(environment.dial_slots.release)
+            slots = environment.dial_slots if self._queue else environment.background_dial_slots
+            await slots.acquire()
+            slot.callback(slots.release)
+            self._is_dial_deferred = False
             slot.callback(loop.call_later(timeout_s, slot.close).cancel)
             if self._unreachable_timer is None:
                 self._unreachable_timer = loop.call_later(timeout_s, self._mark_unreachable)
