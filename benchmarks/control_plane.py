@@ -12,7 +12,6 @@ import json
 import logging
 import multiprocessing
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
@@ -31,7 +30,7 @@ from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.wire import DirectoryEntry
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError
-from chanmesh.launcher.etcd import LocalEtcdCluster
+from chanmesh.launcher.etcd import LocalEtcdCluster, reserve_loopback_port
 from chanmesh.launcher.layout import count_cores, raise_open_file_limit
 from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
@@ -114,11 +113,7 @@ class ControlPlane:
         self.etcd = LocalEtcdCluster(directory)
         stack.callback(self.etcd.stop)
         self.etcd.start()
-        sockets = [stack.enter_context(socket.socket()) for _ in range(replica_count)]
-        for reservation in sockets:
-            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            reservation.bind(("127.0.0.1", 0))
-        addresses = [f"127.0.0.1:{reservation.getsockname()[1]}" for reservation in sockets]
+        addresses = [f"127.0.0.1:{reserve_loopback_port(stack)}" for _ in range(replica_count)]
         first = CooperativeDirectory(directory / "replica0")
         first.create(addresses)
         copies = [first.copy_to(directory / f"replica{index}") for index in range(1, replica_count)]
@@ -212,7 +207,8 @@ def main(operator_count: int, replica_count: int, worker_count: int) -> None:
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="chanmesh-benchmark-")))
         plane = ControlPlane(directory, replica_count, stack)
-        uvloop.run(asyncio.wait_for(plane.wait_for_status(lambda _: True), 60))
+        ready = plane.wait_for_status(lambda status: len(status.replicas) == replica_count)
+        uvloop.run(asyncio.wait_for(ready, 60))
         for index in range(worker_count):
             arguments = (directory, range(index, operator_count, worker_count), operator_count)
             worker = multiprocessing.get_context("spawn").Process(target=run_worker, args=arguments)

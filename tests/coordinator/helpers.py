@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import inspect
-import socket
 
 from chanmesh.agent.host import Host, HostSettings
 from chanmesh.coordinator import wire
@@ -16,6 +15,7 @@ from chanmesh.coordinator.replica import ReplicaOptions
 from chanmesh.coordinator.service import serve_coordinator
 from chanmesh.core.options import LeaderOptions
 from chanmesh.errors import UndecidedError
+from chanmesh.launcher.etcd import reserve_loopback_port
 from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
 from chanmesh.net.connection import connect
@@ -36,11 +36,7 @@ async def wait_until(condition, timeout_s=60):
 
 
 def reserve_address(stack):
-    """The bound socket keeps the port, and a server with SO_REUSEADDR can still listen on it."""
-    reservation = stack.enter_context(socket.socket())
-    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("127.0.0.1", 0))
-    return f"127.0.0.1:{reservation.getsockname()[1]}"
+    return f"127.0.0.1:{reserve_loopback_port(stack)}"
 
 
 def create_sync(sequence=1):

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from chanmesh import limits
-from chanmesh.coordinator import wire
+from chanmesh.coordinator import client, leadership, wire
 from chanmesh.coordinator.backup import read_backup, restore_backup
 from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
@@ -87,7 +87,13 @@ async def test_malformed_frames_close_only_their_connection(tmp_path):
         frames = [b"", valid[:-1], b"\x91" * 100_000, *(generator.randbytes(30) for _ in range(20))]
         frames += map(
             wire.encode_frame,
-            (wire.Register("no port", []), wire.Load(10**6), wire.Watch(["x" * 65]), wire.FetchAuthority()),
+            (
+                wire.Register("no port", []),
+                wire.Register("a..b:1", []),
+                wire.Load(10**6),
+                wire.Watch(["x" * 65]),
+                wire.FetchAuthority(),
+            ),
         )
         for frame in frames:
             connection, _ = await cooperative.open_connection(alder)
@@ -165,6 +171,40 @@ async def test_rolling_restart_loses_nothing_and_marks_nobody_offline(tmp_path, 
             assert channels[0] == 10 + step
         assert [entry.presence for _, entry in observer.changes] == [Presence.ONLINE]
         assert (await cooperative.client.get_status()).settings.nightly_time == "03:15"
+
+
+@run_async
+async def test_operators_of_a_lost_replica_go_offline_if_they_do_not_move(tmp_path, etcd, monkeypatch):
+    monkeypatch.setattr(leadership, "REATTACH_TIMEOUT_S", 0.1)
+    async with Cooperative(tmp_path, 2, etcd) as cooperative:
+        follower = 1 - await cooperative.find_leader()
+        await cooperative.connect_host(
+            cooperative.provision("alder"), coordinators=[cooperative.addresses[follower]]
+        )
+        await cooperative.stop_replica(follower)
+
+        async def check_offline():
+            return (await cooperative.client.get_status()).online_count == 0
+
+        await wait_until(check_offline)
+
+
+@run_async
+async def test_host_leaves_a_replica_that_is_cut_off_from_the_registry(tmp_path, etcd, monkeypatch):
+    async def fail_election(address):
+        raise RegistryError("no route")
+
+    monkeypatch.setattr(client, "_LEADERLESS_TIMEOUT_S", 0.1)
+    async with Cooperative(tmp_path, 2, etcd) as cooperative:
+        await cooperative.stop_replica(0)
+        registry = cooperative.open_registry()
+        registry.elect_leader = fail_election
+        monkeypatch.setattr(cooperative, "open_registry", lambda index: registry)
+        await cooperative.start_replica(0)
+        host = cooperative.start_host(cooperative.provision("alder"), coordinators=cooperative.addresses)
+        await wait_until(lambda: cooperative.replicas[0].router.routes)
+        await wait_until(lambda: host.messages)
+        assert host.client.replica_address == cooperative.addresses[1]
 
 
 @run_async

@@ -2,7 +2,6 @@
 
 import asyncio
 import gc
-import resource
 import signal
 from pathlib import Path
 
@@ -15,6 +14,7 @@ from chanmesh.coordinator.registry.selection import open_registry
 from chanmesh.coordinator.replica import ReplicaOptions
 from chanmesh.coordinator.service import serve_coordinator
 from chanmesh.core.options import LeaderOptions
+from chanmesh.net.descriptors import raise_open_file_limit
 from chanmesh.settings import ADDRESS, add_config_option, add_logging_options, add_setting
 
 
@@ -54,8 +54,7 @@ def coordinator_command(
                 task.cancel()
             finished.pop().result()
 
-    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    raise_open_file_limit()
     # A batch allocates tens of thousands of short-lived containers, none of them in a cycle.
     gc.freeze()
     gc.set_threshold(100_000)

@@ -91,6 +91,8 @@ class HostServer:
             frame = decode_host_frame(await connection.receive())
         finally:
             self._remove_connection(b"", connection)
+        # Further frames would be buffered while the leader is called.
+        connection.start(lambda _: connection.close("more than one request"), lambda: None)
         if isinstance(frame, wire.FetchAuthority):
             return self.authority.certificate_pem
         if not isinstance(frame, wire.Enrol):
@@ -190,10 +192,11 @@ class HostSession:
             raise PeerProtocolError("the host is leaving")
         try:
             address_host, port = parse_address(registration.address)
+            if address_host in ("0.0.0.0", "::"):
+                registration.address = format_address(self.host.connection.peer_host, port)
+            wire.validate_addresses([registration.address])
         except InputError as error:
             raise PeerProtocolError(str(error)) from error
-        if address_host in ("0.0.0.0", "::"):
-            registration.address = format_address(self.host.connection.peer_host, port)
         if all(claim.certificate == self.host.connection.peer_certificate for claim in registration.claims):
             self.verify_claims(registration)
         else:

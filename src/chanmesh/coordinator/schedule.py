@@ -9,11 +9,9 @@ import msgspec
 
 from chanmesh.coordinator.admin import Settings
 from chanmesh.coordinator.tables import Table
+from chanmesh.coordinator.wire import validate_addresses
 from chanmesh.core.leader_status import EpochSummary
 from chanmesh.errors import InputError
-from chanmesh.net.connection import parse_address
-
-_MAX_ADDRESS_COUNT = 256
 
 
 def parse_time_of_day(text: str) -> time:
@@ -28,16 +26,6 @@ def load_timezone(name: str) -> ZoneInfo:
         return ZoneInfo(name)
     except (ZoneInfoNotFoundError, ValueError, OSError) as error:
         raise InputError(f"timezone is {name!r}, expected an IANA name such as Europe/Oslo") from error
-
-
-def validate_addresses(addresses: Sequence[str]) -> None:
-    """Check addresses that agents connect to."""
-    if len(addresses) > _MAX_ADDRESS_COUNT:
-        raise InputError(f"there are {len(addresses)} addresses, expected at most {_MAX_ADDRESS_COUNT}")
-    for address in addresses:
-        host, port = parse_address(address)
-        if not port or host in ("0.0.0.0", "::") or not re.fullmatch(r"[\w.:%-]{1,253}", host, re.ASCII):
-            raise InputError(f"address {address!r} is not a host and port that agents can connect to")
 
 
 def find_next_run(settings: Settings, after: float) -> float | None:

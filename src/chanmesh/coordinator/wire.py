@@ -5,13 +5,16 @@ operator gets a session once the leader has accepted its certificate. A client w
 may only send `FetchAuthority` or `Enrol`.
 """
 
+import re
+from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
 
 from chanmesh import limits
-from chanmesh.net.connection import Connection
+from chanmesh.errors import InputError
+from chanmesh.net.connection import Connection, parse_address
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
 
 Name = Annotated[str, Meta(max_length=limits.MAX_OPERATOR_NAME_LENGTH)]
@@ -20,6 +23,9 @@ PublicKey = Annotated[bytes, Meta(min_length=32, max_length=32)]
 
 MAX_CLAIMS_PER_FRAME = 64
 MAX_ITEMS_PER_FRAME = 2_000
+
+_MAX_ADDRESS_COUNT = 256
+_HOST = re.compile(r"[\w:%-]{1,63}(\.[\w:%-]{1,63})*\.?", re.ASCII)
 
 
 class DirectoryEntry(Struct, frozen=True, array_like=True, gc=False):
@@ -134,6 +140,16 @@ ReplicaFrame = (
 encode_frame = msgspec.msgpack.Encoder().encode
 host_frame_decoder: msgspec.msgpack.Decoder[HostFrame] = msgspec.msgpack.Decoder(HostFrame)
 replica_frame_decoder: msgspec.msgpack.Decoder[ReplicaFrame] = msgspec.msgpack.Decoder(ReplicaFrame)
+
+
+def validate_addresses(addresses: Sequence[str]) -> None:
+    """Check addresses that agents connect to."""
+    if len(addresses) > _MAX_ADDRESS_COUNT:
+        raise InputError(f"there are {len(addresses)} addresses, expected at most {_MAX_ADDRESS_COUNT}")
+    for address in addresses:
+        host, port = parse_address(address)
+        if not port or host in ("0.0.0.0", "::") or len(host) > 253 or not _HOST.fullmatch(host):
+            raise InputError(f"address {address!r} is not a host and port that agents can connect to")
 
 
 def send_frame(connection: Connection, frame: object) -> None:

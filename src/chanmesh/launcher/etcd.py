@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import socket
 import subprocess
+import sys
 from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -72,15 +73,23 @@ def build_etcd_command(
     return [executable, *(f"--{name}={value}" for name, value in options.items())]
 
 
+def reserve_loopback_port(stack: ExitStack) -> int:
+    """Keep a port until `stack` closes. On Linux, a server with SO_REUSEADDR can still listen on it."""
+    reservation = stack.enter_context(socket.socket())
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    port: int = reservation.getsockname()[1]
+    if sys.platform != "linux":
+        reservation.close()
+    return port
+
+
 class LocalEtcdCluster:
     """etcd members on loopback ports. Call `start`, `await wait_until_ready()` and finally `stop`."""
 
     def __init__(self, directory: Path, member_count: int = 3) -> None:
-        with ExitStack() as stack:
-            sockets = [
-                stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2 * member_count)
-            ]
-            ports = [bound.getsockname()[1] for bound in sockets]
+        self._reservations = ExitStack()
+        ports = [reserve_loopback_port(self._reservations) for _ in range(2 * member_count)]
         self.members = [
             EtcdMember(f"etcd{index}", "127.0.0.1", ports[2 * index], ports[2 * index + 1])
             for index in range(member_count)
@@ -117,3 +126,4 @@ class LocalEtcdCluster:
     def stop(self) -> None:
         for index in list(self.processes):
             self.kill_member(index)
+        self._reservations.close()

@@ -74,6 +74,7 @@ async def status_command(client: CooperativeClient, is_json: bool) -> None:
     lines = {
         "Epoch": f"{status.epoch}, {status.verdict}" if status.verdict else "none decided yet",
         "Refuted": format_names(status.refuted),
+        "Audit": status.audit.state if status.audit else "",
         "Attempt": _describe_attempt(status),
         "Changes": (
             f"{status.waiting_count} waiting, {status.deferred_count} deferred, "

@@ -18,7 +18,7 @@ from chanmesh.coordinator.backup import read_backup, restore_backup
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.registry.etcd_certificates import create_etcd_certificates
 from chanmesh.coordinator.registry.selection import open_registry
-from chanmesh.coordinator.schedule import validate_addresses
+from chanmesh.coordinator.wire import validate_addresses
 from chanmesh.errors import InputError
 from chanmesh.net.pki import write_private_file
 from chanmesh.settings import ADDRESS

@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 DEFAULT_LEASE_TTL_S = 4
 
 _CHUNK_BYTES = 512 * 2**10
+_CONCURRENT_CHUNK_COUNT = 4
 _MIN_SNAPSHOT_LOG_BYTES = 2**20
 _MAX_LOG_ENTRY_COUNT = 1_000
 _PAGE_KEY_COUNT = 256
@@ -126,11 +127,14 @@ class EtcdLease:
             }
             for index, start in enumerate(range(0, len(entry), _CHUNK_BYTES))
         ]
-        for put in puts[:-1]:
-            await self._write([put])
+        last_put = puts.pop()
+        for start in range(0, len(puts), _CONCURRENT_CHUNK_COUNT):
+            await asyncio.gather(
+                *(self._write([put]) for put in puts[start : start + _CONCURRENT_CHUNK_COUNT])
+            )
         head = _Head(FORMAT_VERSION, first_sequence, sequence, self._fence)
         head_value = msgspec.json.encode(head)
-        operations = [puts[-1], {"request_put": {"key": self._head_key, "value": head_value}}]
+        operations = [last_put, {"request_put": {"key": self._head_key, "value": head_value}}]
         if is_snapshot:
             operations.append({"request_delete_range": {"key": self._log_key, "range_end": entry_key}})
         revision = await self._write(operations, head_value)

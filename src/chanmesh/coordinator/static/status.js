@@ -45,6 +45,7 @@ function renderStatus(status) {
     "next-nightly": status.next_nightly_at ? settings.timezone : "",
     "attempt": describeAttempt(status),
     "refuted": formatNames(status.refuted),
+    "audit": status.audit ? `Audit: ${status.audit.state}.` : "",
     "offline": formatNames(status.offline) || "None.",
   };
   for (const [id, text] of Object.entries(texts)) getElement(id).textContent = text;
