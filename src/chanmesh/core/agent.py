@@ -324,7 +324,7 @@ class Agent:
             self._leave_attempt()
             self._rows.prune(max(self._rows.numbers, default=0), ())
             self._auditor.set_refutation(None, update.record.covered)
-            self._sent_request, self._asked_attempt = None, 0
+            self._asked_attempt = 0
             self._session.is_sync_due = self._session.is_sync_due or bool(lineage) or header.is_rejoining
         participation = self._participation
         if participation is not None and (opened is None or opened.attempt != participation.attempt):

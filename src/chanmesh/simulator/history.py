@@ -89,6 +89,8 @@ class History:
     settled: list[Snapshot] = field(default_factory=list)
     """Taken with every agent up and connected, when the results were final or the timeout had passed."""
     probes: list[Probe] = field(default_factory=list)
+    unexplained_stall_count: int = 0
+    """Attempts that the leader retried for silence, although nothing was lost and nobody left."""
     has_lost_disk: bool = False
     is_forked: bool = False
     """The registry lost state and resumed before any member that knew better reached it.

@@ -40,6 +40,7 @@ class SeedRun:
         self._scheduler = scheduler = Scheduler()
         random = Random(plan.getrandbits(64))
         self._generator = InstanceGenerator(Random(plan.getrandbits(64)))
+        self._is_satisfiable = is_satisfiable(self._generator.documents.values())
         self.network = LossyNetwork(
             scheduler,
             random,
@@ -75,6 +76,9 @@ class SeedRun:
         if snapshot is not None:
             self._probe("nightly", None, snapshot, partial(self._request_solve, False), may_retune=False)
             snapshot = self._settle()
+        is_lossy = self.network.loss_probability or self.network.late_probability
+        if not (self._faults or is_lossy or self.cluster.removed_operators):
+            self.history.unexplained_stall_count = self.cluster.leader.leader.counters["stall_abandon_count"]
         if snapshot is not None and all(r.status != "unsatisfiable" for r in snapshot.results.values()):
             self._probe_offline_operator(snapshot)
             self._settle()
@@ -91,12 +95,13 @@ class SeedRun:
         history = self.history
         counters["checked.solved_epoch_count"] = sum(epoch.is_solved for epoch in history.epochs)
         counters["checked.unsatisfiable_epoch_count"] = sum(not epoch.is_solved for epoch in history.epochs)
+        counters["instance.unsatisfiable_count"] = int(not self._is_satisfiable)
         counters["checked.result_count"] = len(history.results)
         counters["checked.nogood_count"] = sum(len(attempt.derivations) for attempt in history.attempts)
         counters["checked.read_count"] = len(history.reads)
         counters["checked.restart_count"] = len(history.restarts)
         counters["checked.probe_count"] = len(history.probes)
-        counters["fault.undetectable_registry_loss_count"] = history.is_forked
+        counters["fault.undetectable_registry_loss_count"] = int(history.is_forked)
         return +counters
 
     # Changes and faults

@@ -33,14 +33,22 @@ class SimulatedStore:
     def sync(self) -> None:
         self._undo_logs.clear()
 
+    @property
+    def unsynced_count(self) -> int:
+        return len(self._undo_logs)
+
+    def roll_back(self) -> None:
+        """Undo the newest unsynced transaction."""
+        for key, value in reversed(self._undo_logs.pop()):
+            if value is None:
+                self.rows.pop(key, None)
+            else:
+                self.rows[key] = value
+
     def lose_unsynced(self, random: Random) -> int:
         """Roll back a random suffix of the unsynced transactions, and return its length."""
-        lost_count = random.choice([len(self._undo_logs), random.randint(0, len(self._undo_logs))])
+        lost_count = random.choice([self.unsynced_count, random.randint(0, self.unsynced_count)])
         for _ in range(lost_count):
-            for key, value in reversed(self._undo_logs.pop()):
-                if value is None:
-                    self.rows.pop(key, None)
-                else:
-                    self.rows[key] = value
+            self.roll_back()
         self.sync()
         return lost_count

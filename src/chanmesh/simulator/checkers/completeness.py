@@ -8,6 +8,9 @@ from chanmesh.simulator.oracle import is_satisfiable
 
 
 def check_completeness(history: History) -> Iterator[str]:
+    if history.unexplained_stall_count:
+        # A retry usually succeeds, so it would hide a deadlock of the search.
+        yield f"{history.unexplained_stall_count} attempts stalled without any fault"
     for snapshot in history.settled:
         yield from check_snapshot(snapshot)
 

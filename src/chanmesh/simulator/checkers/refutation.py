@@ -1,4 +1,4 @@
-"""P3: an epoch is unsatisfiable only if a central solver refutes the revisions that it covers."""
+"""P3: an epoch is unsatisfiable exactly when a central solver refutes the revisions that it covers."""
 
 from collections.abc import Iterator
 
@@ -8,5 +8,6 @@ from chanmesh.simulator.oracle import is_satisfiable
 
 def check_refutations(history: History) -> Iterator[str]:
     for epoch in history.epochs:
-        if not epoch.is_solved and is_satisfiable(revision.document for revision in epoch.covered.values()):
-            yield f"epoch {epoch.number} is unsatisfiable, but its revisions have a solution"
+        if epoch.is_solved != is_satisfiable(revision.document for revision in epoch.covered.values()):
+            verdict = "solved" if epoch.is_solved else "unsatisfiable"
+            yield f"epoch {epoch.number} is {verdict}, but a central solver disagrees"

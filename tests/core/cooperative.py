@@ -1,0 +1,186 @@
+"""A small simulated cooperative for scripted races. A test holds back the messages that it names."""
+
+from random import Random
+
+from chanmesh.checkers.problem import merge_patch
+from chanmesh.core.options import AgentOptions, LeaderOptions
+from chanmesh.protocol.control import Presence
+from chanmesh.search.interface import SearchOutput
+from chanmesh.simulator.checkers import check_history
+from chanmesh.simulator.clients import Clients
+from chanmesh.simulator.cluster import Cluster, Timing
+from chanmesh.simulator.network import COORDINATOR
+from chanmesh.simulator.recorder import Recorder, decode_message
+from chanmesh.simulator.scheduler import Scheduler
+from chanmesh.simulator.store import SimulatedStore
+
+LEADER = COORDINATOR
+DELAY_S = 0.01
+
+
+class Hold:
+    """Keeps the matching messages until `release`. None matches any sender, receiver or type."""
+
+    def __init__(self, network, sender, receiver, message_type):
+        self._network = network
+        self._pattern = (sender, receiver, message_type)
+        self.deliveries = []
+        network.holds.append(self)
+
+    def matches(self, sender, receiver, payload):
+        expected_sender, expected_receiver, message_type = self._pattern
+        return (
+            expected_sender in (None, sender)
+            and expected_receiver in (None, receiver)
+            and isinstance(decode_message(sender, receiver, payload), message_type or object)
+        )
+
+    def discard(self):
+        self._network.holds.remove(self)
+
+    def release(self):
+        self.discard()
+        for deliver, arguments in self.deliveries:
+            self._network.scheduler.call_later(DELAY_S, deliver, *arguments)
+
+
+class ScriptedNetwork:
+    def __init__(self, scheduler):
+        self.scheduler = scheduler
+        self.holds = []
+        self.sent = []
+        """(sender, receiver, payload) of every message."""
+
+    def send(self, sender, receiver, deliver, *arguments):
+        self.sent.append((sender, receiver, arguments[-1]))
+        for hold in self.holds:
+            if hold.matches(sender, receiver, arguments[-1]):
+                hold.deliveries.append((deliver, arguments))
+                return
+        self.scheduler.call_later(DELAY_S, deliver, *arguments)
+
+    def open_flow(self, sender, receiver):
+        pass
+
+    def is_connected(self, first, second):
+        return True
+
+
+class Cooperative:
+    """Starts with `documents` solved in epoch 1."""
+
+    def __init__(self, *documents):
+        scheduler = Scheduler()
+        self.network = ScriptedNetwork(scheduler)
+        self.recorder = Recorder(scheduler)
+        self.history = self.recorder.history
+        options = (Timing(), AgentOptions(), LeaderOptions(is_held=True))
+        self.cluster = Cluster(scheduler, Random(0), self.network, *options, self.recorder)
+        self.agents = self.cluster.agents
+        self.clients = Clients(self.cluster, self.recorder)
+        self.documents = {document["operator"]: document for document in documents}
+        for operator, document in self.documents.items():
+            self.cluster.add_agent(operator)
+            self.clients.save_document(document)
+        self.run_for(1)
+        self.cluster.leader.request_solve(is_cold=True)
+        self.run_for(10)
+        assert [epoch.number for epoch in self.history.epochs] == [1]
+
+    def run_for(self, duration_s):
+        self.cluster.scheduler.run_until(self.cluster.scheduler.now + duration_s)
+
+    def hold_messages(self, sender=None, receiver=None, message_type=None):
+        return Hold(self.network, sender, receiver, message_type)
+
+    def patch_document(self, operator, patch):
+        self.documents[operator] = merge_patch(self.documents[operator], patch)
+        self.clients.save_document(self.documents[operator])
+
+    def set_channels(self, operator, channels):
+        self.patch_document(operator, {"cells": {"x": {"channels": channels}}})
+
+    def stop_agent(self, operator, rows=None):
+        """Crash, lose every unsynced write, and wait until the neighbours know. `rows` replaces the disk."""
+        driver = self.agents[operator]
+        while driver.store.unsynced_count:
+            driver.store.roll_back()
+        driver.crash(self.cluster.random)
+        if rows is not None:
+            driver.store = SimulatedStore(rows)
+            self.clients.forget_saves(operator)
+        self.run_for(4)
+
+    def start_agent(self, operator):
+        self.agents[operator].start()
+        self.run_for(2)
+
+    def misreport_presence(self, receiver, peer, presence=Presence.OFFLINE):
+        """None restores the directory's advice."""
+        overrides = self.agents[receiver].presence_overrides
+        overrides.pop(peer, None)
+        if presence is not None:
+            overrides[peer] = presence
+        self.agents[receiver].refresh_presence([peer])
+
+    def replace_leader(self):
+        self.cluster.leader.crash()
+        self.cluster.elect_leader()
+
+    def read_latest(self, operator):
+        """Return None if the agent does not answer."""
+        results = []
+        self.clients.read_latest(operator, results.append)
+        self.run_for(5)
+        return results[0] if results else None
+
+    def read_statuses(self):
+        return {getattr(self.read_latest(operator), "status", None) for operator in self.agents}
+
+    def check_promises(self):
+        """Start every agent, read all its epochs and run the simulator's checkers."""
+        for operator, driver in self.agents.items():
+            if not driver.is_running:
+                self.start_agent(operator)
+        self.read_statuses()
+        for driver in self.agents.values():
+            self.recorder.read_past_epochs(driver)
+        violations = check_history(self.history)
+        assert not violations, violations
+
+
+def create_document(operator, channels, shared_with=(), differs_from=()):
+    """One cell `x`, whose channel differs from that of each operator in `differs_from`."""
+    return {
+        "operator": operator,
+        "cells": {"x": {"channels": channels, "shared_with": list(shared_with)}},
+        "constraints": {
+            peer: {"type": "separation", "cells": ["x", f"{peer}/x"], "distance": 1} for peer in differs_from
+        },
+    }
+
+
+def create_pair(*others):
+    """a/x = 1 differs from b/x = 2."""
+    return Cooperative(create_document("a", [1], differs_from="b"), create_document("b", [2], "a"), *others)
+
+
+class ScriptedSearch:
+    """Replaces the search. It takes the channel that the test sets, and always claims to be consistent."""
+
+    priority = (0,)
+    is_consistent = True
+
+    def __init__(self, channels, operator, *_):
+        self._channels, self._operator = channels, operator
+        self.values = None
+        self.counters = {}
+
+    def step(self, now):
+        if self.values != (values := {"x": self._channels[self._operator]}):
+            self.values = values
+        return SearchOutput(wake_at=now + DELAY_S)
+
+    def __getattr__(self, name):
+        """Ignore every other call of the `Search` protocol."""
+        return lambda *arguments: None

@@ -1,0 +1,121 @@
+"""Bugs that the simulator's seeds found, each reduced to a script."""
+
+from chanmesh.protocol.control import Presence, Vote
+from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair
+
+
+def test_rejected_votes_do_not_postpone_the_stall_timeout():
+    cooperative = create_pair(create_document("c", [1]))
+    cooperative.misreport_presence("a", "b", Presence.ABSENT)
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(200)
+    assert cooperative.cluster.leader.leader.counters["invalid_vote_count"] > 0
+    assert cooperative.cluster.leader.leader.counters["stall_abandon_count"] > 2
+
+
+def test_attempt_is_retried_when_a_bypassed_neighbour_turns_out_to_be_removed():
+    cooperative = create_pair()
+    cooperative.misreport_presence("a", "b", Presence.OFFLINE)
+    cooperative.cluster.leader.pause()
+    cooperative.cluster.remove_agent("b")
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(0.1)
+    cooperative.cluster.leader.resume()
+    cooperative.run_for(0.5)
+    cooperative.misreport_presence("a", "b", None)
+    cooperative.run_for(0.5)
+    assert cooperative.history.epochs[-1].covered["a"].number == 2
+    assert cooperative.read_latest("a").unbound == ("b",)
+    cooperative.check_promises()
+
+
+def test_two_neighbours_rejoin_after_both_lost_their_disks():
+    cooperative = create_pair()
+    for operator in "ab":
+        cooperative.stop_agent(operator, rows={})
+    for operator in "ab":
+        cooperative.start_agent(operator)
+        cooperative.clients.supply_lost_document(operator)
+        cooperative.run_for(5)
+    cooperative.run_for(5)
+    assert cooperative.read_statuses() == {"solved"}
+    cooperative.check_promises()
+
+
+def test_replaced_mail_does_not_hide_an_epoch_with_an_unbound_constraint():
+    cooperative = create_pair()
+    cooperative.stop_agent("a")
+    for shared_with in ([], ["a"]):
+        cooperative.patch_document("b", {"cells": {"x": {"shared_with": shared_with}}})
+        cooperative.run_for(2)
+    cooperative.check_promises()
+    assert cooperative.agents["a"].agent.get_result(3).status == "solved"
+
+
+def test_mail_that_was_read_leaves_no_gap_in_the_history():
+    cooperative = create_pair(create_document("c", [1]))
+    cooperative.misreport_presence("b", "a")
+    cooperative.set_channels("b", [3])
+    cooperative.run_for(2)
+    updates = cooperative.hold_messages(LEADER, "a")
+    for operator in "cb":
+        cooperative.set_channels(operator, [4])
+        cooperative.run_for(2)
+    updates.discard()
+    cooperative.check_promises()
+    assert [cooperative.agents["a"].agent.get_result(epoch).status for epoch in (2, 3, 4)] == ["solved"] * 3
+
+
+def test_old_disk_with_the_covered_revision_reports_an_unsatisfiable_epoch():
+    cooperative = Cooperative(
+        create_document("a", [1], differs_from="b"),
+        create_document("b", [2], "a"),
+        create_document("c", [1], differs_from="d"),
+        create_document("d", [2], "c"),
+    )
+    backup = dict(cooperative.agents["b"].store.rows)
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(5)
+    cooperative.set_channels("c", [2])
+    cooperative.run_for(5)
+    cooperative.stop_agent("b", backup)
+    cooperative.check_promises()
+    assert cooperative.read_statuses() == {"unsatisfiable"}
+
+
+def test_audit_fails_cleanly_on_a_store_with_the_log_but_not_the_refuted_revision():
+    cooperative = create_pair()
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(10)
+    rows = cooperative.agents["a"].store.rows
+    newest = [max(key for key in rows if key.startswith(table)) for table in ("revision/", "document/")]
+    cooperative.stop_agent("a", {key: row for key, row in rows.items() if key not in newest})
+    cooperative.start_agent("a")
+    leader = cooperative.cluster.leader
+    leader.leader.request_audit()
+    leader.request_step()
+    cooperative.run_for(30)
+    assert leader.leader.get_status(leader.read_clock()).audit.failed_at == "a"
+
+
+def test_new_agent_waits_for_its_admission_when_a_frame_arrives_with_its_first_update():
+    cooperative = create_pair()
+    earlier_votes = cooperative.hold_messages("b", LEADER, Vote)
+    cooperative.set_channels("b", [3])
+    cooperative.run_for(0.1)
+    first_update, frames = cooperative.hold_messages(LEADER, "c"), cooperative.hold_messages("a", "c")
+    cooperative.cluster.add_agent("c")
+    cooperative.clients.save_document(create_document("c", [1]))
+    cooperative.patch_document("a", {"cells": {"x": {"shared_with": ["c"]}}})
+    cooperative.run_for(0.2)
+    first_update.discard()
+    later_updates = cooperative.hold_messages(LEADER, "c")
+    earlier_votes.release()
+    cooperative.run_for(0.2)
+    for hold in (first_update, frames):
+        for deliver, arguments in hold.deliveries:
+            deliver(*arguments)
+    frames.discard()
+    later_updates.release()
+    cooperative.run_for(1)
+    assert "c" in cooperative.history.epochs[-1].covered

@@ -1,0 +1,56 @@
+"""A quick subset of `chanmesh simulate --seeds`."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from chanmesh.core.options import AgentOptions
+from chanmesh.search.options import SearchOptions
+from chanmesh.simulator.seeds import run_seeds
+
+
+def test_verdicts_and_nogoods_agree_with_a_central_solver():
+    summary = run_seeds(range(1, 121))
+    assert summary.failures == {}
+    assert 0.35 < summary.totals["instance.unsatisfiable_count"] / summary.seed_count < 0.65
+    for name in ("solved_epoch_count", "unsatisfiable_epoch_count", "nogood_count", "probe_count"):
+        assert summary.totals[f"checked.{name}"] > 100
+
+
+def test_textbook_search_agrees_with_a_central_solver():
+    summary = run_seeds(range(1, 41), agent_options=AgentOptions(search=SearchOptions.textbook()))
+    assert summary.failures == {}
+    assert summary.totals["checked.nogood_count"] > 100
+
+
+def test_promises_hold_under_faults_and_rare_paths_are_reached():
+    summary = run_seeds(range(1, 201), has_faults=True)
+    assert summary.failures == {}
+    rare_paths = {
+        "agent.bypass_count",
+        "agent.mail_count",
+        "agent.resume_count",
+        "agent.rejoin_count",
+        "agent.lost_revision_count",
+        "agent.resync_count",
+        "fault.lost_transaction_count",
+        "fault.fenced_leader_count",
+        "leader.blocked_abandon_count",
+        "leader.lineage_count",
+        "leader.stale_vote_count",
+    }
+    assert rare_paths - summary.totals.keys() == set()
+
+
+@pytest.mark.parametrize("flags", [[], ["--faults"]])
+def test_trace_is_independent_of_the_hash_seed(flags):
+    command = [sys.executable, "-m", "chanmesh", "simulate", "--seeds", "1..25", "--trace", *flags]
+    traces = []
+    for hash_seed in ("1", "2"):
+        environment = os.environ | {"PYTHONHASHSEED": hash_seed}
+        output = subprocess.run(command, env=environment, capture_output=True, text=True, check=True).stdout
+        traces.append([line for line in output.splitlines() if not line.startswith('  "duration_s"')])
+    assert len(traces[0]) > 5000
+    assert next((pair for pair in zip(*traces, strict=True) if pair[0] != pair[1]), None) is None
