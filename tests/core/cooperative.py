@@ -100,6 +100,14 @@ class Cooperative:
     def set_channels(self, operator, channels):
         self.patch_document(operator, {"cells": {"x": {"channels": channels}}})
 
+    def set_channels_together(self, channels_by_operator):
+        """Put the changes into one attempt, by pausing the leader until it has every request."""
+        self.cluster.leader.pause()
+        for operator, channels in channels_by_operator.items():
+            self.set_channels(operator, channels)
+        self.run_for(0.1)
+        self.cluster.leader.resume()
+
     def stop_agent(self, operator, rows=None):
         """Crash, lose every unsynced write, and wait until the neighbours know. `rows` replaces the disk."""
         driver = self.agents[operator]

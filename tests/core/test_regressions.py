@@ -1,6 +1,7 @@
 """Bugs that the simulator's seeds found, each reduced to a script."""
 
 from chanmesh.protocol.control import Presence, Vote
+from chanmesh.protocol.peer import TraceReply
 from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair
 
 
@@ -83,19 +84,21 @@ def test_old_disk_with_the_covered_revision_reports_an_unsatisfiable_epoch():
     assert cooperative.read_statuses() == {"unsatisfiable"}
 
 
-def test_audit_fails_cleanly_on_a_store_with_the_log_but_not_the_refuted_revision():
+def test_audit_does_not_crash_an_agent_whose_store_has_the_log_but_not_the_refuted_revision():
     cooperative = create_pair()
-    cooperative.set_channels("a", [2])
-    cooperative.run_for(10)
-    rows = cooperative.agents["a"].store.rows
+    replies = cooperative.hold_messages(message_type=TraceReply)
+    cooperative.set_channels_together({"a": [2], "b": [2]})
+    cooperative.run_for(5)
+    _, (replier, _) = replies.deliveries[0]
+    refuter = "b" if replier == "a" else "a"
+    rows = cooperative.agents[refuter].store.rows
     newest = [max(key for key in rows if key.startswith(table)) for table in ("revision/", "document/")]
-    cooperative.stop_agent("a", {key: row for key, row in rows.items() if key not in newest})
-    cooperative.start_agent("a")
-    leader = cooperative.cluster.leader
-    leader.leader.request_audit()
-    leader.request_step()
+    cooperative.stop_agent(refuter, {key: row for key, row in rows.items() if key not in newest})
+    replies.discard()
+    cooperative.start_agent(refuter)
     cooperative.run_for(30)
-    assert leader.leader.get_status(leader.read_clock()).audit.failed_at == "a"
+    leader = cooperative.cluster.leader
+    assert leader.leader.get_status(leader.read_clock()).audit.failed_at == refuter
 
 
 def test_new_agent_waits_for_its_admission_when_a_frame_arrives_with_its_first_update():
@@ -119,3 +122,15 @@ def test_new_agent_waits_for_its_admission_when_a_frame_arrives_with_its_first_u
     later_updates.release()
     cooperative.run_for(1)
     assert "c" in cooperative.history.epochs[-1].covered
+
+
+def test_rejoining_initiator_is_not_blocked_by_presence_that_lags_behind_its_admission():
+    cooperative = create_pair()
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(5)
+    cooperative.stop_agent("b", rows={})
+    cooperative.start_agent("b")
+    cooperative.set_channels("b", [3])
+    cooperative.run_for(20)
+    assert cooperative.read_statuses() == {"solved"}
+    cooperative.check_promises()

@@ -53,15 +53,6 @@ def create_scripted_pair(monkeypatch):
     return Cooperative(*documents), channels
 
 
-def save_together(cooperative, channels_by_operator):
-    """Put the changes into one attempt, by pausing the leader until it has every request."""
-    cooperative.cluster.leader.pause()
-    for operator, channels in channels_by_operator.items():
-        cooperative.set_channels(operator, channels)
-    cooperative.run_for(0.1)
-    cooperative.cluster.leader.resume()
-
-
 def create_unread_mail(a_patch, b_channels):
     """A chain a - b - c. Then a commits `a_patch` alone and stops, and b has not heard of that epoch."""
     cooperative = Cooperative(
@@ -86,7 +77,7 @@ def create_unread_mail(a_patch, b_channels):
 def both_ends_move_to_one_channel(_):
     cooperative = create_pair()
     frames = cooperative.hold_messages(message_type=Frame)
-    save_together(cooperative, {"a": [3], "b": [3]})
+    cooperative.set_channels_together({"a": [3], "b": [3]})
     cooperative.run_for(1)
     frames.release()
     cooperative.run_for(10)
@@ -289,7 +280,7 @@ def both_ends_bypass_each_other(_):
     cooperative = create_pair()
     cooperative.misreport_presence("a", "b")
     cooperative.misreport_presence("b", "a")
-    save_together(cooperative, {"a": [3], "b": [3]})
+    cooperative.set_channels_together({"a": [3], "b": [3]})
     cooperative.run_for(0.3)
     cooperative.misreport_presence("a", "b", None)
     cooperative.misreport_presence("b", "a", None)

@@ -310,6 +310,11 @@ class Leader:
 
     def _handle_refutation(self, tally: Tally, operator: str, message: Refuted, now: float) -> None:
         scheduler, requests = self._scheduler, tally.record.requests
+        if any(name in requests and requests[name].is_rejoining for name in message.offline):
+            # Its admission makes a rejoining operator online, and the reporter has yet to hear of that. The
+            # stall timeout retries without a gap, whereas blocking would make the operator offline again.
+            self.counters["lagging_presence_count"] += 1
+            return
         if message.offline:
             # Only a lone initiator, or one that names itself, is known to be the blocked one.
             is_certain = len(requests) == 1 or not message.nogood_id

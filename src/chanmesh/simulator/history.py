@@ -29,8 +29,8 @@ class Attempt(NamedTuple):
     """The last solved epoch."""
     revisions: dict[str, SavedRevision]
     """The attempt's problem."""
-    changed: list[str]
-    """The operators that asked for an epoch or were removed."""
+    changed: set[str]
+    """The operators whose state may not be the committed one: they asked, were removed or sent frames."""
     derivations: list[bytes]
     """The log rows that agents wrote, durable or not."""
 

@@ -38,6 +38,7 @@ class LeaderDriver(Process):
         for operator in cluster.removed_operators:
             self.leader.remove_member(operator)
         self.is_running = True
+        cluster.observer.on_leader_start()
         self.request_step()
 
     def crash(self) -> None:

@@ -15,6 +15,9 @@ class Observer:
     def on_agent_step(self, driver: "AgentDriver", output: "AgentOutput") -> None:
         """An agent stepped. Its writes are not applied and its messages are not sent yet."""
 
+    def on_leader_start(self) -> None:
+        """A new leader holds the lease."""
+
     def on_leader_step(self, output: "LeaderOutput", holds_lease: bool) -> None:
         """A leader stepped. Its writes are not applied and its messages are not sent yet."""
 

@@ -50,6 +50,8 @@ class Recorder(Observer):
         self._attempts: dict[tuple[int, int], Attempt] = {}
         self._declarations: dict[tuple[str, str], dict[bytes, Declaration]] = {}
         self._undetected_loss: LedgerHeader | None = None
+        """The header to which the registry silently went back, until a new lineage replaces it."""
+        self._has_evidence_of_loss = False
 
     def log(self, text: str) -> None:
         if self._trace is not None:
@@ -74,7 +76,11 @@ class Recorder(Observer):
     def record_registry_loss(self, rows: Mapping[str, bytes], is_announced: bool) -> None:
         """The registry went back to `rows`."""
         header = msgpack.decode(rows["header"], type=LedgerHeader) if rows else LedgerHeader(0)
-        self._undetected_loss = None if is_announced else header
+        has_lost_attempts = (header.epoch, header.last_attempt) != (
+            self._header.epoch,
+            self._header.last_attempt,
+        )
+        self._undetected_loss = header if has_lost_attempts and not is_announced else None
         self._header = header
         self._attempt = _decode_attempt(rows)
         self._covered = {name: record.covered for name, record in _decode_records(rows).items()}
@@ -99,7 +105,11 @@ class Recorder(Observer):
                 )
                 self._attempts[header.lineage, int(name.partition("/")[0])].derivations.append(data)
         for peer, frame in (*output.peer_messages, *output.synced_peer_messages):
-            if isinstance(frame, Frame) and frame.offer is not None and frame.offer.declaration is not None:
+            if not isinstance(frame, Frame):
+                continue
+            if attempt := self._attempts.get((frame.attempt.lineage, frame.attempt.number)):
+                attempt.changed.add(operator)
+            if frame.offer is not None and frame.offer.declaration is not None:
                 self._record_link_keys(operator, peer, frame.offer.declaration)
         if self._applied_epochs.get(operator) != driver.agent.applied_epoch:
             self._applied_epochs[operator] = driver.agent.applied_epoch
@@ -120,6 +130,9 @@ class Recorder(Observer):
             message = decode_message(sender, receiver, payload)
             self.log(f"{sender or 'leader'} -> {receiver or 'leader'}: {message}")
 
+    def on_leader_start(self) -> None:
+        self._has_evidence_of_loss = False
+
     def on_leader_receive(self, sender: str, payload: bytes, holds_lease: bool) -> None:
         restored = self._undetected_loss
         if restored is not None and holds_lease:
@@ -128,14 +141,11 @@ class Recorder(Observer):
                 message.applied_epoch > restored.epoch
                 or (message.lineage == restored.lineage and message.highest_attempt > restored.last_attempt)
             ):
-                self._undetected_loss = None
+                self._has_evidence_of_loss = True
 
     def on_leader_step(self, output: LeaderOutput, holds_lease: bool) -> None:
-        if (
-            self._undetected_loss is not None
-            and holds_lease
-            and (output.messages or "attempt" in output.writes)
-        ):
+        is_uninformed = self._undetected_loss is not None and holds_lease and not self._has_evidence_of_loss
+        if is_uninformed and (output.messages or "attempt" in output.writes):
             self.log("the registry resumes without evidence of its loss")
             self.history.is_forked, self._undetected_loss = True, None
 
@@ -144,6 +154,8 @@ class Recorder(Observer):
         if header.lineage != self._header.lineage:
             self.log(f"lineage {header.lineage} starts after epoch {header.base_epoch}")
             self._header, self._covered = LedgerHeader(header.lineage, epoch=header.base_epoch), {}
+            if header.base_epoch:
+                self._undetected_loss = None
         for number in range(self._header.epoch + 1, header.epoch + 1):
             self._record_epoch(number, header, rows)
         self._header, attempt = header, _decode_attempt(rows)
@@ -165,7 +177,7 @@ class Recorder(Observer):
                 for operator, revision in revisions.items()
                 if revision.number and operator not in opened.removed
             },
-            [*opened.requests, *opened.removed],
+            {*opened.requests, *opened.removed},
             [],
         )
         self._attempts[opened.attempt.lineage, attempt.number] = attempt

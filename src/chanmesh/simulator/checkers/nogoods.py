@@ -68,7 +68,7 @@ def _find_fixed_values(
 ) -> list[tuple[tuple[str, str], int]] | None:
     """Return the offline operators' committed values, or None if the nogood makes no checkable claim.
 
-    It makes none if it rests on the old revision of an initiator that its neighbours took for offline.
+    It makes none if such an operator took part after all: its revision or values may then be other ones.
     """
     fixed = []
     for operator in nogood.offline:
