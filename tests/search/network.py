@@ -1,0 +1,196 @@
+"""Search engines joined by reliable FIFO links with the reference WAN's delays, without the epoch protocol."""
+
+import heapq
+from collections import Counter
+from hashlib import blake2b
+from itertools import count
+from random import Random
+
+from chanmesh.core.links import bind_constraints, derive_literal_key
+from chanmesh.core.sharing import Sharing
+from chanmesh.search.engine import SearchEngine
+from chanmesh.search.interface import AttemptContext
+from chanmesh.search.options import SearchOptions
+
+ATTEMPT_TAG = b"attempt"
+HOP_S = 0.05
+
+
+def create_context(**fields):
+    defaults = {
+        "tag": ATTEMPT_TAG,
+        "is_cold": False,
+        "preferred": {},
+        "offline": frozenset(),
+        "is_provisional": False,
+        "may_derive": lambda: True,
+        "is_current": lambda peer: True,
+        "saved": {},
+    }
+    return AttemptContext(**defaults | fields)
+
+
+class SearchNetwork:
+    """One attempt. It is cold unless `committed` gives every operator's values."""
+
+    def __init__(self, documents, options=None, seed=0, committed=None, step_s=0.0):
+        self.options = options or SearchOptions()
+        self.committed = committed
+        self.sharings = {
+            document.operator: Sharing(document, blake2b(f"{seed}/{document.operator}".encode()).digest())
+            for document in documents
+        }
+        self.engines = {}
+        self.rows = {operator: {} for operator in self.sharings}
+        self.context_fields = {operator: {} for operator in self.sharings}
+        self.now = 0.0
+        self.refutation = None
+        self.frame_count = 0
+        self.item_counts = Counter()
+        self.on_frame = None
+        """Called with (sender, receiver, items). It returns the items to deliver."""
+        self._seed = seed
+        self._step_s = step_s
+        self._random = Random(seed)
+        self._events = []
+        self._sequence = count()
+        self._arrivals = {}
+        self._step_times = {}
+        self._published = {}
+        self._inconsistent = set(self.sharings)
+        self._value_frame_count = 0
+
+    def get_link_key(self, operator, peer):
+        own, other = self.sharings[operator], self.sharings[peer]
+        return derive_literal_key(own.get_declaration(peer), other.get_declaration(operator))
+
+    def get_total(self, counter):
+        return sum(engine.counters[counter] for engine in self.engines.values())
+
+    def get_values(self):
+        return {operator: dict(engine.values) for operator, engine in self.engines.items()}
+
+    def start(self, operators=None):
+        """Begin the attempt at `operators`. The others join when a frame reaches them."""
+        if self.committed is not None:
+            self._inconsistent.clear()
+        for operator in self.sharings if operators is None else operators:
+            self._join_attempt(operator)
+        return self
+
+    def _join_attempt(self, operator, is_restart=False):
+        sharing, committed = self.sharings[operator], self.committed
+        engine = self.engines[operator] = SearchEngine(operator, self.options, self._seed)
+        engine.set_document(sharing.document)
+        for peer, own in sharing.declarations.items():
+            if peer in self.sharings:
+                other = self.sharings[peer].get_declaration(operator)
+                engine.set_link(peer, bind_constraints(own, other), derive_literal_key(own, other))
+                values = (is_restart and self._published.get(peer)) or (committed and committed[peer])
+                engine.set_view(
+                    peer, {cell: values[cell] for cell in other.cells if cell in values} if values else None
+                )
+        saved = {key: row for key, row in self.rows[operator].items() if not key.startswith("log/")}
+        fields = {
+            "is_cold": not committed,
+            "preferred": committed[operator] if committed else {},
+            "saved": saved,
+        }
+        engine.begin_attempt(create_context(**fields | self.context_fields[operator]), self.now)
+        if not is_restart:
+            self._published[operator] = fields["preferred"]
+        self._inconsistent.add(operator)
+        self.schedule_step(operator)
+        return engine
+
+    def restart(self, operator):
+        """Rebuild an engine from its rows. Frames in flight to it count as retransmitted."""
+        self._join_attempt(operator, is_restart=True)
+        self._events = [event for event in self._events if event[3] is None or event[3][0] != operator]
+        heapq.heapify(self._events)
+        self._value_frame_count = sum(1 for event in self._events if event[3] and event[3][2] is not None)
+        self._published[operator] = {}
+        for sender, receiver in list(self._arrivals):
+            if sender == operator and receiver in self.engines:
+                self.engines[receiver].reset_peer(operator)
+                self.schedule_step(receiver)
+
+    def schedule_step(self, operator, at=None):
+        at = self.now if at is None else at
+        if self._step_s:
+            at = -(-(at - 1e-9) // self._step_s) * self._step_s
+        if at < self._step_times.get(operator, float("inf")):
+            self._step_times[operator] = at
+            heapq.heappush(self._events, (at + 1e-9, next(self._sequence), operator, None))
+
+    def run(self, timeout_s=600.0):
+        """Return "solved", "unsatisfiable", "deadlock" or "timeout"."""
+        while self.refutation is None:
+            if not self._inconsistent and not self._value_frame_count:
+                return "solved"
+            if not self._events:
+                return "deadlock"
+            if self._events[0][0] > timeout_s:
+                return "timeout"
+            at, _, operator, frame = heapq.heappop(self._events)
+            self.now = max(at, self.now)
+            if frame is not None:
+                self._deliver_frame(operator, *frame)
+            elif self._step_times.get(operator, float("inf")) <= at:
+                del self._step_times[operator]
+                self._step_engine(operator)
+        return "unsatisfiable"
+
+    def _deliver_frame(self, operator, sender, priority, view, items):
+        engine = self.engines.get(operator) or self._join_attempt(operator)
+        if view is not None:
+            self._value_frame_count -= 1
+            self._inconsistent.add(operator)
+            engine.set_view(sender, view)
+        engine.receive(sender, priority, items)
+        self.schedule_step(operator)
+
+    def _step_engine(self, operator):
+        engine, sharing, rows = self.engines[operator], self.sharings[operator], self.rows[operator]
+        output = engine.step(self.now)
+        for key, row in output.writes.items():
+            if row is None:
+                rows.pop(key, None)
+            else:
+                rows[key] = row
+        self.refutation = output.refutation
+        if engine.is_consistent:
+            self._inconsistent.discard(operator)
+        else:
+            self._inconsistent.add(operator)
+        if output.wake_at is not None:
+            self.schedule_step(operator, output.wake_at)
+        items, moved_peers = {}, {}
+        previous, values = self._published[operator], engine.values
+        if values is not None and values is not previous:
+            self._published[operator] = values
+            for cell, peers in sharing.peers_by_cell.items():
+                if values[cell] != previous.get(cell):
+                    moved_peers.update(dict.fromkeys(peers))
+        for receiver, _, item in output.items:
+            items.setdefault(receiver, []).append(item)
+            self.item_counts[type(item).__name__] += 1
+        offline = self.context_fields[operator].get("offline", ())
+        for peer in moved_peers | items:
+            if peer in self.sharings and peer not in offline:
+                view = None
+                if peer in moved_peers:
+                    view = {cell: values[cell] for cell in sharing.declarations[peer].cells}
+                self._send_frame(operator, peer, view, items.get(peer, []))
+
+    def _send_frame(self, sender, receiver, view, items):
+        if self.on_frame is not None:
+            items = self.on_frame(sender, receiver, items)
+        delay = HOP_S + self._random.uniform(-0.01, 0.01) + (self._random.random() < 0.01) * 5 * HOP_S
+        at = self._arrivals[sender, receiver] = max(
+            self.now + delay, self._arrivals.get((sender, receiver), 0)
+        )
+        self.frame_count += 1
+        self._value_frame_count += view is not None
+        frame = (sender, self.engines[sender].priority, view, items)
+        heapq.heappush(self._events, (at, next(self._sequence), receiver, frame))
