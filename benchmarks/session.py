@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import tempfile
 import time
 from collections import Counter
@@ -41,6 +42,8 @@ class Session:
         self.documents = {document.operator: document for document in workload.documents}
         self.changes: list[Change] = []
         self._plain_documents = msgspec.to_builtins(workload.documents)
+        # A full collection would traverse the documents, and its pause would count as latency.
+        gc.freeze()
 
     def generate_changes(self, change_count: int, is_mixed: bool = False) -> list[Change]:
         """Continue the Zipf-skewed stream with cell additions, or with additions and tightenings."""

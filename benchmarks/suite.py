@@ -49,10 +49,10 @@ BENCHMARKS = {
 }
 
 
-def describe_machine() -> Report:
+def describe_machine(commit: str | None) -> Report:
     command = ["git", "-C", str(Path(__file__).parent), "describe", "--always", "--dirty"]
     return {
-        "commit": subprocess.run(command, capture_output=True, text=True).stdout.strip() or None,
+        "commit": commit or subprocess.run(command, capture_output=True, text=True).stdout.strip() or None,
         "python": platform.python_version(),
         "core_count": count_cores(),
         "memory_gib": round(psutil.virtual_memory().total / 2**30),
@@ -67,6 +67,7 @@ def describe_machine() -> Report:
 @click.option("--changes", "change_count", type=click.IntRange(10), help="Overrides the change counts.")
 @click.option("--kind", help="Overrides the workloads, with any kind of `chanmesh generate`.")
 @click.option("--textbook", "is_textbook", is_flag=True, help="Use the textbook search.")
+@click.option("--commit", help="Recorded with each run, if this is an export and not a git checkout.")
 @click.option("--timeout", "timeout_s", default=900.0, show_default=True, help="For each run.")
 @click.option(
     "--output",
@@ -82,6 +83,7 @@ def main(
     change_count: int | None,
     kind: str | None,
     is_textbook: bool,
+    commit: str | None,
     timeout_s: float,
     output_directory: Path,
 ) -> None:
@@ -102,7 +104,7 @@ def main(
                 timeout_s,
                 is_textbook,
             )
-            record = {"benchmark": name, **asdict(parameters), "machine": describe_machine()}
+            record = {"benchmark": name, **asdict(parameters), "machine": describe_machine(commit)}
             click.echo(f"Running {name} with {operator_count} operators and seed {seed}", err=True)
             try:
                 record["figures"] = uvloop.run(benchmark.measure(parameters))

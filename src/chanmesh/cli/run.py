@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import os
 import signal
 import tempfile
@@ -109,6 +110,8 @@ def run_with_timeout(
         if signal.getsignal(signal_number) == signal.SIG_DFL:
             signal.signal(signal_number, signal.default_int_handler)
     raise_open_file_limit()
+    # A full collection would traverse the loaded scenario, and its pause would count as latency.
+    gc.freeze()
     with display_progress() as show_progress:
         return uvloop.run(run_operation(show_progress))
 
