@@ -16,9 +16,9 @@ import uvloop
 
 from benchmarks.session import Session
 from chanmesh.launcher.driver import ClusterDriver
-from chanmesh.launcher.layout import raise_open_file_limit
 from chanmesh.launcher.manifests import ACCESS_FILE, Access, read_manifest
 from chanmesh.launcher.report import Report, summarize_distribution
+from chanmesh.net.descriptors import raise_open_file_limit
 from chanmesh.workloads.generate import generate_workload
 
 PHASES = ("start", "cold", "nightly", "additions", "burst", "refutation", "usage")

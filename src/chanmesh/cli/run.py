@@ -17,13 +17,14 @@ import psutil
 import uvloop
 
 from chanmesh.errors import InputError, UndecidedError
-from chanmesh.launcher.layout import ClusterOptions, raise_open_file_limit
+from chanmesh.launcher.layout import ClusterOptions
 from chanmesh.launcher.local import LocalCluster
 from chanmesh.launcher.processes import measure_usage
 from chanmesh.launcher.progress import ProgressCallback, display_progress
 from chanmesh.launcher.report import Report, get_verdict, run_workload
 from chanmesh.model.result import Result
 from chanmesh.net.conditions import NetworkConditions
+from chanmesh.net.descriptors import raise_open_file_limit
 from chanmesh.settings import Command, add_conditions_options
 from chanmesh.workloads.files import Change, read_changes, read_scenario, write_results
 

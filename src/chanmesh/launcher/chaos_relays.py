@@ -16,7 +16,7 @@ import psutil
 import uvloop
 from msgspec import Struct
 
-from chanmesh.launcher.layout import raise_open_file_limit
+from chanmesh.net.descriptors import raise_open_file_limit
 
 CHUNK_BYTES = 1 << 16
 BACKLOG = 4096

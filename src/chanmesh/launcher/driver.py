@@ -16,12 +16,13 @@ from chanmesh.client import AgentClient, AgentUnreachableError, RateLimitError
 from chanmesh.coordinator.api_client import CooperativeClient
 from chanmesh.core.leader_status import LeaderStatus
 from chanmesh.errors import ChanmeshError, RevisionMismatchError, UndecidedError
-from chanmesh.launcher.layout import ProcessSpec, get_open_file_limit
+from chanmesh.launcher.layout import ProcessSpec
 from chanmesh.launcher.manifests import Access
 from chanmesh.launcher.polling import Answer, Poll, create_session, join_tasks, poll_agents
 from chanmesh.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
+from chanmesh.net.descriptors import get_open_file_limit
 from chanmesh.workloads.files import Change
 
 T = TypeVar("T")

@@ -3,7 +3,6 @@
 import heapq
 import math
 import os
-import resource
 from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Literal
@@ -54,18 +53,6 @@ class ProcessSpec(Struct, frozen=True):
 
 def count_cores() -> int:
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-
-
-def get_open_file_limit() -> int:
-    """Return the hard limit, which every process of the cluster raises its soft limit to."""
-    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    return 10_240 if limit == resource.RLIM_INFINITY else limit
-
-
-def raise_open_file_limit() -> None:
-    resource.setrlimit(
-        resource.RLIMIT_NOFILE, (get_open_file_limit(), resource.getrlimit(resource.RLIMIT_NOFILE)[1])
-    )
 
 
 def choose_process_count(

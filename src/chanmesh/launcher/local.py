@@ -8,18 +8,12 @@ from pathlib import Path
 from typing import Self
 
 from chanmesh.launcher.driver import ClusterDriver
-from chanmesh.launcher.layout import (
-    ClusterOptions,
-    choose_process_count,
-    count_cores,
-    get_open_file_limit,
-    plan_processes,
-    raise_open_file_limit,
-)
+from chanmesh.launcher.layout import ClusterOptions, choose_process_count, count_cores, plan_processes
 from chanmesh.launcher.machine import Machine
 from chanmesh.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.launcher.provisioning import create_empty_directory, provision_cluster
 from chanmesh.model.document import Document
+from chanmesh.net.descriptors import get_open_file_limit, raise_open_file_limit
 
 LOOPBACK_HOST = "127.0.0.1"
 

@@ -19,14 +19,10 @@ import uvloop
 
 from chanmesh.client import AgentClient
 from chanmesh.errors import ChanmeshError
-from chanmesh.launcher.layout import (
-    RESERVED_DESCRIPTOR_COUNT,
-    count_cores,
-    get_open_file_limit,
-    raise_open_file_limit,
-)
+from chanmesh.launcher.layout import RESERVED_DESCRIPTOR_COUNT, count_cores
 from chanmesh.limits import MAX_DOCUMENT_BYTES
 from chanmesh.model.result import Result
+from chanmesh.net.descriptors import get_open_file_limit, raise_open_file_limit
 
 POLLS_PER_WORKER = 1000
 
