@@ -9,6 +9,7 @@ import asyncio
 import json
 import os
 import signal
+import ssl
 import sys
 import tempfile
 import time
@@ -29,6 +30,7 @@ from chanmesh.model.rules import Separation
 
 HUB_CELL_COUNT = 50
 API_PROBE_INTERVAL_S = 0.05
+METRICS_INTERVAL_S = 5.0
 JOIN_DELAY_S = 6.0
 """Time for every neighbour to join the attempt before the first stage."""
 
@@ -98,7 +100,7 @@ async def measure_restart(cluster: HubCluster) -> Report:
 
 
 async def observe_stage(cluster: HubCluster, stage: Stage) -> Report:
-    """Read the hub's latest assignment open loop, and sample its metrics once a second."""
+    """Read the hub's latest assignment open loop, and sample its metrics."""
     client = cluster.driver.get_agent_client(HUB)
 
     async def time_read(due_at: float) -> float:
@@ -108,7 +110,7 @@ async def observe_stage(cluster: HubCluster, stage: Stage) -> Report:
     async def sample_metrics() -> list[tuple[float, dict[str, float]]]:
         samples = []
         while not samples or samples[-1][0] < stage.ends_at:
-            await asyncio.sleep(1 if samples else 0)
+            await asyncio.sleep(min(METRICS_INTERVAL_S, stage.ends_at - samples[-1][0]) if samples else 0)
             metrics = await cluster.read_hub_metrics()
             samples.append((time.monotonic(), metrics))
         return samples
@@ -184,6 +186,7 @@ async def run_benchmark(
     return {
         "neighbour_count": neighbour_count,
         "nogood_fraction": nogood_fraction,
+        "openssl": ssl.OPENSSL_VERSION,
         "load_average": round(os.getloadavg()[0], 1),
         "restart": restart,
         "stages": stages,

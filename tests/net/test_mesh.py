@@ -78,23 +78,22 @@ def network(tmp_path):
     return Network(tmp_path)
 
 
+@pytest.mark.parametrize("head_start_count", range(6))
 @run_async
-async def test_hosts_that_dial_at_once_keep_one_connection(network):
+async def test_hosts_that_dial_at_once_keep_one_connection(network, head_start_count):
+    """Like the core, the senders retransmit when the mesh reports a possible loss."""
     with network:
         left, right = await network.add_node("a", "b"), await network.add_node("c", "d")
-        left.mesh.send("a", "c", b"")
-        right.mesh.send("c", "a", b"")
-        await wait_until(lambda: left.get_metric("peer_connections") and right.get_metric("peer_connections"))
-        await asyncio.sleep(0.2)
-        await wait_until(
-            lambda: left.get_metric("peer_connections") == right.get_metric("peer_connections") == 1
-        )
-        for sender, receiver in ("bc", "bd", "ad"):
+        for node in (left, right):
+            node.on_peer_reconnected = lambda *pair, node=node: node.mesh.send(*pair, b"x")
+        for sender, receiver in ("ac", "bc", "bd"):
             left.mesh.send(sender, receiver, b"x")
-        await wait_until(
-            lambda: {("b", "c", b"x"), ("b", "d", b"x"), ("a", "d", b"x")} <= set(right.messages)
-        )
-        assert left.get_metric("peer_connections") == 1
+        for _ in range(head_start_count):
+            await asyncio.sleep(0)
+        right.mesh.send("c", "a", b"x")
+        await wait_until(lambda: len(set(right.messages)) == 3 and left.messages)
+        await wait_until(lambda: all(node.get_metric("peer_connections") == 1 for node in (left, right)))
+        assert left.get_metric("peer_handshake_count") <= 2
 
 
 @run_async

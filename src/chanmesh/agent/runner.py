@@ -30,7 +30,8 @@ from chanmesh.protocol.peer import PeerMessage
 logger = logging.getLogger(__name__)
 
 MAX_STEP_MESSAGE_COUNT = 256
-"""Peer messages per step. It bounds how long a hub's step holds up clients and co-hosted agents."""
+MAX_STEP_BYTES = 24 << 10
+"""Peer messages per step. They bound how long a hub's step holds up clients and co-hosted agents."""
 LAZY_COMMIT_DELAY_S = 4.0
 """Writes that need no sync are committed after one to two times this, unless a sync takes them along."""
 MAX_STAGED_BYTES = 4 << 20
@@ -210,7 +211,10 @@ class AgentRunner:
 
     def _drain_inbox(self, core: Agent) -> None:
         inbox = self.inbox
+        remaining_bytes = self._inbox_bytes - MAX_STEP_BYTES
         for _ in range(min(len(inbox), MAX_STEP_MESSAGE_COUNT)):
+            if self._inbox_bytes <= remaining_bytes:
+                break
             sender, payload = inbox.popleft()
             self._inbox_bytes -= len(payload)
             try:

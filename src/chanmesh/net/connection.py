@@ -242,17 +242,15 @@ class Connection(asyncio.Protocol):
         if self._is_congested or self.close_reason is not None:
             self._has_dropped = True
             return False
-        if not self._unsent:
-            _Monitor.get_instance(self._loop).queue_flush(self)
-        self._unsent += (_HEADER.pack(len(frame)), frame)
-        self._unsent_bytes += len(frame) + 4
+        self._has_sent = True
+        self._queue_write(len(frame), frame)
         return True
 
     def flush(self) -> None:
         """Write the queued frames now instead of at the end of this event loop iteration."""
         if self._unsent:
             data = b"".join(self._unsent)
-            self._unsent, self._unsent_bytes, self._has_sent = [], 0, True
+            self._unsent, self._unsent_bytes = [], 0
             self._write_plaintext(data)
 
     def close(self, reason: str = "closed locally") -> None:
@@ -288,7 +286,7 @@ class Connection(asyncio.Protocol):
                 self.close(f"no heartbeat reply within {options.heartbeat_timeout_s} s")
         elif self._silent_ticks >= (2 if self._has_sent else options.heartbeat_interval_s):
             self._ping_ticks = 1
-            self._write_plaintext(_HEADER.pack(_PING))
+            self._queue_write(_PING)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -343,7 +341,7 @@ class Connection(asyncio.Protocol):
                 self._has_sent = False
             if self._decoder.is_pinged and not self._is_congested:
                 self._decoder.is_pinged = False
-                self._write_plaintext(_HEADER.pack(_PONG))
+                self._queue_write(_PONG)
         except Exception as error:
             self._handle_error(error)
 
@@ -393,6 +391,12 @@ class Connection(asyncio.Protocol):
     def _wake_receiver(self) -> None:
         if self._waiter is not None and not self._waiter.done():
             self._waiter.set_result(None)
+
+    def _queue_write(self, header: int, frame: bytes = b"") -> None:
+        if not self._unsent:
+            _Monitor.get_instance(self._loop).queue_flush(self)
+        self._unsent += (_HEADER.pack(header), frame)
+        self._unsent_bytes += len(frame) + 4
 
     def _write_plaintext(self, data: bytes) -> None:
         if self.close_reason is None:

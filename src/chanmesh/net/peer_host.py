@@ -95,6 +95,7 @@ class PeerHost:
         self._dial_task: asyncio.Task[None] | None = None
         self._is_dial_deferred = False
         """The dial has yet to start, and no message waits for it."""
+        self._is_handshaking = False
         self._unreachable_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -138,7 +139,8 @@ class PeerHost:
         self._has_lost_frames |= self.connection is not None
         self.connection = self._connections[is_outbound] = connection
         self._environment.metrics["peer_handshake_count"] += 1
-        if not is_outbound:
+        # If both hosts cancelled a dial in progress, each would close the connection that the other kept.
+        if not is_outbound and (is_lower or not self._is_handshaking):
             self._cancel_dial()
         established_at = asyncio.get_running_loop().time()
         connection.on_drain = self._report_recovery
@@ -206,7 +208,8 @@ class PeerHost:
     def _cancel_dial(self) -> None:
         if self._dial_task is not None:
             self._dial_task.cancel()
-        self._dial_task, self._is_dial_deferred = None, False
+        self._dial_task = None
+        self._is_dial_deferred = self._is_handshaking = False
 
     async def _dial_until_connected(self) -> None:
         environment = self._environment
@@ -227,6 +230,7 @@ class PeerHost:
                 self._has_lost_frames |= bool(self._take_queue())
             else:
                 self.add_connection(connection, is_outbound=True)
+            self._is_handshaking = False
         self._dial_task = None
 
     async def _dial(self, context: ssl.SSLContext) -> Connection:
@@ -248,6 +252,7 @@ class PeerHost:
                 draw_delay_ms = environment.conditions.draw_delay_ms
                 delay_ms = sum(draw_delay_ms(environment.generator) for _ in range(_HANDSHAKE_TRIP_COUNT))
                 await asyncio.sleep(delay_ms / 1000)
+            self._is_handshaking = True
             connection = await connect(self._address, context, environment.options.connection)
         try:
             if get_host_id(connection) != self.host_id:
