@@ -152,6 +152,11 @@ class AgentRunner:
         finally:
             self._progress_waiters.discard(waiter)
 
+    async def wait_for_core(self) -> Agent:
+        while self.core is None and not self._is_closed:
+            await self.wait_for_progress()
+        return self.get_core()
+
     async def close(self) -> None:
         """Refuse what was not yet stepped, finish the commit in flight, and close the store."""
         if self._is_closed:

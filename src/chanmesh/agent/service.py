@@ -113,13 +113,14 @@ class AgentService:
             async with asyncio.timeout(timeout_s):
                 while True:
                     if runner.core is None or runner.core is not core:
-                        core = runner.get_core()
+                        core = await runner.wait_for_core()
                         ticket = core.request_read()
                         runner.request_step()
                     if core.completed_read >= ticket:
                         return core
                     await runner.wait_for_progress()
         except TimeoutError:
+            runner.get_core()  # Raises the failure that keeps the agent down, if there is one.
             raise UndecidedError(
                 f"the registry did not answer within {timeout_s:g} s, so the latest epoch is unknown; "
                 "earlier epochs are readable by number"

@@ -1,0 +1,205 @@
+"""Real agents and a real coordinator in one event loop, on loopback sockets."""
+
+import asyncio
+import contextlib
+import stat
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.agent.host import Host, HostSettings
+from chanmesh.agent.store import StorageError, Store
+from chanmesh.errors import ChanmeshError, RevisionMismatchError, UndecidedError
+from chanmesh.net import pki
+from chanmesh.protocol.control import Vote
+from tests.coordinator.helpers import Cooperative, create_document, wait_for_solution, wait_until
+from tests.net.helpers import run_async
+
+
+def create_patch(cell):
+    return {"cells": {cell: {"channels": [1, 2]}}}
+
+
+def provision_operators(path, coordinators=("127.0.0.1:0",), authority=None, operators="ab"):
+    """Nothing can listen on port 0, so by default the agents are cut off from the registry."""
+    authority = authority or pki.Authority.create()
+    for operator in operators:
+        pki.provision_operator(authority, operator, path / operator, coordinators)
+    return HostSettings(path)
+
+
+@contextlib.asynccontextmanager
+async def run_solved_pair(path):
+    async with Cooperative(path) as cooperative:
+        settings = provision_operators(path / "agents", cooperative.addresses, cooperative.authority)
+        async with Host(settings) as host:
+            for operator, neighbour in ("ab", "ba"):
+                await host.services[operator].replace_document(create_document(operator, neighbour))
+            await wait_for_solution(host.services.values())
+            yield host, cooperative
+
+
+class CommitGate:
+    """Holds each commit of one operator until `is_open` is set."""
+
+    def __init__(self, monkeypatch, operator):
+        self.is_reached, self.is_open = threading.Event(), threading.Event()
+        commit = Store.commit
+
+        def commit_when_open(store):
+            if store.path.parent.name == operator:
+                self.is_reached.set()
+                self.is_open.wait(60)
+            commit(store)
+
+        monkeypatch.setattr(Store, "commit", commit_when_open)
+
+
+@run_async
+async def test_change_is_saved_without_a_coordinator_and_survives_a_restart(tmp_path, monkeypatch):
+    monkeypatch.setattr("chanmesh.agent.service.READ_TIMEOUT_S", 0.05)
+    settings = provision_operators(tmp_path)
+    async with Host(settings) as host:
+        service = host.services["a"]
+        assert await service.replace_document(create_document("a", "b")) == 1
+        assert await service.patch_document(create_patch("south"), 1, ("key", b"request")) == 2
+        with pytest.raises(RevisionMismatchError):
+            await service.patch_document(create_patch("west"), if_match=1)
+        with pytest.raises(UndecidedError):
+            await service.read_assignment()
+    async with Host(settings) as host:
+        service = host.services["a"]
+        assert await service.patch_document(create_patch("south"), 1, ("key", b"request")) == 2
+        revision, document = await service.get_document()
+        assert (revision, set(document.cells)) == (2, {"north", "south"})
+
+
+@run_async
+async def test_no_request_sees_a_revision_before_its_commit(tmp_path, monkeypatch):
+    async with Host(provision_operators(tmp_path)) as host:
+        service, document = host.services["a"], create_document("a", "b")
+        gate = CommitGate(monkeypatch, "a")
+        write = asyncio.create_task(service.replace_document(document, None, ("key", b"request")))
+        await wait_until(gate.is_reached.is_set)
+        replay = asyncio.create_task(service.replace_document(document, None, ("key", b"request")))
+        read = asyncio.create_task(service.get_document())
+        assert await host.services["b"].replace_document(create_document("b", "a")) == 1
+        assert not any(task.done() for task in (write, replay, read))
+        gate.is_open.set()
+        assert await asyncio.gather(write, replay, read) == [1, 1, (1, document)]
+
+
+@run_async
+async def test_vote_leaves_only_after_its_candidate_is_committed(tmp_path, monkeypatch):
+    async with run_solved_pair(tmp_path) as (host, _):
+        committed_values, votes = [], []
+        commit, send_control = Store.commit, host.send_control
+
+        def record_commit(store):
+            rows = store.scan("")
+            commit(store)
+            committed_values.extend(key.encode() + value for key, value in rows)
+
+        def record_vote(operator, message):
+            if isinstance(message, Vote) and message.vote_id:
+                identifiers = (message.vote_id, message.vote_id.hex().encode())
+                votes.append(any(name in row for row in committed_values for name in identifiers))
+            send_control(operator, message)
+
+        monkeypatch.setattr(Store, "commit", record_commit)
+        monkeypatch.setattr(host, "send_control", record_vote)
+        revision = await host.services["a"].patch_document(create_patch("south"))
+        assert (await host.services["a"].read_assignment(revision=revision)).status == "solved"
+        assert set(votes) == {True}
+
+
+@run_async
+async def test_full_disk_refuses_the_change_and_the_agent_recovers(tmp_path):
+    async with run_solved_pair(tmp_path) as (host, _):
+        service, connection = host.services["a"], host.runners["a"]._store._connection
+        connection.execute("PRAGMA max_page_count = 20")
+        large_patch = {"cells": {f"c{index}": {"channels": list(range(1000))} for index in range(100)}}
+        with pytest.raises(StorageError, match="full"):
+            await service.patch_document(large_patch)
+        await wait_until(lambda: service.is_ready)
+        assert await service.get_document() == (1, create_document("a", "b"))
+        assert host.get_metrics()["storage_error_count"] == 1
+        assert await service.patch_document(create_patch("south")) == 2
+        assert set((await service.read_assignment(revision=2)).assignment) == {"north", "south"}
+
+
+@run_async
+async def test_exception_restarts_one_agent_and_its_long_poll_continues(tmp_path):
+    async with run_solved_pair(tmp_path) as (host, _):
+        cores = {operator: runner.core for operator, runner in host.runners.items()}
+        epoch = (await host.services["a"].read_assignment()).epoch
+        poll = asyncio.create_task(host.services["a"].read_assignment(after=epoch, timeout_s=60))
+        await host.services["a"].read_assignment()
+        cores["a"].step = lambda now: 1 / 0
+        with pytest.raises(ChanmeshError, match="internal error"):
+            await host.services["a"].patch_document(create_patch("lost"))
+        await host.services["b"].patch_document(create_patch("south"))
+        result = await poll
+        assert (result.epoch > epoch, result.revision, set(result.assignment)) == (True, 1, {"north"})
+        assert host.runners["a"].core is not cores["a"]
+        assert host.runners["b"].core is cores["b"]
+
+
+@run_async
+async def test_malformed_messages_are_counted_and_the_next_change_is_decided(tmp_path):
+    async with run_solved_pair(tmp_path) as (host, _):
+        payloads = [b"", b"\xc1", b"\x91" * 100_000, b"\x92\x00\xa1\xff", b"\xdd\xff\xff\xff\xff"]
+        for payload in payloads:
+            host.send_peer("b", "a", payload)
+        revision = await host.services["a"].patch_document(create_patch("south"))
+        assert (await host.services["a"].read_assignment(revision=revision)).status == "solved"
+        metrics = host.get_metrics()
+        assert (metrics["malformed_message_count"], metrics.get("core_error_count", 0)) == (len(payloads), 0)
+
+
+@run_async
+async def test_inbox_is_bounded(tmp_path, monkeypatch):
+    monkeypatch.setattr("chanmesh.agent.runner.MAX_INBOX_MESSAGE_COUNT", 10)
+    async with Host(provision_operators(tmp_path)) as host:
+        for _ in range(25):
+            host.on_peer_message("b", "a", b"")
+        metrics = host.get_metrics()
+        assert (metrics["inbox_messages"], metrics["inbox_dropped_message_count"]) == (10, 15)
+
+
+@run_async
+async def test_long_poll_times_out_with_the_latest_epoch_or_says_that_it_is_cut_off(tmp_path):
+    async with run_solved_pair(tmp_path) as (host, cooperative):
+        service = host.services["a"]
+        latest = await service.read_assignment()
+        assert (await service.read_assignment(after=latest.epoch + 100, timeout_s=0.05)).status == "solved"
+        poll = asyncio.create_task(service.read_assignment(after=latest.epoch + 100, timeout_s=2))
+        await service.read_assignment()
+        await cooperative.stop_replica()
+        with pytest.raises(UndecidedError):
+            await poll
+        assert await service.read_assignment(epoch=latest.epoch) == latest
+
+
+def test_command_locks_its_directory_keeps_files_private_and_stops_on_sigterm(tmp_path):
+    provision_operators(tmp_path, operators="a")
+    directory = OperatorDirectory(tmp_path / "a")
+    directory.path.chmod(0o755)
+    command = [sys.executable, "-m", "chanmesh", "agent", f"--data-dir={directory.path}"]
+    command += ["--listen=127.0.0.1:0", "--api-listen=127.0.0.1:0"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, umask=0) as process:
+        try:
+            assert any('"agent started"' in line for line in process.stderr)
+            second = subprocess.run(command, capture_output=True, text=True, timeout=60)
+            assert (second.returncode, "in use" in second.stderr) == (1, True)
+            assert directory.read_endpoints().pid == process.pid
+            assert stat.S_IMODE(directory.path.stat().st_mode) == 0o700
+            assert {stat.S_IMODE(path.stat().st_mode) for path in directory.path.iterdir()} == {0o600}
+            process.terminate()
+            assert process.wait(60) == 0
+        finally:
+            process.kill()
+    assert not (directory.path / "store.sqlite-wal").exists()
