@@ -50,7 +50,8 @@ class Leader:
         self._ledger = ledger = Ledger(stored, random_bytes, options.history_length)
         self._roster = Roster(ledger)
         self._scheduler = Scheduler(options)
-        self._tally = Tally(ledger.open_attempt, ledger, now) if ledger.open_attempt else None
+        opened = ledger.open_attempt
+        self._tally = Tally(opened, ledger, now, options.max_listed_changes) if opened else None
         self._slice_s = options.max_slice_s if self._is_large_attempt() else options.slice_s
         self._is_held = options.is_held and ledger.header.last_attempt == ledger.header.base_epoch == 0
         self._has_new_removal = bool(ledger.header.removed)
@@ -456,7 +457,7 @@ class Leader:
         requests = {operator: scheduler.requests[operator] for operator in (*selected, *required)}
         others: Iterable[str] = () if kind == "change" else filter(roster.is_available, roster.sessions)
         record = ledger.start_attempt(kind, requests, tuple(name for name in others if name not in requests))
-        self._tally = Tally(record, ledger, now)
+        self._tally = Tally(record, ledger, now, self._options.max_listed_changes)
         self._slice_s = scheduler.slice_s + SECONDS_PER_MEMBER * len(record.others)
         if required:
             self._slice_s *= 2 ** min(self._abandon_count, 8)

@@ -45,6 +45,8 @@ class LeaderOptions:
     unreachable_retry_s: float = 2.0
     """Replaces `blocked_retry_s` if an operator that an agent reports as offline has a session here."""
     max_provisional_retries: int = 3
+    max_listed_changes: int = 64
+    """Above this, agents are told that any neighbour may have changed, and ask each one that matters."""
     history_length: int = 200
     """Epoch summaries kept for the status page."""
 

@@ -4,12 +4,9 @@ from chanmesh.core.ledger import AttemptRecord, Ledger
 from chanmesh.core.links import DIGEST_MODULUS
 from chanmesh.protocol.control import OpenAttempt, Request, Vote
 
-MAX_LISTED_CHANGES = 64
-"""Above this, agents are told that any neighbour may have changed, and ask each one that matters."""
-
 
 class Tally:
-    def __init__(self, record: AttemptRecord, ledger: Ledger, now: float) -> None:
+    def __init__(self, record: AttemptRecord, ledger: Ledger, now: float, max_listed_changes: int) -> None:
         self.record = record
         self.opened_at = self.active_at = now
         self.votes: dict[str, Vote] = {}
@@ -24,7 +21,7 @@ class Tally:
         self._solitary: dict[str, Vote] = {}
         """The votes that verified some link without its other end."""
         changed = (*record.requests, *record.removed)
-        is_listed = len(changed) <= MAX_LISTED_CHANGES
+        is_listed = len(changed) <= max_listed_changes
         self.description = OpenAttempt(
             record.attempt, record.kind != "change", changed if is_listed else None
         )

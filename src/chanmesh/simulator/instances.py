@@ -23,22 +23,29 @@ class Edit(NamedTuple):
 
 
 class InstanceGenerator:
-    """Holds the documents as they will be once every edit so far has been saved."""
+    """Holds the documents as they will be once every edit so far has been saved.
 
-    def __init__(self, random: Random) -> None:
+    With `is_colouring`, it starts from a graph 3-colouring over more operators, which needs a deep search.
+    """
+
+    def __init__(self, random: Random, is_colouring: bool = False) -> None:
+        self._is_colouring = is_colouring
         self._random = random
         self._name_count = 0
         base = random.choice([0, 0, 0, 100, 2**31 - 12])
         self._channels = sorted(random.sample(range(base, base + 8), random.randint(3, 7)))
         self._max_cell_count = random.randint(1, 4)
+        if is_colouring:
+            self._channels, self._max_cell_count = self._channels[:3], 2
         self._earlier: dict[str, list[JsonObject]] = {}
         self._future_operator = self._create_name("op")
         """Constraints may name this operator before it joins."""
         self.documents: Documents = {}
-        for _ in range(random.choice([2, 3, 3, 4, 4, 5, 5, 6, 8])):
+        for _ in range(random.choice([10, 14] if is_colouring else [2, 3, 3, 4, 4, 5, 5, 6, 8])):
             operator = self._create_name("op")
             self.documents[operator] = self._create_document(operator)
         self._add_constraints_to_threshold()
+        self._is_colouring = False
 
     def create_edit(self) -> Edit:
         """Return a change of a random kind. About every second one is chosen to flip the verdict."""
@@ -67,6 +74,8 @@ class InstanceGenerator:
 
     def _create_cell(self) -> JsonObject:
         random, channels = self._random, self._channels
+        if self._is_colouring:
+            return {"channels": channels, "shared_with": []}
         size = (
             random.randint(1, len(channels))
             if random.random() < 0.3
@@ -87,6 +96,8 @@ class InstanceGenerator:
 
     def _create_relation(self, cells: list[str], is_rule: bool) -> JsonObject:
         random, channels = self._random, self._channels
+        if self._is_colouring:
+            return {"type": "separation", "cells": cells, "distance": 1}
         types = ["separation"] * 4 + ["forbidden", "allowed"] + ["offset"] * (len(cells) == 2)
         if is_rule:
             types += ["max_distinct"] + ["intermodulation"] * 2 * (len(cells) > 2)

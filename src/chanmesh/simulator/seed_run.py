@@ -6,7 +6,7 @@ from functools import partial
 from random import Random
 
 from chanmesh.checkers.problem import JsonObject, merge_patch
-from chanmesh.core.options import AgentOptions, LeaderOptions
+from chanmesh.core.options import AgentOptions
 from chanmesh.model.result import Result
 from chanmesh.simulator.checkers.audit import check_audit
 from chanmesh.simulator.checkers.availability import check_progress
@@ -20,6 +20,7 @@ from chanmesh.simulator.network import LossyNetwork
 from chanmesh.simulator.oracle import is_satisfiable
 from chanmesh.simulator.recorder import Recorder, Trace
 from chanmesh.simulator.scheduler import Scheduler
+from chanmesh.simulator.tuning import draw_options
 
 SETTLE_TIMEOUT_S = 1800.0
 """Simulated seconds that a healed cooperative gets for a verdict. The network keeps losing messages."""
@@ -37,9 +38,10 @@ class SeedRun:
     ) -> None:
         # The plan has its own generator, so that a seed keeps its instance when the protocol changes.
         self._plan = plan = Random(f"{seed} {has_faults}")
+        tuning = Random(f"{seed} {has_faults} tuning")
         self._scheduler = scheduler = Scheduler()
         random = Random(plan.getrandbits(64))
-        self._generator = InstanceGenerator(Random(plan.getrandbits(64)))
+        self._generator = InstanceGenerator(Random(plan.getrandbits(64)), is_colouring=tuning.random() < 0.1)
         self._is_satisfiable = is_satisfiable(self._generator.documents.values())
         self.network = LossyNetwork(
             scheduler,
@@ -53,9 +55,9 @@ class SeedRun:
         timing = Timing(sync_s=plan.choice([0.002, 0.02, 0.1]), registry_s=plan.choice([0.004, 0.05]))
         self.recorder = Recorder(scheduler, trace)
         self.history = self.recorder.history
-        self.cluster = Cluster(
-            scheduler, random, self.network, timing, agent_options, LeaderOptions(), self.recorder
-        )
+        options = draw_options(tuning, agent_options)
+        self.recorder.log(f"{timing} {options}")
+        self.cluster = Cluster(scheduler, random, self.network, timing, *options, self.recorder)
         self._clients = Clients(self.cluster, self.recorder)
         self._faults = None
         if has_faults:

@@ -1,0 +1,37 @@
+"""Random options for a seed. Small instances reach a bound or a threshold only if it is lowered."""
+
+import dataclasses
+from random import Random
+from typing import Any, TypeVar
+
+from chanmesh.core.options import AgentOptions, LeaderOptions
+from chanmesh.search.options import SearchOptions
+
+Options = TypeVar("Options", AgentOptions, LeaderOptions, SearchOptions)
+
+_ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
+    SearchOptions: {
+        "max_level": [0, 2],
+        "max_nogoods_per_dead_end": [1, 2],
+        "max_dormant_nogoods": [2, 6],
+    },
+    AgentOptions: {"history_length": [3], "ack_delay_s": [0.0], "cold_vote_delay_s": [0.0]},
+    LeaderOptions: {"max_listed_changes": [0, 1], "max_provisional_retries": [0], "slice_s": [0.2]},
+}
+
+
+def draw_options(random: Random, base: AgentOptions) -> tuple[AgentOptions, LeaderOptions]:
+    """Half of the seeds keep the defaults. An option that `base` sets to another value is kept too."""
+    probability = random.choice([0.0, 0.5])
+
+    def vary_options(options: Options) -> Options:
+        defaults = type(options)()
+        changes = {
+            name: random.choice(values)
+            for name, values in _ALTERNATIVES[type(options)].items()
+            if random.random() < probability and getattr(options, name) == getattr(defaults, name)
+        }
+        return dataclasses.replace(options, **changes)
+
+    leader_options = vary_options(LeaderOptions())
+    return dataclasses.replace(vary_options(base), search=vary_options(base.search)), leader_options
