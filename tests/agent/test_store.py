@@ -122,3 +122,23 @@ def test_log_is_bounded(tmp_path):
             store.stage([], {"key": bytes([index]) * 50_000})
             store.commit()
         assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 1 << 20
+
+
+def test_failing_write_is_refused_and_does_not_reappear_after_a_crash(tmp_path):
+    """The file size limit makes the kernel fail a write in the middle of the transaction."""
+    script = f"""
+import os, pathlib, resource
+from chanmesh.agent.store import StorageError, Store
+store = Store(pathlib.Path({str(tmp_path)!r}) / "store.sqlite", "a")
+resource.setrlimit(resource.RLIMIT_FSIZE, (100_000, 100_000))
+store.stage([], {{"small": b"1", "large": bytes(200_000)}})
+try:
+    store.commit()
+except StorageError:
+    store.stage([], {{"later": b"2"}})
+    store.commit()
+os._exit(0)
+"""
+    subprocess.run([sys.executable, "-B", "-c", script], check=True)
+    with open_store(tmp_path) as store:
+        assert store.scan("") == [("later", b"2")]

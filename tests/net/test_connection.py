@@ -10,13 +10,13 @@ from chanmesh.errors import InputError, PeerProtocolError
 from chanmesh.net import pki
 from chanmesh.net.connection import (
     ConnectionOptions,
-    FrameDecoder,
     Listener,
-    _Monitor,
     connect,
     format_address,
     parse_address,
 )
+from chanmesh.net.framing import FrameDecoder
+from chanmesh.net.monitor import ConnectionMonitor
 from tests.net.helpers import create_identity, run_async, wait_until
 
 
@@ -228,6 +228,6 @@ async def test_dial_cancelled_at_any_point_leaves_later_handshakes_working(serve
             await asyncio.wait([dial])
         connection = await connect(listener.address, client.client_context)
         connection.close()
-        monitor = _Monitor.get_instance(asyncio.get_running_loop())
+        monitor = ConnectionMonitor.get_instance(asyncio.get_running_loop())
         await wait_until(lambda: not monitor.connections, timeout_s=10)
     assert not caplog.records

@@ -2,32 +2,28 @@
 
 Each side's first frame is `PREFACE`, which names the protocol version. Frames that are sent during one
 event loop iteration leave in one write. TLS runs through `ssl.MemoryBIO` on a plain transport, which
-halves the CPU time of a small frame compared with the event loop's TLS transport (journal/transport.md).
+lets handshakes run in time slices and costs less CPU time per small frame (journal/transport.md).
 """
 
 import asyncio
-import contextlib
 import logging
 import ssl
-import struct
-import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import ClassVar, cast
+from typing import cast
 
 from chanmesh.errors import InputError, PeerProtocolError
+from chanmesh.net.framing import HEADER, PING, PONG, FrameDecoder
+from chanmesh.net.monitor import ConnectionMonitor
 
 logger = logging.getLogger(__name__)
 
 PROTOCOL_VERSION = 1
 PREFACE = b"chanmesh/%d" % PROTOCOL_VERSION
 
-_HEADER = struct.Struct(">I")
-_PING, _PONG = 0xFFFFFFFF, 0xFFFFFFFE
 _TLS_RECORD_BYTES = 16384
 _MAX_UNREAD_FRAMES = 65536
-_TIME_SLICE_S = 0.01
 _UNCONNECTED = asyncio.Transport()
 
 
@@ -55,115 +51,6 @@ class ConnectionOptions:
     """Silence after which an idle connection is pinged. One with unanswered frames is pinged after 2 s."""
     heartbeat_timeout_s: int = 4
     handshake_timeout_s: int = 30
-
-
-class FrameDecoder:
-    """Splits a byte stream into frames. It never buffers a frame above `max_frame_bytes`."""
-
-    __slots__ = ("_buffer", "_required_bytes", "is_pinged", "max_frame_bytes")
-
-    def __init__(self, max_frame_bytes: int) -> None:
-        self.max_frame_bytes = max_frame_bytes
-        self.is_pinged = False
-        self._buffer = bytearray()
-        self._required_bytes = 0
-
-    def feed(self, data: bytes) -> list[bytes]:
-        """Return the frames that `data` completes."""
-        if self._buffer:
-            self._buffer += data
-            if len(self._buffer) < self._required_bytes:
-                return []
-            data, self._buffer = bytes(self._buffer), bytearray()
-        frames = []
-        offset, size = 0, len(data)
-        while offset + 4 <= size:
-            (length,) = _HEADER.unpack_from(data, offset)
-            if length > self.max_frame_bytes:
-                if length < _PONG:
-                    raise PeerProtocolError(f"frame of {length} bytes exceeds {self.max_frame_bytes} bytes")
-                self.is_pinged |= length == _PING
-                offset += 4
-                continue
-            end = offset + 4 + length
-            if end > size:
-                self._required_bytes = length + 4
-                break
-            frames.append(data[offset + 4 : end])
-            offset = end
-        else:
-            self._required_bytes = 4
-        if offset < size:
-            self._buffer += data[offset:]
-        return frames
-
-
-class _Monitor:
-    """One heartbeat timer and one work queue for all connections of an event loop.
-
-    Thousands of handshakes after a hub's restart, or of writes after its broadcast, would stall the event
-    loop, so they run in time slices. Handshakes that have begun finish before new ones start.
-    """
-
-    _instances: ClassVar[dict[asyncio.AbstractEventLoop, "_Monitor"]] = {}
-
-    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self._loop = loop
-        self.connections: set[Connection] = set()
-        self._flushes: deque[Connection] = deque()
-        self._handshakes: deque[Connection] = deque()
-        self._is_slice_scheduled = False
-        loop.call_later(1, self._check_connections)
-
-    @classmethod
-    def get_instance(cls, loop: asyncio.AbstractEventLoop) -> "_Monitor":
-        if loop not in cls._instances:
-            cls._instances[loop] = cls(loop)
-        return cls._instances[loop]
-
-    def queue_flush(self, connection: "Connection") -> None:
-        self._flushes.append(connection)
-        self._schedule_slice()
-
-    def queue_handshake(self, connection: "Connection", is_started: bool) -> None:
-        (self._handshakes.appendleft if is_started else self._handshakes.append)(connection)
-        self._schedule_slice()
-
-    def _schedule_slice(self) -> None:
-        if not self._is_slice_scheduled:
-            self._is_slice_scheduled = True
-            self._loop.call_soon(self._run_slice)
-
-    def _run_slice(self) -> None:
-        for queue, method in (
-            (self._flushes, Connection.flush),
-            (self._handshakes, Connection.resume_handshake),
-        ):
-            deadline = time.monotonic() + _TIME_SLICE_S
-            while queue and time.monotonic() < deadline:
-                self._run_guarded(queue.popleft(), method)
-        self._is_slice_scheduled = False
-        if self._flushes or self._handshakes:
-            self._schedule_slice()
-
-    def _check_connections(self) -> None:
-        for connection in list(self.connections):
-            self._run_guarded(connection, Connection.check_liveness)
-        if self.connections:
-            self._loop.call_later(1, self._check_connections)
-        else:
-            del self._instances[self._loop]
-
-    @staticmethod
-    def _run_guarded(connection: "Connection", method: Callable[["Connection"], None]) -> None:
-        """An exception must not end the timer or the queue that all other connections depend on."""
-        try:
-            method(connection)
-        except Exception as error:
-            logger.exception("connection failed", extra={"peer": connection.peer_host})
-            with contextlib.suppress(Exception):
-                connection.close(str(error))
-            connection.connection_lost(error)
 
 
 class Connection(asyncio.Protocol):
@@ -286,7 +173,7 @@ class Connection(asyncio.Protocol):
                 self.close(f"no heartbeat reply within {options.heartbeat_timeout_s} s")
         elif self._silent_ticks >= (2 if self._has_sent else options.heartbeat_interval_s):
             self._ping_ticks = 1
-            self._queue_write(_PING)
+            self._queue_write(PING)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -295,7 +182,7 @@ class Connection(asyncio.Protocol):
         if self.is_closed:
             transport.close()
             return
-        _Monitor.get_instance(self._loop).connections.add(self)
+        ConnectionMonitor.get_instance(self._loop).connections.add(self)
         if not self._tls.server_side:
             self.process_input()
 
@@ -303,7 +190,7 @@ class Connection(asyncio.Protocol):
         self._incoming.write(data)
         if self._is_handshaking:
             self._transport.pause_reading()
-            _Monitor.get_instance(self._loop).queue_handshake(self, self._has_started_handshake)
+            ConnectionMonitor.get_instance(self._loop).queue_handshake(self, self._has_started_handshake)
             self._has_started_handshake = True
         else:
             self.process_input()
@@ -320,7 +207,7 @@ class Connection(asyncio.Protocol):
                 return
             chunks = []
             try:
-                # OpenSSL takes one record from the BIO per read, and a read returns the whole record.
+                # Without read-ahead, OpenSSL takes one record from the BIO per read, and returns all of it.
                 while incoming.pending:
                     chunk = self._tls.read(_TLS_RECORD_BYTES)
                     if not chunk:
@@ -341,7 +228,7 @@ class Connection(asyncio.Protocol):
                 self._has_sent = False
             if self._decoder.is_pinged and not self._is_congested:
                 self._decoder.is_pinged = False
-                self._queue_write(_PONG)
+                self._queue_write(PONG)
         except Exception as error:
             self._handle_error(error)
 
@@ -355,7 +242,7 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close_reason = self.close_reason or str(exc or "closed by the peer")
-        _Monitor.get_instance(self._loop).connections.discard(self)
+        ConnectionMonitor.get_instance(self._loop).connections.discard(self)
         self._wake_receiver()
         callbacks, self._close_callbacks = self._close_callbacks, []
         self._on_frame = self.on_drain = None
@@ -372,7 +259,7 @@ class Connection(asyncio.Protocol):
             raise PeerProtocolError(f"peer negotiated {self._tls.version()}, expected TLSv1.3")
         self._is_handshaking = False
         self.peer_certificate = self._tls.getpeercert(binary_form=True) or b""
-        self._write_plaintext(_HEADER.pack(len(PREFACE)) + PREFACE)
+        self._write_plaintext(HEADER.pack(len(PREFACE)) + PREFACE)
         return True
 
     def _queue_frames(self, frames: list[bytes]) -> None:
@@ -394,8 +281,8 @@ class Connection(asyncio.Protocol):
 
     def _queue_write(self, header: int, frame: bytes = b"") -> None:
         if not self._unsent:
-            _Monitor.get_instance(self._loop).queue_flush(self)
-        self._unsent += (_HEADER.pack(header), frame)
+            ConnectionMonitor.get_instance(self._loop).queue_flush(self)
+        self._unsent += (HEADER.pack(header), frame)
         self._unsent_bytes += len(frame) + 4
 
     def _write_plaintext(self, data: bytes) -> None:

@@ -1,0 +1,95 @@
+"""One heartbeat timer and one work queue for all connections of an event loop.
+
+Thousands of handshakes after a hub's restart, or of writes after its broadcast, would stall the event
+loop, so they run in time slices. Handshakes that have begun finish before new ones start.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import deque
+from collections.abc import Callable
+from operator import methodcaller
+from typing import ClassVar, Protocol
+
+logger = logging.getLogger(__name__)
+
+_TIME_SLICE_S = 0.01
+
+_flush = methodcaller("flush")
+_resume_handshake = methodcaller("resume_handshake")
+_check_liveness = methodcaller("check_liveness")
+
+
+class Monitored(Protocol):
+    peer_host: str
+
+    def flush(self) -> None: ...
+
+    def resume_handshake(self) -> None: ...
+
+    def check_liveness(self) -> None: ...
+
+    def close(self, reason: str) -> None: ...
+
+    def connection_lost(self, exc: Exception | None) -> None: ...
+
+
+class ConnectionMonitor:
+    _instances: ClassVar[dict[asyncio.AbstractEventLoop, "ConnectionMonitor"]] = {}
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop
+        self.connections: set[Monitored] = set()
+        self._flushes: deque[Monitored] = deque()
+        self._handshakes: deque[Monitored] = deque()
+        self._is_slice_scheduled = False
+        loop.call_later(1, self._check_connections)
+
+    @classmethod
+    def get_instance(cls, loop: asyncio.AbstractEventLoop) -> "ConnectionMonitor":
+        if loop not in cls._instances:
+            cls._instances[loop] = cls(loop)
+        return cls._instances[loop]
+
+    def queue_flush(self, connection: Monitored) -> None:
+        self._flushes.append(connection)
+        self._schedule_slice()
+
+    def queue_handshake(self, connection: Monitored, is_started: bool) -> None:
+        (self._handshakes.appendleft if is_started else self._handshakes.append)(connection)
+        self._schedule_slice()
+
+    def _schedule_slice(self) -> None:
+        if not self._is_slice_scheduled:
+            self._is_slice_scheduled = True
+            self._loop.call_soon(self._run_slice)
+
+    def _run_slice(self) -> None:
+        for queue, method in ((self._flushes, _flush), (self._handshakes, _resume_handshake)):
+            deadline = time.monotonic() + _TIME_SLICE_S
+            while queue and time.monotonic() < deadline:
+                self._run_guarded(queue.popleft(), method)
+        self._is_slice_scheduled = False
+        if self._flushes or self._handshakes:
+            self._schedule_slice()
+
+    def _check_connections(self) -> None:
+        for connection in list(self.connections):
+            self._run_guarded(connection, _check_liveness)
+        if self.connections:
+            self._loop.call_later(1, self._check_connections)
+        else:
+            del self._instances[self._loop]
+
+    @staticmethod
+    def _run_guarded(connection: Monitored, method: Callable[[Monitored], None]) -> None:
+        """An exception must not end the timer or the queue that all other connections depend on."""
+        try:
+            method(connection)
+        except Exception as error:
+            logger.exception("connection failed", extra={"peer": connection.peer_host})
+            with contextlib.suppress(Exception):
+                connection.close(str(error))
+            connection.connection_lost(error)
