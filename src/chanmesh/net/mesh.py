@@ -17,7 +17,7 @@ from chanmesh import limits
 from chanmesh.net import pki
 from chanmesh.net.conditions import DelayQueue, NetworkConditions
 from chanmesh.net.connection import Connection, Listener
-from chanmesh.net.peer_host import MeshOptions, PeerHost, PeerHostEnvironment, get_host_id
+from chanmesh.net.peer_host import MeshOptions, PeerHost, PeerHostEnvironment, identify_peer
 from chanmesh.protocol.control import Presence
 
 logger = logging.getLogger(__name__)
@@ -215,12 +215,15 @@ class Mesh:
 
     def _accept_connection(self, connection: Connection) -> None:
         try:
-            host_id = get_host_id(connection)
+            identity = identify_peer(connection)
         except pki.CertificateError as error:
             self._metrics["peer_refused_connection_count"] += 1
             connection.close(str(error))
             return
-        self._get_host(host_id).add_connection(connection, is_outbound=False)
+        if identity.name not in self._entries:
+            # The answer arrives with the peer's first message, which would otherwise wait a round trip.
+            self._watch_directory([identity.name])
+        self._get_host(identity.public_key).add_connection(connection, is_outbound=False)
 
     def _handle_frame(self, host: PeerHost, frame: bytes) -> None:
         try:

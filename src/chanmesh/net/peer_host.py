@@ -66,11 +66,12 @@ class PeerHostEnvironment:
     generator: random.Random = field(default_factory=random.Random)
 
 
-def get_host_id(connection: Connection) -> bytes:
+def identify_peer(connection: Connection) -> pki.Identity:
+    """Return the identity in the peer's certificate. Its public key is the host id."""
     identity = pki.parse_identity(connection.peer_certificate)
     if identity.role != pki.Role.OPERATOR:
         raise pki.CertificateError(f"the peer's certificate has role {identity.role}, expected operator")
-    return identity.public_key
+    return identity
 
 
 class PeerHost:
@@ -255,7 +256,7 @@ class PeerHost:
             self._is_handshaking = True
             connection = await connect(self._address, context, environment.options.connection)
         try:
-            if get_host_id(connection) != self.host_id:
+            if identify_peer(connection).public_key != self.host_id:
                 raise pki.CertificateError(
                     f"the host at {self._address} has another key than the directory's"
                 )
