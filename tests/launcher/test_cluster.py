@@ -78,7 +78,7 @@ def test_replicated_cluster_decides_after_each_kind_of_process_fails(tmp_path):
     run_on_cluster(tmp_path, ClusterOptions(process_count=2, coordinator_count=3), check_cluster)
 
 
-def test_cluster_resumes_after_down(tmp_path):
+def test_cluster_resumes_after_down(tmp_path, monkeypatch):
     directory = ("--data-dir", tmp_path / "cluster")
     try:
         assert "Epoch 1 is solved" in run_chanmesh("cluster", "up", VALLEY, *directory).stdout
@@ -91,6 +91,9 @@ def test_cluster_resumes_after_down(tmp_path):
         assert "Epoch 2 is solved" in run_chanmesh("cluster", "solve", "--cold", *directory).stdout
         status = json.loads(run_chanmesh("cluster", "status", "--json", *directory).stdout)
         assert (status["epoch"], status["verdict"], status["online_count"]) == (2, "solved", 5)
+        setting = run_chanmesh("cluster", "env", *directory).stdout.removeprefix("export ").strip()
+        monkeypatch.setenv(*setting.split("=", 1))
+        assert json.loads(run_chanmesh("cooperative", "status", "--json").stdout)["epoch"] == 2
     finally:
         run_chanmesh("cluster", "down", "--delete", *directory)
     assert list(tmp_path.iterdir()) == []

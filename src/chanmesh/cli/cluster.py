@@ -170,12 +170,12 @@ def env_command(operator: str | None, directory: Path) -> None:
     """
     machine = Machine(directory)
     if operator is not None:
-        path = machine.get_operator_directory(operator)
+        variable, path = "CHANMESH_DATA_DIR", machine.get_operator_directory(operator)
     elif coordinators := machine.list_names("coordinator"):
-        path = machine.directory / coordinators[0]
+        variable, path = "CHANMESH_COOPERATIVE_DIR", machine.directory / coordinators[0]
     else:
         raise InputError(f"{directory} has no coordinator; name an operator")
-    click.echo(f"export CHANMESH_DATA_DIR={shlex.quote(str(path))}")
+    click.echo(f"export {variable}={shlex.quote(str(path))}")
 
 
 @cluster_command.command("prepare")

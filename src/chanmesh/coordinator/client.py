@@ -25,6 +25,8 @@ _SINGLE_REPLICA_OPTIONS = ConnectionOptions(heartbeat_interval_s=2, heartbeat_ti
 _NO_CONDITIONS = NetworkConditions()
 _MAX_RECONNECT_DELAY_S = 3.0
 _MAX_HANDSHAKE_TIMEOUT_S = 60
+_AGENTS_PER_EXTRA_SECOND = 100
+"""A full garbage collection pauses a host without warning, for a time that grows with its agents."""
 _LEADERLESS_TIMEOUT_S = 8.0
 """A replica that opens no session for one to two times this long may be partitioned, so another is tried."""
 _REGISTER_RETRY_DELAY_S = 2.0
@@ -197,7 +199,8 @@ class ControlClient:
         self._lag_s = max(now - due_at, self._lag_s * _LAG_DECAY)
         cpu_time_s, self._cpu_time_s = self._cpu_time_s, time.process_time()
         is_busy = self._lag_s > _BUSY_LAG_S or self._cpu_time_s - cpu_time_s > _BUSY_CPU_S
-        extra_timeout_s = 2 + math.ceil(4 * self._lag_s) if is_busy else 0
+        cohosting_s = len(self._sessions) // _AGENTS_PER_EXTRA_SECOND
+        extra_timeout_s = 2 + cohosting_s + math.ceil(4 * self._lag_s) if is_busy else 0
         extra_timeout_s = min(extra_timeout_s, limits.MAX_EXTRA_HEARTBEAT_TIMEOUT_S)
         if extra_timeout_s != self._extra_timeout_s:
             self._extra_timeout_s = extra_timeout_s

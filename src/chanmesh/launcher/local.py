@@ -1,13 +1,12 @@
 """A whole cluster on loopback: real processes, TLS sockets and stores."""
 
 import contextlib
-import socket
-import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
 from chanmesh.launcher.driver import ClusterDriver
+from chanmesh.launcher.etcd import reserve_loopback_port
 from chanmesh.launcher.layout import ClusterOptions, choose_process_count, count_cores, plan_processes
 from chanmesh.launcher.machine import Machine
 from chanmesh.launcher.progress import ProgressCallback, ignore_progress
@@ -55,8 +54,6 @@ class LocalCluster(Machine):
             self._reserve_port,
             dedicated_groups,
         )
-        if sys.platform != "linux":
-            self._reservations.close()
         self.access = provision_cluster(
             documents, processes, options, directory, lambda _: directory, on_progress
         )
@@ -82,12 +79,5 @@ class LocalCluster(Machine):
                     await self.stop(grace_s=0)
 
     def _reserve_port(self, host: str) -> int:
-        """Hold a bound socket, so that no other program is assigned the port while its process is down.
-
-        Linux lets a server with SO_REUSEADDR bind the same port as long as this socket does not listen.
-        """
-        reservation = self._reservations.enter_context(socket.socket())
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind((host, 0))
-        port: int = reservation.getsockname()[1]
-        return port
+        """No other program is assigned the port while its process is down."""
+        return reserve_loopback_port(self._reservations)
