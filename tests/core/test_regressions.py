@@ -134,3 +134,52 @@ def test_rejoining_initiator_is_not_blocked_by_presence_that_lags_behind_its_adm
     cooperative.run_for(20)
     assert cooperative.read_statuses() == {"solved"}
     cooperative.check_promises()
+
+
+def test_old_disk_of_a_rejoining_agent_reports_an_unsatisfiable_epoch():
+    cooperative = create_pair(create_document("c", [1], differs_from="d"), create_document("d", [2], "c"))
+    first_backup = dict(cooperative.agents["b"].store.rows)
+    for operator, channel in (("a", 3), ("c", 2)):
+        cooperative.set_channels(operator, [channel])
+        cooperative.run_for(5)
+    cooperative.stop_agent("b", first_backup)
+    cooperative.start_agent("b")
+    second_backup = dict(cooperative.agents["b"].store.rows)
+    for channel in (1, 2):
+        cooperative.set_channels("c", [channel])
+        cooperative.run_for(10)
+    cooperative.stop_agent("b", second_backup)
+    cooperative.check_promises()
+    assert cooperative.read_statuses() == {"unsatisfiable"}
+
+
+def test_member_that_enrols_again_has_no_result_for_the_epochs_of_its_absence():
+    cooperative = create_pair()
+    cooperative.cluster.add_agent("c")
+    document = create_document("c", [1])
+    document["cells"]["y"] = document["cells"]["x"]
+    document["rules"] = {"r": {"type": "separation", "cells": ["x", "y"], "distance": 1}}
+    cooperative.clients.save_document(document)
+    cooperative.run_for(5)
+    cooperative.stop_agent("c")
+    cooperative.cluster.revoke_member("c")
+    cooperative.run_for(5)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(5)
+    cooperative.cluster.removed_operators.remove("c")
+    cooperative.check_promises()
+    assert [epoch.is_solved for epoch in cooperative.history.epochs[:4]] == [True, False, True, False]
+    assert ("c", 4) not in cooperative.history.results
+
+
+def test_request_without_a_change_does_not_end_the_slice_of_a_slow_attempt():
+    cooperative = create_pair(create_document("c", [1], shared_with="z"))
+    frames = cooperative.hold_messages("a", "b")
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(0.1)
+    cooperative.misreport_presence("c", "z", Presence.ONLINE)
+    cooperative.run_for(2.5)
+    frames.release()
+    cooperative.run_for(0.1)
+    assert cooperative.history.epochs[-1].covered["a"].number == 2
+    assert cooperative.cluster.leader.leader.counters["slice_abandon_count"] == 0

@@ -127,17 +127,21 @@ class CommittedState:
         if not is_new_vote and record.vote_id != header.vote_id and not header.is_rejoining:
             self._start_rejoin()
         if update.epoch > applied:
-            self._apply_epochs(update, is_new_vote)
+            self._apply_epochs(update, is_new_vote, was_reset)
         self._check_revisions(update)
-        if header.is_rejoining and update.refutation is not None and header.covered != record.covered:
-            # The verdict needs no links, and no epoch follows an unsatisfiable one until a document changes.
-            header.covered = record.covered
-            self._history.append(Entry(update.epoch, record.covered.number))
-            self._save_header()
+        if header.is_rejoining and update.refutation is not None:
+            self._record_verdict(update.epoch, record.covered)
         self._prune(update)
         return True
 
-    def _apply_epochs(self, update: Update, is_new_vote: bool) -> None:
+    def _record_verdict(self, epoch: int, covered: Revision) -> None:
+        """An unsatisfiable verdict needs no links, and no epoch follows it until some document changes."""
+        if covered.number and self._history.find_result(epoch) is None:
+            self.header.covered = covered
+            self._history.append(Entry(epoch, covered.number))
+            self._save_header()
+
+    def _apply_epochs(self, update: Update, is_new_vote: bool, was_reset: bool) -> None:
         header, record = self.header, update.record
         applied = header.applied_epoch
         if update.first_epoch > applied + 1:
@@ -150,8 +154,10 @@ class CommittedState:
         if is_new_vote:
             # The leader lists a vote only if its sender had applied every earlier event of its record.
             self._commit_candidate(record.vote_id, record.vote_epoch)
-        elif record.vote_epoch > applied:
-            self._history.append(Entry(applied + 1))  # A vote from the lost disk was listed.
+        elif record.vote_epoch > applied or was_reset:
+            # A vote from the lost disk was listed, or this operator was removed in the meantime.
+            header.covered = header.solved
+            self._history.append(Entry(applied + 1))
         events: list[tuple[int, int, str, Revision | Mail | None]] = []
         events += [(epoch, 0, "", revision) for epoch, revision in record.refuted]
         if not header.is_rejoining:

@@ -380,7 +380,9 @@ class Leader:
             self._finish_decision(tally)
 
     def _finish_decision(self, tally: Tally) -> None:
-        self._abandon_count = self._provisional_count = 0
+        if tally.record.others or self._ledger.refuted or any(vote.vote_id for vote in tally.votes.values()):
+            self._abandon_count = 0  # An epoch that changed nothing is no sign that the timeouts suffice.
+        self._provisional_count = 0
         self._has_new_removal = False
         self._recipients.update(self._roster.followers)
         self._close_tally(tally)
@@ -411,13 +413,17 @@ class Leader:
         deadline = self._get_stall_deadline(tally)
         if self._conflict_at is not None:
             deadline = min(deadline, self._conflict_at + CONFLICT_TIMEOUT_S)
-        is_awaited = self._scheduler.fresh or self._ledger.header.pending_solve not in (
-            None,
-            tally.record.kind,
+        is_awaited = self._ledger.header.pending_solve not in (None, tally.record.kind) or any(
+            self._is_change(operator, self._scheduler.requests[operator])
+            for operator in self._scheduler.fresh
         )
         if is_awaited and not tally.record.attempt.is_cold:
             deadline = min(deadline, tally.opened_at + self._slice_s)
         return deadline
+
+    def _is_change(self, operator: str, request: Request) -> bool:
+        """Any other request only greets a neighbour that has appeared, if only for the open attempt."""
+        return request.is_rejoining or request.revision != self._ledger.get_record(operator).solved
 
     def _expire_attempt(self, tally: Tally, now: float, is_stalled: bool) -> None:
         """Abandon an attempt that is stalled or has used its slice, and defer the likely causes."""

@@ -75,7 +75,7 @@ class Clients:
 
     def _submit_document(self, document: Document, replies: list[int], is_replacement: bool) -> None:
         operator = document.operator
-        if replies or self._files[operator] is not document or operator in self._cluster.removed_operators:
+        if replies or self._files[operator] is not document or operator not in self._cluster.agents:
             return
         driver = self._get_responsive_driver(operator)
         if driver is not None:

@@ -64,6 +64,10 @@ class Cluster:
         driver = self.agents.pop(operator)
         if driver.is_running:
             driver.crash(self.random)
+        self.revoke_member(operator)
+
+    def revoke_member(self, operator: str) -> None:
+        """Remove a member whose agent is stopped. Deleting it from `removed_operators` enrols it again."""
         self.removed_operators.append(operator)
         if self.leader.is_running:
             self.leader.remove_member(operator)

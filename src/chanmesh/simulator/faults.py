@@ -46,6 +46,7 @@ class FaultInjector:
             self.depose_leader: 0.4,
             self.fail_registry_write: 0.3,
             self.lose_registry: 0.15,
+            self.revoke_and_enrol: 0.2,
         }
         self._enabled = [fault for fault, chance in probabilities.items() if random.random() < chance]
         self._enabled = self._enabled or [self.crash_agent]
@@ -111,13 +112,24 @@ class FaultInjector:
         self._call_later(self._random.uniform(1.0, MAX_FAULT_DURATION_S), process.skew_clock, 1.0, 0.0)
 
     def restore_old_disk(self, driver: AgentDriver) -> None:
-        self._replace_disk(driver, self._random.choice(self._agent_backups.get(driver.operator, [{}])[-8:]))
+        backup = self._random.choice(self._agent_backups.get(driver.operator, [{}])[-8:])
+        self._replace_disk(driver, backup, self._draw_duration())
 
     def erase_disk(self, driver: AgentDriver) -> None:
-        self._replace_disk(driver, {})
+        self._replace_disk(driver, {}, self._draw_duration())
 
-    def _replace_disk(self, driver: AgentDriver, rows: dict[str, bytes]) -> None:
+    def revoke_and_enrol(self, driver: AgentDriver) -> None:
+        """A member is revoked, and joins again under its name with its old store or an empty one."""
+        cluster, operator = self._cluster, driver.operator
         downtime_s = self._draw_duration()
+        self._call_later(downtime_s, cluster.removed_operators.remove, operator)
+        if self._random.random() < 0.5:
+            self._replace_disk(driver, {}, downtime_s)
+        else:
+            self._stop_agent(driver, downtime_s)
+        cluster.revoke_member(operator)
+
+    def _replace_disk(self, driver: AgentDriver, rows: dict[str, bytes], downtime_s: float) -> None:
         self._stop_agent(driver, downtime_s)
         driver.store = SimulatedStore(rows)
         self._recorder.history.has_lost_disk = True

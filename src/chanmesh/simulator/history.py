@@ -20,6 +20,8 @@ class Epoch(NamedTuple):
     time: float
     is_solved: bool
     covered: dict[str, SavedRevision]
+    removed: tuple[str, ...]
+    """Members that an unsatisfiable epoch left out. They stay in `covered` until a solved epoch."""
 
 
 class Attempt(NamedTuple):

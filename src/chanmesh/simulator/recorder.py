@@ -11,8 +11,10 @@ from chanmesh.core.leader_status import EpochSummary
 from chanmesh.core.ledger import AttemptRecord, LedgerHeader
 from chanmesh.core.links import derive_literal_key
 from chanmesh.core.participation import get_attempt_tag
+from chanmesh.core.sharing import Sharing
 from chanmesh.core.transaction import format_number
 from chanmesh.errors import EpochUnavailableError
+from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, MemberRecord, Revision, Sync
 from chanmesh.protocol.peer import Declaration, Frame, PeerMessage
@@ -104,6 +106,10 @@ class Recorder(Observer):
                     output.writes.get("header") or driver.store.rows["header"], type=Header
                 )
                 self._attempts[header.lineage, int(name.partition("/")[0])].derivations.append(data)
+                # An author can seal a literal before its own half of the link secret is on the wire.
+                sharing = Sharing(Document(operator, {}), header.secret)
+                for peer in [sender for sender, receiver in self._declarations if receiver == operator]:
+                    self._record_link_keys(operator, peer, sharing.get_declaration(peer))
         for peer, frame in (*output.peer_messages, *output.synced_peer_messages):
             if not isinstance(frame, Frame):
                 continue
@@ -200,9 +206,11 @@ class Recorder(Observer):
         covered = {
             operator: self._revisions[revision]
             for operator, revision in self._covered.items()
-            if revision.number and operator not in removed
+            if revision.number
         }
-        self.history.epochs.append(Epoch(number, header.lineage, self._scheduler.now, is_solved, covered))
+        self.history.epochs.append(
+            Epoch(number, header.lineage, self._scheduler.now, is_solved, covered, removed)
+        )
         numbers = {operator: revision.number for operator, revision in covered.items()}
         self.log(f"epoch {number} is {'solved' if is_solved else 'unsatisfiable'} and covers {numbers}")
         self.on_epoch()

@@ -25,6 +25,8 @@ from chanmesh.workloads.files import Change
 
 _PROGRESS_INTERVAL_S = 0.25
 """Simulated seconds between calls of `on_progress`."""
+_COLLECTION_THRESHOLD = 2_000_000
+"""New objects after which garbage is collected. The survivors are never scanned again."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -203,6 +205,9 @@ class ScenarioRun:
         while scheduler.now < deadline:
             if scheduler.run_until(scheduler.now + _PROGRESS_INTERVAL_S, lambda: not self._waiting_count):
                 return True
+            if not gc.isenabled() and gc.get_count()[0] > _COLLECTION_THRESHOLD:
+                gc.collect()
+                gc.freeze()
             if self._on_progress is not None:
                 self._on_progress(self)
             if cpu_limit_s is not None and process_time() - self._started_cpu_s > cpu_limit_s:
@@ -218,9 +223,9 @@ def simulate_scenario(
     on_progress: Callable[[ScenarioRun], None] | None = None,
 ) -> ScenarioOutcome:
     """Solve from cold, apply `changes`, optionally run a nightly solve, and read every agent."""
-    thresholds = gc.get_threshold()
-    # Full collections of tens of millions of long-lived objects would take most of the time.
-    gc.set_threshold(200_000, 50, 1_000_000)
+    # A collection over all agents' objects takes seconds, which would be charged to whichever agent ran.
+    was_collecting = gc.isenabled()
+    gc.disable()
     try:
         run = ScenarioRun(documents, options or ScenarioOptions(), on_progress)
         is_decided = run.start_agents() and run.solve()
@@ -232,7 +237,9 @@ def simulate_scenario(
             run.read_results()
         return ScenarioOutcome(run.results, list(run.documents.values()), run.build_report())
     finally:
-        gc.set_threshold(*thresholds)
+        gc.unfreeze()
+        if was_collecting:
+            gc.enable()
 
 
 def _summarize_latencies(latencies_s: list[float]) -> dict[str, float | None]:

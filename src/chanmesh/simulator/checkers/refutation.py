@@ -8,6 +8,7 @@ from chanmesh.simulator.oracle import is_satisfiable
 
 def check_refutations(history: History) -> Iterator[str]:
     for epoch in history.epochs:
-        if epoch.is_solved != is_satisfiable(revision.document for revision in epoch.covered.values()):
+        documents = [saved.document for name, saved in epoch.covered.items() if name not in epoch.removed]
+        if epoch.is_solved != is_satisfiable(documents):
             verdict = "solved" if epoch.is_solved else "unsatisfiable"
             yield f"epoch {epoch.number} is {verdict}, but a central solver disagrees"
