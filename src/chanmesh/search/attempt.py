@@ -7,11 +7,13 @@ all have stopped, no constraint or nogood is violated, because its lowest agent 
 """
 
 from collections.abc import Sequence
+from random import Random
 
 import msgspec
 
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.analysis import DeadEnd, Resolvent
+from chanmesh.search.breakout import Breakout
 from chanmesh.search.derivation import Derivation, Premise, compute_nogood_id, format_log_key
 from chanmesh.search.exchange import NogoodExchange, has_exchange_rows
 from chanmesh.search.interface import AttemptContext, Priority, Refutation, SearchOutput
@@ -19,6 +21,7 @@ from chanmesh.search.keyring import Keyring
 from chanmesh.search.messages import Backtrack, Eviction, Nogood, SearchItem, Subscribe, Truths
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.outbox import Outbox
+from chanmesh.search.phases import PhaseSchedule
 from chanmesh.search.priority import TOP_RANK, UNKNOWN_PRIORITY, compute_rank, compute_tie_break
 from chanmesh.search.problem import Arc, Cell, LocalProblem, Peer
 from chanmesh.search.repair import Repair
@@ -45,6 +48,7 @@ class AttemptSearch:
         context: AttemptContext,
         options: SearchOptions,
         counters: dict[str, int],
+        seed: int,
     ) -> None:
         self._operator = operator
         self._problem = problem
@@ -52,6 +56,12 @@ class AttemptSearch:
         self._options = options
         self._counters = counters
         self._weight = weight
+        self._seed = seed
+        self._schedule = PhaseSchedule(options, weight)
+        self._phase = 0
+        self._breakout: Breakout | None = None
+        self._truths_due_at = 0.0
+        self._has_unsent_truths = False
         self._outbox = Outbox()
         self._keyring = Keyring(operator, problem, context.tag)
         self._exchange: NogoodExchange | None = None
@@ -71,8 +81,8 @@ class AttemptSearch:
         if _PROGRESS_KEY in context.saved:
             progress = msgspec.msgpack.decode(context.saved[_PROGRESS_KEY], type=_Progress)
         self._dead_end_count = progress.dead_end_count
-        self.priority: Priority = (self._compute_level(), weight)
-        self._rank = compute_rank(self.priority, compute_tie_break(operator))
+        self._level = self._compute_level()
+        self._rank = compute_rank((self._level, weight), compute_tie_break(operator))
         self._has_told_neighbours = not (context.preferred or context.saved)
         """All values are new, so the core sends them, with the priority, to every neighbour."""
         problem.reset_values(progress.values or self._preferred)
@@ -80,6 +90,10 @@ class AttemptSearch:
             self._learn_priority(name, ())
         if has_exchange_rows(context.saved):
             self._get_exchange()
+
+    @property
+    def priority(self) -> Priority:
+        return (self._level, self._weight, self._phase)
 
     def close(self) -> None:
         for peer in self._known_peers:
@@ -131,7 +145,13 @@ class AttemptSearch:
     def receive(self, name: str, priority: Priority, items: Sequence[SearchItem]) -> None:
         if name == self._operator:
             raise PeerProtocolError(f"the sender of a frame is {name}, the receiver itself")
-        peer = self._learn_priority(name, priority)
+        if len(priority) != 3:
+            raise PeerProtocolError(f"priority is {priority}; expected (level, weight, phase)")
+        peer = self._learn_priority(name, priority[:2])
+        if priority[2] > self._phase:
+            self._schedule.adopt_phase(priority[2])
+        elif priority[2] < self._phase and items:
+            self._outbox.tell_priority(peer)
         for item in items:
             if isinstance(item, Truths):
                 self._get_exchange().receive_truths(peer, item)
@@ -153,9 +173,70 @@ class AttemptSearch:
     def step(self, now: float) -> SearchOutput:
         self.has_moved = False
         if not self._is_refuted:
-            self._decide(now)
+            self._schedule.advance_phase(now)
+            if self._schedule.phase != self._phase:
+                self._enter_phase()
+            if self._breakout is not None:
+                self._run_breakout(self._breakout, now)
+            else:
+                self._run_backtracking(now)
         self._is_first_step = False
-        while self._compute_level() > self.priority[0] and not self._is_refuted:
+        output = self._outbox.take_output()
+        if output.writes or (self.has_moved and self._weight >= _DURABLE_VALUES_WEIGHT):
+            output.writes[_PROGRESS_KEY] = msgspec.msgpack.encode(
+                _Progress(self._dead_end_count, self._problem.get_channels())
+            )
+        return output
+
+    def _enter_phase(self) -> None:
+        problem = self._problem
+        self._phase = self._schedule.phase
+        self._reset_told()
+        self._dead_ends = []
+        self._breakout = None
+        # An agent that has no values yet keeps solving its own rules.
+        if self._schedule.is_breakout and all(cell.value for cell in problem.cells.values()):
+            self._counters["breakout_phase_count"] += 1
+            random = Random(f"{self._seed}/{self._operator}/{self._phase}")
+            self._breakout = Breakout(problem, self._schedule.weighting, self._list_exclusions(), random)
+
+    def _list_exclusions(self) -> dict[Cell, int]:
+        """Return the channels that nogoods exclude whatever the other agents do."""
+        if self._exchange is None:
+            return {}
+        store = self._exchange.store
+        store.refresh(self._rank, self._problem.compute_state())
+        nogoods = [stored for stored in store.live if stored.is_binding and stored.rank == TOP_RANK]
+        restrictions = Restrictions(self._get_layout(), nogoods, TOP_RANK, set())
+        return {cell: restrictions.get_cell(cell).blocked for cell in self._problem.cells.values()}
+
+    def _run_breakout(self, breakout: Breakout, now: float) -> None:
+        problem = self._problem
+        if now >= breakout.next_tick_at and (problem.violated_arcs or problem.unchecked_cells):
+            move_count = breakout.run_tick(now)
+            self._counters["move_count"] += move_count
+            self.has_moved = move_count > 0
+        changed, problem.changed_arcs = problem.changed_arcs, {}
+        for arc in changed:
+            if arc.peer.rank != TOP_RANK:
+                self._outbox.tell_priority(arc.peer)
+        wake_at = self._schedule.ends_at
+        if problem.violated_arcs or problem.unchecked_cells:
+            wake_at = min(wake_at, breakout.next_tick_at)
+        # Nobody acts on truths until the phase ends, so they only need to be recent by then.
+        if self._exchange is not None:
+            self._has_unsent_truths |= self.has_moved
+            if now >= self._truths_due_at:
+                self._has_unsent_truths, self._truths_due_at = False, now + (self._schedule.ends_at - now) / 2
+                self._exchange.send_subscriptions(problem.compute_state())
+            elif self._has_unsent_truths:
+                wake_at = min(wake_at, self._truths_due_at)
+        self._outbox.output.wake_at = wake_at
+
+    def _run_backtracking(self, now: float) -> None:
+        self._decide(now)
+        self._is_first_step = False
+        while self._compute_level() > self._level and not self._is_refuted:
             self._promote()
             self._decide(now)
         if self._exchange is not None:
@@ -166,20 +247,18 @@ class AttemptSearch:
                 self._exchange.evict_nogoods(self._options.max_dormant_nogoods)
                 self._exchange.send_subscriptions(state)
         self._examine_arcs()
-        output = self._outbox.take_output()
-        if output.writes or (self.has_moved and self._weight >= _DURABLE_VALUES_WEIGHT):
-            output.writes[_PROGRESS_KEY] = msgspec.msgpack.encode(
-                _Progress(self._dead_end_count, self._problem.get_channels())
-            )
-        return output
 
     def _promote(self) -> None:
         self._counters["promotion_count"] += 1
-        self.priority = (self._compute_level(), self._weight)
-        self._rank = compute_rank(self.priority, compute_tie_break(self._operator))
+        self._level = self._compute_level()
+        self._rank = compute_rank((self._level, self._weight), compute_tie_break(self._operator))
+        self._get_exchange().forget_sent()
+        self._reset_told()
+
+    def _reset_told(self) -> None:
+        """The priority or the phase changed, so the other end of each violated arc must hear of it."""
         self._outbox.told.clear()
         self._has_told_neighbours = False
-        self._get_exchange().forget_sent()
         self._problem.changed_arcs.update(self._problem.violated_arcs)
 
     def _examine_arcs(self) -> None:
@@ -284,6 +363,7 @@ class AttemptSearch:
             if value != cell.value:
                 self.has_moved = True
                 self._counters["move_count"] += 1
+                self._schedule.record_move(len(cell.arcs))
                 self._problem.assign_value(cell, value)
 
     def _backtrack(self, dead_end: DeadEnd, restrictions: Restrictions) -> None:

@@ -11,6 +11,7 @@ from chanmesh.search.priority import compute_weight
 from chanmesh.search.problem import LocalProblem
 
 _COUNTER_NAMES = (
+    "breakout_phase_count",
     "dead_end_count",
     "deferred_nogood_count",
     "evicted_nogood_count",
@@ -37,7 +38,7 @@ class SearchEngine:
 
     @property
     def priority(self) -> Priority:
-        return (0, self._weight) if self._attempt is None else self._attempt.priority
+        return (0, self._weight, 0) if self._attempt is None else self._attempt.priority
 
     @property
     def is_consistent(self) -> bool:
@@ -65,7 +66,7 @@ class SearchEngine:
     def begin_attempt(self, context: AttemptContext, now: float) -> None:
         self.end_attempt()
         self._attempt = AttemptSearch(
-            self._operator, self._problem, self._weight, context, self._options, self.counters
+            self._operator, self._problem, self._weight, context, self._options, self.counters, self._seed
         )
 
     def end_attempt(self) -> None:
@@ -85,6 +86,7 @@ class SearchEngine:
         if self._attempt is None:
             return SearchOutput()
         output = self._attempt.step(now)
-        if (self._attempt.has_moved or self.values is None) and not self._problem.unchecked_cells:
-            self.values = self._problem.get_channels()
+        if self._attempt.has_moved or self.values is None:
+            channels = self._problem.get_channels()
+            self.values = channels if len(channels) == len(self._problem.cells) else None
         return output
