@@ -1,7 +1,7 @@
 """Failures that `chanmesh chaos` found on real processes, reproduced deterministically."""
 
 from chanmesh.model.parsing import apply_patch, parse_document
-from chanmesh.protocol.control import Presence
+from chanmesh.protocol.control import Presence, Progress, Vote
 from chanmesh.simulator.scenario import ScenarioOptions, ScenarioRun
 from chanmesh.workloads.generate import generate_scenario
 
@@ -61,3 +61,34 @@ def test_change_that_was_blocked_by_stale_presence_is_retried_soon():
     del run.cluster.agents["b"].deliver
     driver.agent.set_presence("b", Presence.ONLINE)
     assert scheduler.run_until(scheduler.now + 10, lambda: run.get_epoch() == 2)
+
+
+def test_easy_change_does_not_wait_for_a_hard_one_in_the_same_attempt():
+    documents = [parse_document({"operator": name, "cells": {"x": {"channels": [1]}}}) for name in "abcd"]
+    run = solve_scenario(documents)
+    agents, scheduler = run.cluster.agents, run.scheduler
+    leader = run.cluster.leader.leader
+
+    def report_search():
+        """`a` searches without end: its votes are withheld, and it reports progress."""
+        if attempt := leader.get_status(scheduler.now).attempt:
+            tally = leader._tally
+            if "a" in tally.record.requests:
+                leader.receive("a", Progress(attempt.number, "a"))
+                run.cluster.leader.request_step()
+        scheduler.call_later(0.5, report_search)
+
+    receive = leader.receive
+    leader.receive = lambda name, message: (name, type(message)) != ("a", Vote) and receive(name, message)
+    leader._is_held = True
+    for name in "abcd":
+        agents[name].save_document(
+            apply_patch(agents[name].agent.document, {"cells": {"x": {"channels": [2]}}})
+        )
+    scheduler.run_until(scheduler.now + 1)
+    leader._is_held = False
+    run.cluster.leader.request_step()
+    report_search()
+    assert scheduler.run_until(scheduler.now + 10, lambda: run.get_epoch() == 2)
+    status = leader.get_status(scheduler.now)
+    assert (status.history[-1].initiator_count, status.deferred_count) == (3, 1)

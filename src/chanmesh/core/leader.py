@@ -354,6 +354,8 @@ class Leader:
         if self._tally is not None and now >= self._get_deadline():
             is_stalled = self._conflict_at is not None or now >= self._get_stall_deadline(self._tally)
             self._expire_attempt(self._tally, now, is_stalled)
+        if self._tally is not None and self._is_split_due(self._tally, now):
+            self._expire_attempt(self._tally, now, is_stalled=False)
         if self._tally is None and not self._is_held and self._requests_due_at is None:
             self._open_attempt(now)
             if self._tally is not None and not self._tally.missing:
@@ -420,6 +422,18 @@ class Leader:
         if is_awaited and not tally.record.attempt.is_cold:
             deadline = min(deadline, tally.opened_at + self._slice_s)
         return deadline
+
+    def _is_split_due(self, tally: Tally, now: float) -> bool:
+        """Whether most changes of a long attempt only wait for the search of the others.
+
+        Progress reports keep such an attempt stepping, so this needs no timer.
+        """
+        elapsed_s, requests = now - tally.opened_at, tally.record.requests
+        if elapsed_s < 2 * self._slice_s or tally.record.kind != "change" or self._ledger.refuted:
+            return False
+        is_deferred = not self._scheduler.deferred.keys().isdisjoint(requests)
+        slow_count = len(tally.find_slow_initiators(tally.opened_at + elapsed_s / 3))
+        return not is_deferred and 0 < 2 * slow_count <= len(requests)
 
     def _is_change(self, operator: str, request: Request) -> bool:
         """Any other request only greets a neighbour that has appeared, if only for the open attempt."""
