@@ -1,6 +1,6 @@
 """Coordinator and etcd faults under a change stream: `python -m benchmarks.failover`.
 
-Three replicas on three etcd members, real agents, the reference WAN and ten changes a second. For each
+Three replicas on three etcd members, real agents, the reference WAN and `--rate` changes a second. For each
 fault, `resumed_s` is the time until a change that was submitted after the fault is covered by an epoch.
 """
 
@@ -13,11 +13,12 @@ from pathlib import Path
 import click
 import uvloop
 
-from benchmarks.session import open_local_session
+from benchmarks.session import CHANGE_RATE, open_local_session
 from chanmesh.coordinator.registry.etcd_gateway import EtcdGateway
 from chanmesh.launcher.layout import ClusterOptions
 from chanmesh.launcher.local import LocalCluster
 from chanmesh.net.conditions import NetworkConditions
+from chanmesh.workloads.files import Change
 
 FAULTS = (
     "none",
@@ -30,7 +31,7 @@ FAULTS = (
     "pause-etcd",
 )
 FAULT_DELAY_S = 2.0
-CHANGE_COUNT = 100
+STREAM_S = 10
 
 
 async def find_etcd_leader(cluster: LocalCluster) -> str:
@@ -71,15 +72,19 @@ async def inject_fault(cluster: LocalCluster, fault: str, leader: str) -> str | 
     return name
 
 
-async def measure_faults(operator_count: int, seed: int, faults: tuple[str, ...]) -> None:
+async def measure_faults(operator_count: int, seed: int, faults: tuple[str, ...], rate: float) -> None:
     options = ClusterOptions(coordinator_count=3, conditions=NetworkConditions(100, 20, 1, 1))
     async with open_local_session("medium", operator_count, seed, options, 1800) as local:
         session, cluster = local.session, local.cluster
         await cluster.driver.solve("cold")
         for fault in faults:
+            changes = [
+                Change(change.at_s * CHANGE_RATE / rate, change.operator, change.patch)
+                for change in session.generate_changes(round(STREAM_S * rate))
+            ]
             leader = await cluster.driver.find_leader()
             started_at = time.monotonic()
-            stream = asyncio.create_task(session.apply_changes(session.generate_changes(CHANGE_COUNT)))
+            stream = asyncio.create_task(session.apply_changes(changes))
             await asyncio.sleep(FAULT_DELAY_S)
             fault_at_s = time.monotonic() - started_at
             name = await inject_fault(cluster, fault, leader)
@@ -100,8 +105,9 @@ async def measure_faults(operator_count: int, seed: int, faults: tuple[str, ...]
 @click.argument("faults", nargs=-1, type=click.Choice(FAULTS))
 @click.option("--operators", "operator_count", default=20_000, show_default=True)
 @click.option("--seed", default=1, show_default=True)
-def main(faults: tuple[str, ...], operator_count: int, seed: int) -> None:
-    uvloop.run(measure_faults(operator_count, seed, faults or FAULTS))
+@click.option("--rate", default=CHANGE_RATE, show_default=True, help="Changes a second.")
+def main(faults: tuple[str, ...], operator_count: int, seed: int, rate: float) -> None:
+    uvloop.run(measure_faults(operator_count, seed, faults or FAULTS, rate))
 
 
 if __name__ == "__main__":
