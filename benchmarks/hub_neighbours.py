@@ -78,7 +78,7 @@ class Neighbour(Host):
         self.unsent_probes = []
         self.sent_probes = deque()
         self._declarations = {}
-        self._priority = (int(int(self.name[1:]) % OUTRANKING_PERIOD == 0) * 100, 2)
+        self._priority = (int(int(self.name[1:]) % OUTRANKING_PERIOD == 0) * 100, 2, 0)
         self._nogoods = {}
         self._pace_timer = None
 
