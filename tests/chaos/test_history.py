@@ -174,6 +174,13 @@ def test_refutation_with_an_unobserved_revision_is_undecided_or_false(history):
     assert_violation(history, "P3", "epoch 3")
 
 
+def test_refutation_is_confirmed_if_every_possible_revision_is_unsatisfiable(history):
+    history["retry"].body = history["lost_reply"].body = {"cells": {"y": {"channels": [3]}}}
+    history["initial_a"].document["cells"]["x"]["channels"] = [1]
+    events = [history[name] for name in ("initial_a", "initial_b", "retry", "contradiction", "b3")]
+    assert check_history(events).counts["confirmed_refutation_count"] == 1
+
+
 def test_check_command_sets_the_exit_code(history, tmp_path):
     path = tmp_path / "history.jsonl"
 

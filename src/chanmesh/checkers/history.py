@@ -187,9 +187,13 @@ class _Checker:
             if len(log.versions) == 1 or log.versions[1].invoked_at > decided_by:
                 unchanged.append(log.versions[0].document)
             else:
-                reports = self._by_operator[operator]
-                if self._has_lost_both(operator, -math.inf, math.inf):
-                    reports = {epoch: reports[epoch]} if epoch in reports else {}
+                reports = {
+                    number: report
+                    for number, report in self._by_operator[operator].items()
+                    if number == epoch
+                    or (number < epoch and not self._has_lost_both(operator, report.written_at, decided_by))
+                    or (number > epoch and not self._has_lost_both(operator, -math.inf, report.completed_at))
+                }
                 changed.append(list_possible_documents(log, reports, epoch, decided_by))
         outcome = check_refutation(changed, unchanged, self._solver_timeout_s)
         self.counts[f"{outcome}_refutation_count"] += 1

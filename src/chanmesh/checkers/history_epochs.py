@@ -63,18 +63,19 @@ def check_refutation(
 ) -> Literal["confirmed", "false", "undecided"]:
     """Decide an unsatisfiable epoch. `changed` has the possible documents of each operator that wrote.
 
-    The verdict is confirmed if the documents that are known for certain have no solution. The changed ones
-    are tried alone first, because they are few. It is false if one solution satisfies all possible documents.
+    The verdict is confirmed if what all possible documents have in common has no solution. The changed
+    operators are tried alone first, because they are few. It is false if one solution satisfies all
+    possible documents.
     """
-    certain = [documents[0] for documents in changed if len(documents) == 1]
-    uncertain = [_conjoin_documents(documents) for documents in changed if len(documents) > 1]
-    if certain and unchanged and _solve_documents(certain, timeout_s) == "unsatisfiable":
+    common = [_intersect_documents(documents) for documents in changed if documents]
+    if common and unchanged and _solve_documents(common, timeout_s) == "unsatisfiable":
         return "confirmed"
-    status = _solve_documents([*certain, *unchanged], timeout_s)
+    status = _solve_documents([*common, *unchanged], timeout_s)
     if status == "unsatisfiable":
         return "confirmed"
-    if status == "solved" and uncertain:
-        status = _solve_documents([*certain, *unchanged, *uncertain], timeout_s)
+    if status == "solved" and any(len(documents) > 1 for documents in changed):
+        conjunctions = [_conjoin_documents(documents) for documents in changed if documents]
+        status = _solve_documents([*conjunctions, *unchanged], timeout_s)
     return "false" if status == "solved" else "undecided"
 
 
@@ -87,6 +88,28 @@ def _solve_documents(documents: Sequence[JsonObject], timeout_s: float) -> str:
     return solve_with_cadical(
         problem, None if len(problem.cells) <= MAX_INLINE_CELL_COUNT else timeout_s
     ).status
+
+
+def _intersect_documents(documents: Sequence[JsonObject]) -> JsonObject:
+    """Return a document that every solution of any of `documents` satisfies."""
+    first, *others = documents
+    if not others:
+        return first
+    common: JsonObject = {"operator": first["operator"], "cells": {}}
+    for name in first["cells"]:
+        if all(name in other["cells"] for other in others):
+            cells = [document["cells"][name] for document in documents]
+            common["cells"][name] = {
+                "channels": sorted({channel for cell in cells for channel in cell["channels"]}),
+                "shared_with": list(set.intersection(*(set(cell.get("shared_with", ())) for cell in cells))),
+            }
+    for section in ("rules", "constraints"):
+        common[section] = {
+            name: entry
+            for name, entry in first.get(section, {}).items()
+            if all(other.get(section, {}).get(name) == entry for other in others)
+        }
+    return common
 
 
 def _conjoin_documents(documents: Sequence[JsonObject]) -> JsonObject:
