@@ -12,6 +12,7 @@ from chanmesh.search.interface import Priority
 
 UNKNOWN_PRIORITY = (0, 0)
 _FIELD_LIMIT = 2**32
+_DEAD_END_WEIGHT = 8
 TOP_RANK = 2**128
 """The rank of an offline peer, and of a restriction that depends on no other agent."""
 
@@ -25,6 +26,14 @@ def compute_rank(priority: Priority, tie_break: int) -> int:
     if len(priority) != 2 or not (0 <= priority[0] < _FIELD_LIMIT and 0 <= priority[1] < _FIELD_LIMIT):
         raise PeerProtocolError(f"priority is {priority}; expected two integers below {_FIELD_LIMIT}")
     return priority[0] << 96 | priority[1] << 64 | tie_break
+
+
+def compute_level(weight: int, dead_end_count: int, max_level: int) -> int:
+    """A dead end counts as a few constraints, so that a small agent needs hundreds to outrank a hub.
+
+    A hub that has to yield moves widely shared cells, which can retune the whole network.
+    """
+    return min((weight + _DEAD_END_WEIGHT * dead_end_count).bit_length(), max_level)
 
 
 def compute_weight(document: Document) -> int:
