@@ -93,6 +93,8 @@ class History:
     probes: list[Probe] = field(default_factory=list)
     unexplained_stall_count: int = 0
     """Attempts that the leader retried for silence, although nothing was lost and nobody left."""
+    unexplained_recovery_count: int = 0
+    """Agents and registries that found their state behind, although no disk was replaced."""
     has_lost_disk: bool = False
     is_forked: bool = False
     """The registry lost state and resumed before any member that knew better reached it.

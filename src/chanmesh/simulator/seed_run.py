@@ -86,6 +86,10 @@ class SeedRun:
             self._settle()
         for driver in self.cluster.agents.values():
             self.recorder.read_past_epochs(driver)
+        counters = self.collect_counters()
+        if not (self.history.has_lost_disk or counters["fault.lose_registry_count"]):
+            rejoin_count = 0 if counters["fault.revoke_and_enrol_count"] else counters["agent.rejoin_count"]
+            self.history.unexplained_recovery_count = rejoin_count + counters["leader.lineage_count"]
 
     def collect_counters(self) -> Counter[str]:
         counters = Counter({f"fault.{name}": count for name, count in self.cluster.counters.items()})

@@ -6,6 +6,9 @@ from chanmesh.simulator.history import History
 
 
 def check_durability(history: History) -> Iterator[str]:
+    if history.unexplained_recovery_count:
+        # Recovery restores a valid solution, so it would hide a vote that was sent before it was durable.
+        yield f"{history.unexplained_recovery_count} stores were found to be behind without a lost disk"
     for restart in history.restarts:
         if restart.found != restart.acknowledged and restart.found not in restart.later:
             yield (
