@@ -29,7 +29,7 @@ from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Separation
 
 HUB_CELL_COUNT = 50
-API_PROBE_INTERVAL_S = 0.05
+API_PROBE_INTERVAL_S = 0.025
 METRICS_INTERVAL_S = 5.0
 JOIN_DELAY_S = 6.0
 """Time for every neighbour to join the attempt before the first stage."""
@@ -86,7 +86,7 @@ async def measure_restart(cluster: HubCluster) -> Report:
     ready_s = time.monotonic() - started_at
     epoch = (await cluster.driver.get_cooperative_client().request_solve("cold")).after_epoch
     while not (metrics := await cluster.read_hub_metrics()).get("vote_total"):
-        await asyncio.sleep(0.25)
+        await asyncio.sleep(0.5)
     vote_s = time.monotonic() - started_at
     await cluster.driver.get_agent_client(HUB).wait_for_assignment(after=epoch)
     return {
@@ -100,11 +100,11 @@ async def measure_restart(cluster: HubCluster) -> Report:
 
 
 async def observe_stage(cluster: HubCluster, stage: Stage) -> Report:
-    """Read the hub's latest assignment open loop, and sample its metrics."""
+    """Read open loop, in turn the latest epoch, which needs the registry, and an epoch by number."""
     client = cluster.driver.get_agent_client(HUB)
 
-    async def time_read(due_at: float) -> float:
-        await client.get_assignment()
+    async def time_read(due_at: float, epoch: int | None) -> float:
+        await client.get_assignment(epoch=epoch)
         return time.monotonic() - due_at
 
     async def sample_metrics() -> list[tuple[float, dict[str, float]]]:
@@ -119,7 +119,7 @@ async def observe_stage(cluster: HubCluster, stage: Stage) -> Report:
     sampling, reads, due_at = asyncio.create_task(sample_metrics()), [], time.monotonic()
     while (due_at := due_at + API_PROBE_INTERVAL_S) < stage.ends_at:
         await asyncio.sleep(max(due_at - time.monotonic(), 0))
-        reads.append(asyncio.create_task(time_read(due_at)))
+        reads.append(asyncio.create_task(time_read(due_at, 1 if len(reads) % 2 else None)))
     latencies_s, samples = await asyncio.gather(*reads), await sampling
     (first_at, first), (last_at, last) = samples[0], samples[-1]
 
@@ -131,7 +131,8 @@ async def observe_stage(cluster: HubCluster, stage: Stage) -> Report:
         "sent_frame_rate": round(compute_rate("message_total")),
         "move_rate": round(compute_rate("move_total"), 1),
         "cpu_fraction": round(compute_rate("process_cpu_seconds_total"), 2),
-        "api_latency_s": summarize_distribution(latencies_s),
+        "latest_read_latency_s": summarize_distribution(latencies_s[::2]),
+        "numbered_read_latency_s": summarize_distribution(latencies_s[1::2]),
         "max_inbox_messages": max(metrics["inbox_messages"] for _, metrics in samples),
         "max_rss_mib": round(max(metrics["process_resident_memory_bytes"] for _, metrics in samples) / 2**20),
         "connection_count": last["peer_connections"],
