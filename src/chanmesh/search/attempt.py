@@ -12,17 +12,23 @@ from random import Random
 import msgspec
 
 from chanmesh.errors import PeerProtocolError
-from chanmesh.search.analysis import DeadEnd, Resolvent
+from chanmesh.search.analysis import DeadEnd
 from chanmesh.search.breakout import Breakout
-from chanmesh.search.derivation import Derivation, Premise, compute_nogood_id, format_log_key
+from chanmesh.search.deriver import Deriver
 from chanmesh.search.exchange import NogoodExchange, has_exchange_rows
-from chanmesh.search.interface import AttemptContext, Priority, Refutation, SearchOutput
+from chanmesh.search.interface import AttemptContext, Priority, SearchOutput
 from chanmesh.search.keyring import Keyring
-from chanmesh.search.messages import Backtrack, Eviction, Nogood, SearchItem, Subscribe, Truths
+from chanmesh.search.messages import Backtrack, Eviction, SearchItem, Subscribe, Truths
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.outbox import Outbox
 from chanmesh.search.phases import PhaseSchedule
-from chanmesh.search.priority import TOP_RANK, UNKNOWN_PRIORITY, compute_rank, compute_tie_break
+from chanmesh.search.priority import (
+    TOP_RANK,
+    UNKNOWN_PRIORITY,
+    compute_level,
+    compute_rank,
+    compute_tie_break,
+)
 from chanmesh.search.problem import Arc, Cell, LocalProblem, Peer
 from chanmesh.search.repair import Repair
 from chanmesh.search.restrictions import Layout, Reason, Restrictions
@@ -65,6 +71,7 @@ class AttemptSearch:
         self._outbox = Outbox()
         self._keyring = Keyring(operator, problem, context.tag)
         self._exchange: NogoodExchange | None = None
+        self._deriver: Deriver | None = None
         self._layout: Layout | None = None
         self._solver: LocalSolver | None = None
         self._known_peers: dict[Peer, None] = {}
@@ -112,11 +119,33 @@ class AttemptSearch:
                 self._counters,
                 self._learn_priority,
                 self._context.saved,
+                self._seed,
             )
         return self._exchange
 
+    def _get_solver(self) -> LocalSolver:
+        if self._solver is None:
+            self._counters["solver_count"] += 1
+            self._solver = LocalSolver(self._problem, self._get_layout())
+        return self._solver
+
+    def _get_deriver(self) -> Deriver:
+        if self._deriver is None:
+            self._deriver = Deriver(
+                self._operator,
+                self._context,
+                self._options,
+                self._counters,
+                self._keyring,
+                self._outbox,
+                self._get_exchange(),
+                self._get_layout(),
+                self._get_solver,
+            )
+        return self._deriver
+
     def _compute_level(self) -> int:
-        return min(self._dead_end_count.bit_length(), self._options.max_level)
+        return compute_level(self._weight, self._dead_end_count, self._options.max_level)
 
     def _learn_priority(self, name: str, priority: Priority) -> Peer:
         """Record a lower bound of an operator's priority. An empty `priority` says nothing."""
@@ -243,8 +272,10 @@ class AttemptSearch:
             state = self._problem.compute_state()
             self._exchange.store.refresh(self._rank, state)
             if not self._is_refuted:
+                if self._options.has_clique_elimination:
+                    self._get_deriver().eliminate_cliques(now)
                 self._exchange.forward_nogoods(state)
-                self._exchange.evict_nogoods(self._options.max_dormant_nogoods)
+                self._exchange.evict_nogoods(self._options.max_unpinned_nogoods)
                 self._exchange.send_subscriptions(state)
         self._examine_arcs()
 
@@ -347,11 +378,8 @@ class AttemptSearch:
             for cell in optional_cells:
                 repair.repair_cells((cell,))
             return repair.values
-        if self._solver is None:
-            self._counters["solver_count"] += 1
-            self._solver = LocalSolver(self._problem, self._get_layout())
         self._counters["solver_call_count"] += 1
-        outcome = self._solver.solve(restrictions, repair.values)
+        outcome = self._get_solver().solve(restrictions, repair.values)
         if isinstance(outcome, dict):
             repair.improve_model(outcome)
             return repair.values
@@ -368,38 +396,14 @@ class AttemptSearch:
 
     def _backtrack(self, dead_end: DeadEnd, restrictions: Restrictions) -> None:
         """Derive and send the nogood of `dead_end`, unless the attempt or a link is not confirmed yet."""
-        context, options = self._context, self._options
+        context = self._context
         peers = dict.fromkeys(arc.peer for arc in dead_end.arcs if arc.peer.rank != TOP_RANK)
         # A list, because each callback that returns false starts its exchange.
         if not all([context.may_derive(), *(context.is_current(peer.name) for peer in peers)]):
             self._counters["unconfirmed_dead_end_count"] += 1
             return
-        term_width = options.term_width if self._dead_end_count >= options.wide_term_threshold else 1
-        resolvent = Resolvent(dead_end, restrictions, self._keyring, context, options, term_width)
-        exchange, target, terms = self._get_exchange(), resolvent.target, tuple(resolvent.terms)
-        for stored in dead_end.premises:
-            exchange.store.mark_used(stored)
-        dead_end.target = target
         self._dead_ends.append(dead_end)
-        if target is not None and not exchange.mark_sent(target, compute_nogood_id(b"", "", terms, ())):
-            return
-        self._dead_end_count += 1
-        self._counters["dead_end_count"] += len(self._dead_ends) == 1
-        self._counters["nogood_count"] += 1
-        if context.is_provisional:
-            resolvent.provisional.add(self._operator)
-        premises = tuple(Premise(stored.nogood.id, stored.nogood.author) for stored in dead_end.premises)
-        nogood = Nogood(
-            compute_nogood_id(context.tag, self._operator, terms, premises),
-            self._operator,
-            terms,
-            tuple(sorted(resolvent.offline)),
-            tuple(sorted(resolvent.provisional)),
-        )
-        derivation = Derivation(nogood, premises, tuple(peer.name for peer in resolvent.linked_peers))
-        self._outbox.output.writes[format_log_key(nogood.id)] = msgspec.msgpack.encode(derivation)
-        if target is None:
-            self._is_refuted = True
-            self._outbox.output.refutation = Refutation(nogood.id, nogood.offline, nogood.provisional)
-        else:
-            exchange.send_nogood(target, nogood, resolvent.owners, resolvent.false_literals.__contains__)
+        if self._get_deriver().derive_nogoods(dead_end, self._rank, self._dead_end_count):
+            self._dead_end_count += 1
+            self._counters["dead_end_count"] += len(self._dead_ends) == 1
+            self._is_refuted = dead_end.target is None

@@ -12,6 +12,8 @@ from chanmesh.search.problem import LocalProblem
 
 _COUNTER_NAMES = (
     "breakout_phase_count",
+    "clique_nogood_count",
+    "composed_nogood_count",
     "dead_end_count",
     "deferred_nogood_count",
     "evicted_nogood_count",

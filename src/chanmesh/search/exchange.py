@@ -29,13 +29,22 @@ from chanmesh.search.subscriptions import Publisher, Subscriber
 
 _NOGOOD_PREFIX = "nogood/"
 _CONTACT_PREFIX = "contact/"
-_RESTART_KEY = "restart"
 _MAX_UNOPENED_COUNT = 10_000
 _MAX_SENT_COUNT = 4_096
 
 
 def has_exchange_rows(saved: Mapping[str, bytes]) -> bool:
     return any(key.startswith(_CONTACT_PREFIX) for key in saved)
+
+
+def _add_key(keys: set[bytes], key: bytes) -> bool:
+    """Return whether `key` is new to the bounded set `keys`."""
+    if key in keys:
+        return False
+    if len(keys) >= _MAX_SENT_COUNT:
+        keys.clear()
+    keys.add(key)
+    return True
 
 
 class NogoodExchange:
@@ -48,6 +57,7 @@ class NogoodExchange:
         counters: dict[str, int],
         learn_priority: Callable[[str, Priority], Peer],
         saved: Mapping[str, bytes],
+        seed: int,
     ) -> None:
         """`learn_priority` records a lower bound of an operator's priority, and returns its `Peer`."""
         self._operator = operator
@@ -56,18 +66,17 @@ class NogoodExchange:
         self._outbox = outbox
         self._counters = counters
         self._learn_priority = learn_priority
-        restart_count = 0
-        if has_exchange_rows(saved):
-            restart_count = int(saved.get(_RESTART_KEY, b"0")) + 1
-            outbox.output.writes[_RESTART_KEY] = b"%d" % restart_count
-        self._subscriber = Subscriber(restart_count)
+        self._subscriber = Subscriber(seed)
         self._publisher = Publisher(keyring)
         self.store = NogoodStore(self._subscriber.follow_literal)
         self._contacts: dict[Peer, None] = {}
         """The agents that sent a nogood or subscribed. They are told of a restart and of an eviction."""
         self._unopened: dict[bytes, Backtrack] = {}
         """Nogoods with a literal of a link that has not arrived yet."""
-        self._sent: dict[Peer, set[object]] = {}
+        self._pinned_count = 0
+        """The nogoods that the last eviction had to keep."""
+        self._sent: dict[Peer, set[bytes]] = {}
+        self._forwarded: dict[Peer, set[bytes]] = {}
         for key, row in sorted(saved.items()):
             if key.startswith(_NOGOOD_PREFIX):
                 self._store_nogood(msgspec.msgpack.decode(row, type=Backtrack), None)
@@ -155,21 +164,16 @@ class NogoodExchange:
         self._subscriber.replace_list(owner, self.store.literals.get(owner, {}).values())
 
     def forget_sent(self, peer: Peer | None = None) -> None:
-        """Reset deduplication for `peer`, or for all."""
+        """Reset deduplication for `peer`, or after a promotion that of all forwarded nogoods."""
         if peer is None:
-            self._sent.clear()
+            self._forwarded.clear()
         else:
+            self._forwarded.pop(peer, None)
             self._sent.pop(peer, None)
 
-    def mark_sent(self, target: Peer, key: object) -> bool:
-        """Return False if the nogood that `key` identifies was already sent to `target`."""
-        sent = self._sent.setdefault(target, set())
-        if key in sent:
-            return False
-        if len(sent) >= _MAX_SENT_COUNT:
-            sent.clear()
-        sent.add(key)
-        return True
+    def mark_sent(self, target: Peer, digest: bytes) -> bool:
+        """Return False if this agent already derived the terms with `digest` for `target`."""
+        return _add_key(self._sent.setdefault(target, set()), digest)
 
     def send_nogood(
         self, target: Peer, nogood: Nogood, owners: Iterable[Peer], is_false: Callable[[SealedLiteral], bool]
@@ -195,7 +199,7 @@ class NogoodExchange:
         target = min(needed, key=lambda term: term.rank).witness
         assert target is not None
         literals = {literal.sealed: literal for term in stored.terms for literal in term.literals}
-        if self.mark_sent(target, stored.nogood.id):
+        if _add_key(self._forwarded.setdefault(target, set()), stored.nogood.id):
             self._counters["forwarded_nogood_count"] += 1
 
             def is_false(sealed: SealedLiteral) -> bool:
@@ -210,10 +214,14 @@ class NogoodExchange:
             if literal.is_true and literal.owner.rank != TOP_RANK:
                 self._outbox.tell_priority(literal.owner)
 
-    def evict_nogoods(self, max_dormant_count: int) -> None:
-        if len(self.store.nogoods) - len(self.store.live) <= max_dormant_count:
+    def evict_nogoods(self, max_unpinned_count: int) -> None:
+        if len(self.store.nogoods) <= self._pinned_count + max_unpinned_count:
             return
-        for stored in self.store.evict_nogoods(max_dormant_count // 2):
+        evicted = self.store.evict_nogoods(max_unpinned_count // 2)
+        self._pinned_count = max(0, len(self.store.nogoods) - max_unpinned_count // 2)
+        if not evicted:
+            return
+        for stored in evicted:
             self._counters["evicted_nogood_count"] += 1
             self._outbox.output.writes[_NOGOOD_PREFIX + stored.nogood.id.hex()] = None
         for owner, literals in self.store.literals.items():

@@ -57,7 +57,7 @@ class Backtrack(Struct, frozen=True, array_like=True, tag=1, gc=False):
 class Subscribe(Struct, frozen=True, array_like=True, tag=2, gc=False):
     """Appends the receiver's `tokens` at index `start` of the list that the sender follows.
 
-    A higher `generation` starts a new list, which ends every earlier subscription.
+    Another `generation` starts a new list, which ends every earlier subscription.
     """
 
     generation: Counter

@@ -8,15 +8,15 @@ from itertools import combinations
 from operator import itemgetter
 from typing import NamedTuple
 
-from pysat.card import CardEnc, EncType
-from pysat.solvers import Minisat22
-
 from chanmesh.search.problem import Cell, LocalProblem, iterate_bits
 from chanmesh.search.repair import get_move_cost
 from chanmesh.search.restrictions import JointClause, Layout, Restrictions
 from chanmesh.search.store import Clause
 
-_SLICE_CONFLICT_COUNT = 2_000
+_SLICE_CONFLICT_COUNT = 1_000
+_MINISAT_SLICE_COUNT = 8
+"""MiniSat is cheaper to create and to call, but resets its restart and clause limits at each call, so slices
+need not terminate. After this many timeouts in a row CaDiCaL, which keeps its limits, replaces it."""
 _MINIMIZATION_CONFLICT_COUNT = 50
 _MAX_MINIMIZATION_CALL_COUNT = 64
 _MAX_SELECTOR_COUNT = 4_000
@@ -34,6 +34,7 @@ class LocalSolver:
         self._problem = problem
         self._layout = layout
         self._timeout_count = 0
+        self._solver_name = "minisat22"
         self._load_rules()
 
     @property
@@ -42,7 +43,9 @@ class LocalSolver:
         return self._timeout_count > 0
 
     def _load_rules(self) -> None:
-        self._solver = Minisat22()
+        from pysat.solvers import Solver  # Imported on first use: it takes 7 MiB.
+
+        self._solver = Solver(name=self._solver_name)
         self._variable_count = self._problem.bit_count
         self._exclusive_cells: set[str] = set()
         self._selectors: dict[Clause, int] = {}
@@ -77,6 +80,8 @@ class LocalSolver:
             for first, second in combinations(variables, 2):
                 self.add_clause((-first, -second))
             return
+        from pysat.card import CardEnc, EncType
+
         encoding = CardEnc.atmost(list(variables), count, self._variable_count, encoding=EncType.seqcounter)
         self._variable_count = max(self._variable_count, encoding.nv)
         self._solver.append_formula(encoding.clauses)
@@ -107,8 +112,18 @@ class LocalSolver:
     def _get_core(self) -> set[int]:
         return set(self._solver.get_core() or ())
 
+    def is_infeasible(self, excluded: int, clauses: Sequence[Clause] = ()) -> bool:
+        """Whether a short search proves that the rules and `clauses` need a channel of `excluded`."""
+        if len(self._selectors) > _MAX_SELECTOR_COUNT and not self.is_interrupted and clauses:
+            self._load_rules()
+        assumptions = [*(-bit - 1 for bit in iterate_bits(excluded)), *map(self._get_selector, clauses)]
+        return self._run(assumptions, _MINIMIZATION_CONFLICT_COUNT) is False
+
     def solve(self, restrictions: Restrictions, values: Mapping[Cell, int]) -> dict[Cell, int] | Core | None:
         """Return values near `values`, or a core, or None if the slice ended first."""
+        if self._timeout_count == _MINISAT_SLICE_COUNT and self._solver_name == "minisat22":
+            self._solver_name = "cadical195"
+            self._load_rules()
         if len(self._selectors) > _MAX_SELECTOR_COUNT + 2 * len(restrictions.joint_clauses):
             self._load_rules()
         joint_clauses = {
@@ -128,8 +143,7 @@ class LocalSolver:
         # The highest ranks come first, so that the core ends as high in the order as it can.
         groups.sort(key=itemgetter(0), reverse=True)
         assumptions = [literal for _, literals in groups for literal in literals]
-        # Slices grow, because a solver that restarts within a fixed budget need not terminate.
-        result = self._run(assumptions, _SLICE_CONFLICT_COUNT + 20 * self._timeout_count)
+        result = self._run(assumptions, _SLICE_CONFLICT_COUNT)
         if result is None:
             self._timeout_count += 1
             return None
@@ -171,7 +185,7 @@ class LocalSolver:
         keepable.sort(key=get_move_cost, reverse=True)
         kept = [cell.offset + values[cell].bit_length() for cell in keepable]
         while kept:
-            result = self._run(assumptions + kept, _SLICE_CONFLICT_COUNT // 10)
+            result = self._run(assumptions + kept, _SLICE_CONFLICT_COUNT // 5)
             if result:
                 model = self._solver.get_model()
             if result is not False:

@@ -2,13 +2,20 @@
 
 A nogood with a false term over other agents alone is *dormant*: it watches that term and costs nothing
 until the term changes. Any other is *live*, and is reduced to a clause over this agent's cells.
+
+A binding nogood is *pinned* from when it excludes this agent's values until its clause changes. Any other
+may be evicted. Once the higher agents stop moving no clause changes, so the pinned ones only accumulate,
+each excludes values that the earlier ones allowed, and the search stays complete.
 """
 
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from chanmesh.search.messages import Nogood, SealedLiteral, SealedTerm
 from chanmesh.search.priority import TOP_RANK
-from chanmesh.search.problem import Peer
+from chanmesh.search.problem import Cell, Peer
 
 Clause = tuple[int, ...]
 """Wide masks. It is violated when the values intersect every one of them."""
@@ -34,9 +41,10 @@ class Literal:
 
 
 class Term:
-    __slots__ = ("literals", "own_mask", "rank", "watchers", "witness")
+    __slots__ = ("literals", "own_mask", "rank", "sealed", "watchers", "witness")
 
-    def __init__(self, own_mask: int | None, literals: tuple[Literal, ...]) -> None:
+    def __init__(self, sealed: SealedTerm, own_mask: int | None, literals: tuple[Literal, ...]) -> None:
+        self.sealed = sealed
         self.own_mask = own_mask
         """The wide mask of the literals about this agent, or None if there are none."""
         self.literals = literals
@@ -54,12 +62,39 @@ class Term:
                 self.witness, self.rank = literal.owner, literal.owner.rank
 
 
+class Binary(NamedTuple):
+    """A nogood of two terms: `term`, which has no own literal, excludes the wide mask `own_mask`."""
+
+    own_mask: int
+    term: Term
+
+
+def _find_binary(terms: list[Term]) -> Binary | None:
+    for own, other in (terms, terms[::-1]) if len(terms) == 2 else ():
+        if own.own_mask is not None and not own.literals and other.own_mask is None:
+            return Binary(own.own_mask, other)
+    return None
+
+
 class StoredNogood:
-    __slots__ = ("clause", "is_binding", "last_used", "nogood", "rank", "soft_clause", "terms", "watch")
+    __slots__ = (
+        "binary",
+        "clause",
+        "is_binding",
+        "is_pinned",
+        "last_used",
+        "nogood",
+        "rank",
+        "soft_clause",
+        "terms",
+        "watch",
+    )
 
     def __init__(self, nogood: Nogood, terms: list[Term]) -> None:
-        self.nogood = nogood
+        self.nogood = replace(nogood, terms=tuple([term.sealed for term in terms]))
+        """Its terms are shared with the other stored nogoods."""
         self.terms = terms
+        self.binary = _find_binary(terms)
         self.watch: Term | None = None
         """The false term that keeps it dormant."""
         self.soft_clause: Clause = ()
@@ -70,6 +105,7 @@ class StoredNogood:
         """If binding: what remains after the true literals of those agents."""
         self.rank = 0
         """If binding: the lowest rank that `clause` depends on."""
+        self.is_pinned = False
         self.last_used = 0
 
 
@@ -77,6 +113,10 @@ class NogoodStore:
     def __init__(self, on_new_literal: Callable[[Literal], None]) -> None:
         self.nogoods: dict[bytes, StoredNogood] = {}
         self.live: dict[StoredNogood, None] = {}
+        self.binaries: dict[StoredNogood, Binary] = {}
+        """Without those that assume an offline operator's values, which must not spread needlessly."""
+        self.new_wide_nogoods: list[StoredNogood] = []
+        """Those that arrived with another agent's literal beside an own one, until they are taken."""
         self.violated: dict[StoredNogood, None] = {}
         """The live nogoods whose `soft_clause` the current values violate."""
         self.literals: dict[Peer, dict[bytes, Literal]] = {}
@@ -102,7 +142,7 @@ class NogoodStore:
                 literal = known[sealed_literal[1]] = Literal(sealed_literal, owner, is_true)
                 self._on_new_literal(literal)
             resolved.append(literal)
-        term = self._terms[sealed] = Term(own_mask, tuple(resolved))
+        term = self._terms[sealed] = Term(sealed, own_mask, tuple(resolved))
         for literal in resolved:
             literal.terms.append(term)
         return term
@@ -114,8 +154,20 @@ class NogoodStore:
             return False
         stored = self.nogoods[nogood.id] = self._contents[content] = StoredNogood(nogood, terms)
         stored.last_used = self._clock
+        if stored.binary is not None and not nogood.offline:
+            self.binaries[stored] = stored.binary
+        elif terms[0].own_mask and terms[0].literals:
+            self.new_wide_nogoods.append(stored)
         self._changed_nogoods[stored] = None
         return True
+
+    def list_binaries(self, cell: Cell) -> list[tuple[StoredNogood, int, Term]]:
+        """Return (nogood, mask, term) for each binary nogood whose term excludes channels of `cell`."""
+        return [
+            (stored, mask, term)
+            for stored, (own_mask, term) in self.binaries.items()
+            if (mask := own_mask >> cell.offset & cell.full_mask)
+        ]
 
     def set_truth(self, literal: Literal, is_true: bool) -> None:
         literal.is_true = is_true
@@ -128,7 +180,7 @@ class NogoodStore:
                 self.set_truth(literal, True)
 
     def mark_used(self, stored: StoredNogood) -> None:
-        stored.last_used = self._clock
+        stored.last_used, stored.is_pinned = self._clock, stored.is_binding
 
     def refresh(self, own_rank: int, state: int) -> None:
         """Bring clauses, `live` and `violated` up to date with the truths, the ranks and the own values."""
@@ -173,32 +225,40 @@ class NogoodStore:
                 return
         if stored not in self.live:
             stored.watch = self.live[stored] = None
+            stored.last_used = self._clock
             for term in stored.terms:
                 term.watchers[stored] = None
+        stored.is_pinned = stored.is_pinned and is_binding and stored.clause == tuple(clause)
         stored.is_binding, stored.rank = is_binding, rank
         stored.clause, stored.soft_clause = tuple(clause), tuple(soft_clause)
 
     def _make_dormant(self, stored: StoredNogood, watch: Term) -> None:
+        self._remove_live(stored)
+        stored.watch, stored.is_binding, stored.is_pinned = watch, False, False
+        watch.watchers[stored] = None
+
+    def _remove_live(self, stored: StoredNogood) -> None:
         if stored in self.live:
             del self.live[stored]
             self.violated.pop(stored, None)
             for term in stored.terms:
                 term.watchers.pop(stored, None)
-        stored.watch, stored.is_binding = watch, False
-        watch.watchers[stored] = None
 
     def evict_nogoods(self, kept_count: int) -> list[StoredNogood]:
-        """Keep the live nogoods, on which completeness rests, and the `kept_count` best dormant ones.
+        """Keep the pinned and the violated nogoods, and the `kept_count` best others.
 
         Call it after `refresh`. It also drops the terms and literals that no nogood uses any more.
         """
-        dormant = [stored for stored in self.nogoods.values() if stored.watch is not None]
-        dormant.sort(key=lambda stored: (len(stored.terms) > 3, -stored.last_used))
-        evicted = dormant[kept_count:]
+        candidates = [each for each in self.nogoods.values() if not (each.is_pinned or each in self.violated)]
+        candidates.sort(key=lambda stored: (len(stored.terms) > 3, -stored.last_used))
+        evicted = candidates[kept_count:]
         for stored in evicted:
-            assert stored.watch is not None
-            del stored.watch.watchers[stored], self.nogoods[stored.nogood.id]
-            del self._contents[frozenset(stored.terms)]
+            self._remove_live(stored)
+            if stored.watch is not None:
+                del stored.watch.watchers[stored]
+            del self.nogoods[stored.nogood.id], self._contents[frozenset(stored.terms)]
+            self.binaries.pop(stored, None)
+        self.new_wide_nogoods = [each for each in self.new_wide_nogoods if each.nogood.id in self.nogoods]
         used = {term for stored in self.nogoods.values() for term in stored.terms}
         self._terms = {sealed: term for sealed, term in self._terms.items() if term in used}
         for known in self.literals.values():

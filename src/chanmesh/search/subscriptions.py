@@ -15,6 +15,9 @@ from chanmesh.search.priority import TOP_RANK
 from chanmesh.search.problem import Peer, iterate_bits
 from chanmesh.search.store import Literal
 
+_SEQUENCE_BITS = 22
+_START_ID_LIMIT = 2**40
+
 
 class _FollowedList:
     __slots__ = ("generation", "literals", "sent_count", "truths")
@@ -29,8 +32,9 @@ class _FollowedList:
 class Subscriber:
     """The tokens that this agent follows at their owners."""
 
-    def __init__(self, restart_count: int) -> None:
-        self._generation = restart_count << 32
+    def __init__(self, seed: int) -> None:
+        """`seed` is random for each start. A stored counter would repeat after a restart on an old disk."""
+        self._generation = seed % _START_ID_LIMIT << _SEQUENCE_BITS
         self._lists: dict[Peer, _FollowedList] = {}
         self._unsent: dict[Peer, _FollowedList] = {}
 
@@ -102,7 +106,7 @@ class Publisher:
 
     def add_subscription(self, subscriber: Peer, item: Subscribe) -> None:
         subscription = self._subscriptions.get(subscriber)
-        if item.start == 0 and (subscription is None or item.generation > subscription.generation):
+        if item.start == 0 and (subscription is None or item.generation != subscription.generation):
             subscription = self._subscriptions[subscriber] = _Subscription(item.generation)
         if subscription is None or (item.generation, item.start) != (
             subscription.generation,

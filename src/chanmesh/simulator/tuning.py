@@ -13,7 +13,9 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
     SearchOptions: {
         "max_level": [0, 2],
         "max_nogoods_per_dead_end": [1, 2],
-        "max_dormant_nogoods": [2, 6],
+        "wide_term_threshold": [0],
+        "composition_threshold": [0],
+        "max_unpinned_nogoods": [2, 6],
     },
     AgentOptions: {"history_length": [3], "ack_delay_s": [0.0], "cold_vote_delay_s": [0.0]},
     LeaderOptions: {"max_listed_changes": [0, 1], "max_provisional_retries": [0], "slice_s": [0.2]},

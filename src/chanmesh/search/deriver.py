@@ -1,0 +1,116 @@
+"""Chooses how to derive nogoods, logs their derivations and sends them."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from chanmesh.search.analysis import DeadEnd
+from chanmesh.search.composition import compose_relations
+from chanmesh.search.derivation import Derivation, Premise, compute_nogood_id, format_log_key
+from chanmesh.search.draft import Draft
+from chanmesh.search.exchange import NogoodExchange
+from chanmesh.search.interface import AttemptContext, Refutation
+from chanmesh.search.keyring import Keyring
+from chanmesh.search.messages import Nogood, SealedTerm
+from chanmesh.search.options import SearchOptions
+from chanmesh.search.outbox import Outbox
+from chanmesh.search.pigeonhole import CliqueEliminator
+from chanmesh.search.problem import Peer
+from chanmesh.search.resolution import Resolver
+from chanmesh.search.restrictions import Layout
+from chanmesh.search.solver import LocalSolver
+
+
+class Deriver:
+    def __init__(
+        self,
+        operator: str,
+        context: AttemptContext,
+        options: SearchOptions,
+        counters: dict[str, int],
+        keyring: Keyring,
+        outbox: Outbox,
+        exchange: NogoodExchange,
+        layout: Layout,
+        get_solver: Callable[[], LocalSolver],
+    ) -> None:
+        self._operator = operator
+        self._context = context
+        self._options = options
+        self._counters = counters
+        self._keyring = keyring
+        self._outbox = outbox
+        self._exchange = exchange
+        self._get_solver = get_solver
+        self._eliminator = CliqueEliminator(exchange.store, keyring, layout, context.is_current, get_solver)
+
+    def derive_nogoods(self, dead_end: DeadEnd, own_rank: int, dead_end_count: int) -> bool:
+        """Set `dead_end.target`, and return whether it counts towards a promotion or is a refutation."""
+        options, store = self._options, self._exchange.store
+        for stored in dead_end.premises:
+            store.mark_used(stored)
+        if options.has_composition and dead_end_count >= options.composition_threshold:
+            self._send_composition(dead_end)
+            if dead_end.target is not None:
+                return False  # This agent is now eliminated, and a promotion would undo that.
+        draft = Draft(self._keyring)
+        resolver = Resolver(draft, own_rank)
+        if options.term_width == 1 or dead_end_count < options.wide_term_threshold:
+            resolver.resolve_narrow(dead_end, options.has_value_sets)
+        elif not resolver.substitute_cell(dead_end):
+            resolver.resolve_wide(dead_end, store, self._context.is_current, options.term_width)
+        terms = draft.list_terms()
+        if not terms:
+            nogood = self._log_nogood(draft, terms)
+            self._outbox.output.refutation = Refutation(nogood.id, nogood.offline, nogood.provisional)
+            return True
+        dead_end.target = draft.find_target(terms)
+        assert dead_end.target is not None
+        return self._send_nogood(draft, terms, [dead_end.target])
+
+    def eliminate_cliques(self, now: float) -> None:
+        """Resolve the wide nogoods that have arrived, whether or not the current values violate them."""
+        arrived = self._exchange.store.new_wide_nogoods
+        if arrived and self._context.may_derive():
+            for stored in arrived:
+                self._eliminator.add_premise(stored)
+            arrived.clear()
+        for draft in self._eliminator.derive_drafts():
+            terms = draft.list_terms()
+            targets = draft.list_owners(terms)[:1]
+            self._counters["clique_nogood_count"] += self._send_nogood(draft, terms, targets)
+        if self._eliminator.has_pending_work:
+            self._outbox.output.wake_at = now
+
+    def _send_composition(self, dead_end: DeadEnd) -> None:
+        """Set `dead_end.target` if a composed nogood is violated."""
+        for draft in compose_relations(dead_end, self._exchange.store, self._keyring, self._get_solver):
+            terms = draft.list_terms()
+            # Both ends get it, so that it serves like a constraint whichever of them is promoted.
+            owners = draft.list_owners(terms)
+            self._counters["composed_nogood_count"] += self._send_nogood(draft, terms, owners)
+            if draft.find_target(terms) is not None:
+                dead_end.target = owners[0]
+
+    def _send_nogood(self, draft: Draft, terms: tuple[SealedTerm, ...], targets: list[Peer]) -> bool:
+        """Return False if all `targets` were already sent these terms."""
+        digest = compute_nogood_id(b"", "", terms, ())
+        targets = [target for target in targets if self._exchange.mark_sent(target, digest)]
+        if targets:
+            nogood, owners = self._log_nogood(draft, terms), draft.list_owners(terms)
+            for target in targets:
+                self._exchange.send_nogood(target, nogood, owners, draft.is_false)
+        return bool(targets)
+
+    def _log_nogood(self, draft: Draft, terms: tuple[SealedTerm, ...]) -> Nogood:
+        self._counters["nogood_count"] += 1
+        offline, provisional = set(draft.offline), {self._operator} if self._context.is_provisional else set()
+        for stored in draft.premises:
+            offline.update(stored.nogood.offline)
+            provisional.update(stored.nogood.provisional)
+        premises = tuple(Premise(stored.nogood.id, stored.nogood.author) for stored in draft.premises)
+        nogood_id = compute_nogood_id(self._context.tag, self._operator, terms, premises)
+        nogood = Nogood(nogood_id, self._operator, terms, tuple(sorted(offline)), tuple(sorted(provisional)))
+        derivation = Derivation(nogood, premises, tuple(peer.name for peer in draft.linked_peers))
+        self._outbox.output.writes[format_log_key(nogood_id)] = msgspec.msgpack.encode(derivation)
+        return nogood

@@ -1,0 +1,198 @@
+"""Eliminates this agent's cells from a clique for all sets of channels at once, without waiting for values.
+
+A *channel-set nogood* says that the channels of a set L are not all in use in a group of cells: each term is
+one channel, on an own cell or on one of the others. If the own cells cannot avoid completing such a set
+once the others use S, then "the others use all of S" is a channel-set nogood over a smaller group. So a
+clique with too few channels is refuted in one message delay for each member. A wide resolvent starts it.
+
+The channel of a foreign literal is sealed, and is guessed from the own literal in the same term. The guess
+only selects which resolvents to try, so a wrong one gives a sound nogood that is never violated.
+"""
+
+from collections.abc import Callable, Iterator
+from itertools import combinations, islice
+from math import comb
+from typing import NamedTuple
+
+from chanmesh import limits
+from chanmesh.search.draft import Draft
+from chanmesh.search.keyring import Keyring
+from chanmesh.search.priority import TOP_RANK
+from chanmesh.search.problem import Cell, Peer, iterate_bits
+from chanmesh.search.restrictions import Layout
+from chanmesh.search.solver import LocalSolver
+from chanmesh.search.store import Literal, NogoodStore, StoredNogood, Term
+
+_MAX_GROUP_COUNT = 8
+_MAX_SUBSET_COUNT = 4_000
+"""For each group. It admits a clique of 15 cells."""
+_MAX_SUBSET_PREMISE_COUNT = 128
+_STEP_SUBSET_COUNT = 16
+
+Channels = tuple[int, ...]
+
+
+class _Group(NamedTuple):
+    """What the premises of one elimination have in common."""
+
+    cells: tuple[Cell, ...]
+    owners: frozenset[Peer]
+    channel_count: int
+
+
+class _Premise(NamedTuple):
+    stored: StoredNogood
+    terms: dict[int, list[Term]]
+    """By channel."""
+
+
+class _Usage(NamedTuple):
+    """The term "another member of the group has a channel that excludes this one from an own cell"."""
+
+    literals: list[Literal]
+    support: Draft
+    """Holds the links and the binary nogoods that justify it."""
+
+
+class _Elimination:
+    def __init__(self) -> None:
+        self.premises: dict[Channels, dict[Channels, _Premise]] = {}
+        """For each subset S, the premises whose set L contains it, by L."""
+        self.pending: dict[Channels, None] = {}
+        """The subsets that gained a premise since they were last tried."""
+
+
+def _classify_nogood(stored: StoredNogood, layout: Layout) -> tuple[_Group, _Premise] | None:
+    """Return None unless each term names one own channel, and another agent occurs in every term."""
+    terms: dict[int, list[Term]] = {}
+    cell_sets, owner_sets = [], []
+    for term in stored.terms:
+        bits = [(layout.find_cell(bit), bit) for bit in iterate_bits(term.own_mask or 0)]
+        channels = {cell.channels[bit - cell.offset] for cell, bit in bits}
+        if len(channels) != 1 or not term.literals:
+            return None
+        terms.setdefault(channels.pop(), []).append(term)
+        cell_sets.append({cell for cell, _ in bits})
+        owner_sets.append({literal.owner for literal in term.literals if literal.owner.rank != TOP_RANK})
+    cells = sorted(set.intersection(*cell_sets), key=lambda cell: cell.offset)
+    owners = frozenset(set.intersection(*owner_sets))
+    if not owners or not 0 < len(cells) < len(terms) or stored.nogood.offline:
+        return None
+    return _Group(tuple(cells), owners, len(terms)), _Premise(stored, terms)
+
+
+class CliqueEliminator:
+    def __init__(
+        self,
+        store: NogoodStore,
+        keyring: Keyring,
+        layout: Layout,
+        is_current: Callable[[str], bool],
+        get_solver: Callable[[], LocalSolver],
+    ) -> None:
+        self._store = store
+        self._keyring = keyring
+        self._layout = layout
+        self._is_current = is_current
+        self._get_solver = get_solver
+        self._eliminations: dict[_Group, _Elimination] = {}
+        """The least recently used first."""
+
+    @property
+    def has_pending_work(self) -> bool:
+        return any(elimination.pending for elimination in self._eliminations.values())
+
+    def add_premise(self, stored: StoredNogood) -> None:
+        classified = _classify_nogood(stored, self._layout)
+        if classified is None:
+            return
+        group, premise = classified
+        size = group.channel_count - len(group.cells)
+        if comb(len(group.cells[0].channels), size) > _MAX_SUBSET_COUNT:
+            return
+        elimination = self._eliminations[group] = self._eliminations.pop(group, _Elimination())
+        if len(self._eliminations) > _MAX_GROUP_COUNT:
+            del self._eliminations[next(iter(self._eliminations))]
+        channels = tuple(sorted(premise.terms))
+        for subset in islice(combinations(channels, size), _MAX_SUBSET_COUNT):
+            premises = elimination.premises.setdefault(subset, {})
+            if len(premises) < _MAX_SUBSET_PREMISE_COUNT:
+                premises[channels] = premise
+                elimination.pending[subset] = None
+
+    def derive_drafts(self) -> Iterator[Draft]:
+        """Try a bounded number of the pending subsets of the latest group that has any."""
+        groups = [group for group, elimination in self._eliminations.items() if elimination.pending]
+        if not groups:
+            return
+        group, elimination = groups[-1], self._eliminations[groups[-1]]
+        owners = self._find_adjacent_owners(group)
+        usages: dict[int, list[_Usage]] = {}
+        for subset in list(islice(elimination.pending, _STEP_SUBSET_COUNT)):
+            del elimination.pending[subset]
+            for channel in subset:
+                if channel not in usages:
+                    usages[channel] = [self._build_usage(cell, channel, owners) for cell in group.cells]
+            widths = [len(usage.literals) for channel in subset for usage in usages[channel]]
+            if min(widths) < len(subset) or max(widths) > limits.MAX_TERM_LITERAL_COUNT:
+                elimination.pending.clear()  # Too few cells remain in the group to use that many channels.
+                return
+            premises = list(elimination.premises[subset].values())
+            if self._is_dead_end(group.cells, subset, premises):
+                yield self._build_draft(subset, premises, owners, usages)
+
+    def _find_adjacent_owners(self, group: _Group) -> set[Peer]:
+        owners = set(group.owners)
+        for cell in group.cells:
+            adjacent = {
+                owner
+                for owner in sorted(owners, key=lambda owner: owner.rank)
+                if any(arc.cell is cell for arc in owner.arcs) and self._is_current(owner.name)
+            }
+            for _, _, term in self._store.list_binaries(cell):
+                adjacent.update(literal.owner for literal in term.literals)
+            owners &= adjacent
+        return owners
+
+    def _build_usage(self, cell: Cell, channel: int, owners: set[Peer]) -> _Usage:
+        support, value = Draft(self._keyring), cell.find_value(channel)
+        literals = [
+            support.seal_literal(owner, arc.peer_cell, conflicts)
+            for owner in sorted(owners, key=lambda owner: owner.rank)
+            for arc in owner.arcs
+            if arc.cell is cell and arc.peer_channel is not None and self._is_current(owner.name)
+            if (conflicts := arc.get_peer_conflicts(channel))
+        ]
+        for stored, mask, term in self._store.list_binaries(cell):
+            if mask & value and (found := [each for each in term.literals if each.owner in owners]):
+                support.premises[stored] = None
+                literals += found
+        return _Usage(literals, support)
+
+    def _is_dead_end(self, cells: tuple[Cell, ...], subset: Channels, premises: list[_Premise]) -> bool:
+        """Whether `cells` violate one of `premises` with all values outside `subset`."""
+        clauses = [
+            tuple(
+                term.own_mask or 0
+                for channel, terms in premise.terms.items()
+                if channel not in subset
+                for term in terms
+            )
+            for premise in premises
+        ]
+        excluded = sum([cell.find_value(channel) << cell.offset for cell in cells for channel in subset])
+        return self._get_solver().is_infeasible(excluded, clauses)
+
+    def _build_draft(
+        self, subset: Channels, premises: list[_Premise], owners: set[Peer], usages: dict[int, list[_Usage]]
+    ) -> Draft:
+        draft = Draft(self._keyring)
+        draft.premises.update((premise.stored, None) for premise in premises)
+        for channel in subset:
+            for term in {term: None for premise in premises for term in premise.terms[channel]}:
+                draft.add_term([literal for literal in term.literals if literal.owner in owners])
+            for literals, support in usages[channel]:
+                draft.add_term(literals)
+                draft.premises.update(support.premises)
+                draft.linked_peers.update(support.linked_peers)
+        return draft
