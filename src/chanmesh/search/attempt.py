@@ -18,7 +18,7 @@ from chanmesh.search.deriver import Deriver
 from chanmesh.search.exchange import NogoodExchange, has_exchange_rows
 from chanmesh.search.interface import AttemptContext, Priority, SearchOutput
 from chanmesh.search.keyring import Keyring
-from chanmesh.search.messages import Backtrack, Eviction, SearchItem, Subscribe, Truths
+from chanmesh.search.messages import Alternatives, Backtrack, Eviction, SearchItem, Subscribe, Truths
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.outbox import Outbox
 from chanmesh.search.phases import PhaseSchedule
@@ -63,9 +63,10 @@ class AttemptSearch:
         self._counters = counters
         self._weight = weight
         self._seed = seed
-        self._schedule = PhaseSchedule(options, weight)
+        self._schedule = PhaseSchedule(options, weight, len(problem.peers))
         self._phase = 0
         self._breakout: Breakout | None = None
+        self._is_in_breakout = False
         self._truths_due_at = 0.0
         self._has_unsent_truths = False
         self._outbox = Outbox()
@@ -144,6 +145,13 @@ class AttemptSearch:
             )
         return self._deriver
 
+    def _get_breakout(self) -> Breakout:
+        if self._breakout is None:
+            min_larger_weight = self._weight * self._options.alternatives_weight_ratio
+            random = Random(f"{self._seed}/{self._operator}")
+            self._breakout = Breakout(self._problem, self._outbox, min_larger_weight, random)
+        return self._breakout
+
     def _compute_level(self) -> int:
         return compute_level(self._weight, self._dead_end_count, self._options.max_level)
 
@@ -188,6 +196,9 @@ class AttemptSearch:
                 self._get_exchange().receive_nogood(peer, item)
             elif isinstance(item, Subscribe):
                 self._get_exchange().receive_subscription(peer, item)
+            elif isinstance(item, Alternatives):
+                self._get_breakout().alternatives.receive_item(peer, item)
+                self._problem.touched_cells.update((arc.cell, None) for arc in peer.arcs)
             elif isinstance(item, Eviction):
                 self._get_exchange().forget_sent(peer)
                 self._dead_ends = [dead_end for dead_end in self._dead_ends if dead_end.target is not peer]
@@ -205,8 +216,8 @@ class AttemptSearch:
             self._schedule.advance_phase(now)
             if self._schedule.phase != self._phase:
                 self._enter_phase()
-            if self._breakout is not None:
-                self._run_breakout(self._breakout, now)
+            if self._is_in_breakout:
+                self._run_breakout(self._get_breakout(), now)
             else:
                 self._run_backtracking(now)
         self._is_first_step = False
@@ -222,12 +233,12 @@ class AttemptSearch:
         self._phase = self._schedule.phase
         self._reset_told()
         self._dead_ends = []
-        self._breakout = None
         # An agent that has no values yet keeps solving its own rules.
-        if self._schedule.is_breakout and all(cell.value for cell in problem.cells.values()):
+        has_values = all(cell.value for cell in problem.cells.values())
+        self._is_in_breakout = self._schedule.is_breakout and has_values
+        if self._is_in_breakout:
             self._counters["breakout_phase_count"] += 1
-            random = Random(f"{self._seed}/{self._operator}/{self._phase}")
-            self._breakout = Breakout(problem, self._schedule.weighting, self._list_exclusions(), random)
+            self._get_breakout().begin_phase(self._schedule.strategy, self._list_exclusions())
 
     def _list_exclusions(self) -> dict[Cell, int]:
         """Return the channels that nogoods exclude whatever the other agents do."""
@@ -241,7 +252,7 @@ class AttemptSearch:
 
     def _run_breakout(self, breakout: Breakout, now: float) -> None:
         problem = self._problem
-        if now >= breakout.next_tick_at and (problem.violated_arcs or problem.unchecked_cells):
+        if now >= breakout.next_tick_at and breakout.has_work:
             move_count = breakout.run_tick(now)
             self._counters["move_count"] += move_count
             self.has_moved = move_count > 0
@@ -250,7 +261,7 @@ class AttemptSearch:
             if arc.peer.rank != TOP_RANK:
                 self._outbox.tell_priority(arc.peer)
         wake_at = self._schedule.ends_at
-        if problem.violated_arcs or problem.unchecked_cells:
+        if breakout.has_work:
             wake_at = min(wake_at, breakout.next_tick_at)
         # Nobody acts on truths until the phase ends, so they only need to be recent by then.
         if self._exchange is not None:

@@ -1,113 +1,190 @@
 """Breakout: weighted min-conflicts, which ignores priorities and derives no nogoods.
 
 On each tick, every cell in conflict takes its cheapest channel, or raises the weights of its violated
-constraints and rules if it has no cheaper one. Weights decay. They are private to this agent, so nothing but
-candidate values is sent. Both ends of a conflict may move, so each does only with some probability.
+constraints and rules if it has no cheaper one. Weights decay, and never leave this agent. Both ends of a
+conflict may move, so each does only with some probability.
 """
 
 from collections.abc import Hashable, Mapping
-from math import exp
+from math import exp, inf
 from random import Random
 from typing import NamedTuple
 
+from chanmesh.search.alternatives import AlternativeExchange
+from chanmesh.search.outbox import Outbox
 from chanmesh.search.priority import TOP_RANK
-from chanmesh.search.problem import Cell, LocalProblem, iterate_bits
+from chanmesh.search.problem import Arc, Cell, LocalProblem, iterate_bits
 
-TICK_S = 0.06
+_TICK_S = 0.06
 """About one hop of the reference WAN. Faster ticks would act on views that are already stale."""
-_MOVE_PROBABILITY = 0.6
 _MAX_VISITS_PER_TICK = 2
+_SIDEWAYS_PROBABILITY = 0.3
+"""Of a move to a channel that costs the same."""
+_TOLERANCE = 1e-6
+
+# Between equals, or from a heavily constrained cell, alternatives make both ends expect the other to yield.
+_MAX_FLEXIBLE_DEGREE = 14
+_ESCAPABLE_SHARE = 0.2
+"""The share of its weight that a conflict costs if the neighbour has an alternative."""
+_ALTERNATIVE_MARGIN = 0.9
 
 
-class Weighting(NamedTuple):
+class Strategy(NamedTuple):
     increment: float
     """Added per tick to a violated constraint's weight, which starts at 1."""
     decay_per_s: float
+    move_probability: float
+
+
+def _add_cost(costs: list[float], mask: int, weight: float) -> None:
+    """Only differences matter, so a mask of most channels, as an offset has, is a discount on the rest."""
+    if 2 * mask.bit_count() > len(costs):
+        mask, weight = mask ^ (1 << len(costs)) - 1, -weight
+    while mask:
+        index = mask.bit_length() - 1
+        costs[index] += weight
+        mask ^= 1 << index
 
 
 class Breakout:
+    """One agent's breakout in one attempt. Its weights carry over from phase to phase."""
+
     def __init__(
-        self, problem: LocalProblem, weighting: Weighting, excluded: Mapping[Cell, int], random: Random
+        self, problem: LocalProblem, outbox: Outbox, min_larger_weight: float, random: Random
     ) -> None:
-        """Every cell has a value. `excluded` are the channels that nogoods rule out unconditionally."""
+        """Peers whose weight exceeds `min_larger_weight` are sent alternatives."""
+        self.alternatives = AlternativeExchange(outbox)
+        self.next_tick_at = 0.0
         self._problem = problem
-        self._weighting = weighting
-        self._excluded = excluded
+        self._min_larger_weight = min_larger_weight
         self._random = random
+        self._strategy = Strategy(0.0, 0.0, 0.0)
+        self._excluded: Mapping[Cell, int] = {}
         self._weights: dict[Hashable, tuple[float, float]] = {}
         """(weight above 1, when it was set) by arc, or by (cell, index of its rule)."""
-        self.next_tick_at = 0.0
+        self._now = 0.0
+
+    @property
+    def has_work(self) -> bool:
+        problem = self._problem
+        return bool(problem.violated_arcs or problem.unchecked_cells or problem.touched_cells)
+
+    def begin_phase(self, strategy: Strategy, excluded: Mapping[Cell, int]) -> None:
+        """Every cell has a value. `excluded` are the channels that nogoods rule out unconditionally."""
+        self._strategy, self._excluded = strategy, excluded
+        self._problem.touched_cells = dict.fromkeys(self._problem.cells.values())
 
     def run_tick(self, now: float) -> int:
-        """Visit the cells in conflict, and return how many moves they made."""
+        """Visit the cells that are in conflict or whose costs changed. Return how many moves they made."""
         problem = self._problem
-        self.next_tick_at = now + TICK_S * self._random.uniform(0.75, 1.25)
-        queue = list(problem.unchecked_cells | dict.fromkeys(arc.cell for arc in problem.violated_arcs))
+        self._now, self.next_tick_at = now, now + _TICK_S * self._random.uniform(0.75, 1.25)
+        conflicted = problem.unchecked_cells | dict.fromkeys(arc.cell for arc in problem.violated_arcs)
+        queue = list(conflicted | problem.touched_cells)
         self._random.shuffle(queue)
         visit_counts = dict.fromkeys(queue, 1)
         move_count = 0
         for cell in queue:
-            rule_masks = _list_rule_masks(cell)
-            if self._move_cell(cell, rule_masks, now):
+            problem.touched_cells.pop(cell, None)
+            if cell not in conflicted and not self._has_alternatives_work(cell):
+                continue
+            rule_masks = [
+                cell.compute_mask(rule.get_conflicts(index, [other.channel for other in cells]))
+                for rule, index, cells in cell.rules
+            ]
+            if self._visit_cell(cell, rule_masks):
                 move_count += 1
-                # Own cells answer within the tick, so the second cell of a duplex pair follows at once.
-                for (_, _, cells), mask in zip(cell.rules, rule_masks, strict=True):
-                    for other in cells if mask & cell.value else ():
-                        problem.unchecked_cells[other] = None
-                        if other is not cell and visit_counts.get(other, 0) < _MAX_VISITS_PER_TICK:
-                            visit_counts[other] = visit_counts.get(other, 0) + 1
-                            queue.append(other)
-            if not any(mask & cell.value for mask in rule_masks):
+                # Own cells answer within the tick, so that a duplex pair moves as one.
+                for other in self._flag_rule_cells(cell, rule_masks):
+                    conflicted[other] = None
+                    if visit_counts.get(other, 0) < _MAX_VISITS_PER_TICK:
+                        visit_counts[other] = visit_counts.get(other, 0) + 1
+                        queue.append(other)
+            if any(mask & cell.value for mask in rule_masks):
+                problem.unchecked_cells[cell] = None
+            else:
                 problem.unchecked_cells.pop(cell, None)
+        self.alternatives.send_items()
         return move_count
 
-    def _get_extra_weight(self, key: Hashable, now: float) -> float:
-        weight, set_at = self._weights[key]
-        return weight * exp((set_at - now) * self._weighting.decay_per_s)
+    def _flag_rule_cells(self, cell: Cell, rule_masks: list[int]) -> list[Cell]:
+        """After a move of `cell`: mark the cells of its rules, and return those of the violated ones."""
+        violating = []
+        for (_, _, cells), mask in zip(cell.rules, rule_masks, strict=True):
+            for other in cells:
+                if other is not cell:
+                    self._problem.touched_cells[other] = None
+                    if mask & cell.value:
+                        self._problem.unchecked_cells[other] = None
+                        violating.append(other)
+        return violating
 
-    def _move_cell(self, cell: Cell, rule_masks: list[int], now: float) -> bool:
-        value, weights = cell.value, self._weights
+    def _has_alternatives_work(self, cell: Cell) -> bool:
+        """Whether a cell without a conflict sends alternatives, or leaves a neighbour none."""
+        is_flexible = len(cell.arcs) + len(cell.rules) <= _MAX_FLEXIBLE_DEGREE
+        if is_flexible and any(arc.peer.last_weight > self._min_larger_weight for arc in cell.arcs):
+            return True
+        masks = self.alternatives.inescapable_masks
+        return bool(masks) and any(masks.get(arc, 0) & cell.value for arc in cell.arcs)
+
+    def _get_weight(self, key: Hashable) -> float:
+        if key not in self._weights:
+            return 1.0
+        extra_weight, set_at = self._weights[key]
+        return 1.0 + extra_weight * exp((set_at - self._now) * self._strategy.decay_per_s)
+
+    def _visit_cell(self, cell: Cell, rule_masks: list[int]) -> bool:
+        """Return whether the cell moved."""
+        value, weights, inescapable_masks = cell.value, self._weights, self.alternatives.inescapable_masks
         allowed = cell.full_mask & ~self._excluded.get(cell, 0)
-        masks: list[tuple[Hashable, int]] = [((cell, index), mask) for index, mask in enumerate(rule_masks)]
-        has_peer_conflict = False
+        costs = [0.0] * len(cell.channels)
+        violated: list[Hashable] = []
+        is_contested = False
         for arc in cell.arcs:
-            masks.append((arc, arc.mask))
+            if arc.mask & value:
+                violated.append(arc)
+                is_contested = True
             if arc.peer.rank == TOP_RANK:
                 allowed &= ~arc.mask
-            elif arc.mask & value:
-                has_peer_conflict = True
-        violated = [key for key, mask in masks if mask & value]
-        if not violated:
+            weight = self._get_weight(arc) if arc in weights else 1.0
+            if (inescapable := inescapable_masks.get(arc)) is not None:
+                if inescapable:
+                    _add_cost(costs, inescapable, weight * (1 - _ESCAPABLE_SHARE))
+                    is_contested = is_contested or inescapable & value != 0
+                weight *= _ESCAPABLE_SHARE
+            _add_cost(costs, arc.mask, weight)
+        for index, mask in enumerate(rule_masks):
+            if mask & value:
+                violated.append((cell, index))
+            _add_cost(costs, mask, self._get_weight((cell, index)))
+        if not allowed:
             return False
-        # A mask of most channels, as an offset has, is counted as a discount on the rest.
-        costs = [0.0] * len(cell.channels)
-        half_count, full_mask = len(costs) // 2, cell.full_mask
-        for key, mask in masks:
-            weight = 1.0 + self._get_extra_weight(key, now) if key in weights else 1.0
-            if mask.bit_count() > half_count:
-                mask, weight = full_mask & ~mask, -weight
-            while mask:
-                index = mask.bit_length() - 1
-                costs[index] += weight
-                mask ^= 1 << index
-        alternatives = list(iterate_bits(allowed & ~value))
-        lowest_cost = min([costs[index] for index in alternatives], default=None)
-        if lowest_cost is not None and (
-            lowest_cost < costs[value.bit_length() - 1] - 1e-6 or not allowed & value
-        ):
-            if has_peer_conflict and self._random.random() >= _MOVE_PROBABILITY:
-                return False
-            best = self._random.choice([index for index in alternatives if costs[index] < lowest_cost + 1e-6])
-            self._problem.assign_value(cell, 1 << best)
-            return True
-        for key in violated:
-            extra_weight = self._get_extra_weight(key, now) if key in weights else 0.0
-            weights[key] = (extra_weight + self._weighting.increment, now)
-        return False
+        indices = list(iterate_bits(allowed))
+        if len(cell.arcs) + len(cell.rules) <= _MAX_FLEXIBLE_DEGREE:
+            for arc in cell.arcs:
+                if arc.peer.last_weight > self._min_larger_weight and arc.peer.rank != TOP_RANK:
+                    self._update_alternatives(arc, indices, costs)
+        if not (violated or is_contested):
+            return False
+        current = value.bit_length() - 1
+        lowest_cost = min([costs[index] for index in indices if index != current], default=inf)
+        gain = costs[current] - lowest_cost if allowed & value else inf
+        if gain > _TOLERANCE:
+            probability = self._strategy.move_probability if is_contested else 1.0
+            self._problem.touched_cells[cell] = None
+        else:
+            probability = _SIDEWAYS_PROBABILITY if violated and gain > -_TOLERANCE else 0.0
+            for key in violated:
+                weights[key] = (self._get_weight(key) - 1.0 + self._strategy.increment, self._now)
+        if not probability or self._random.random() >= probability:
+            return False
+        best = [index for index in indices if index != current and costs[index] < lowest_cost + _TOLERANCE]
+        self._problem.assign_value(cell, 1 << self._random.choice(best))
+        return True
 
-
-def _list_rule_masks(cell: Cell) -> list[int]:
-    return [
-        cell.compute_mask(rule.get_conflicts(index, [other.channel for other in cells]))
-        for rule, index, cells in cell.rules
-    ]
+    def _update_alternatives(self, arc: Arc, indices: list[int], costs: list[float]) -> None:
+        """Find the cheapest channels of `arc.cell` as they would be without `arc`."""
+        mask, weight = arc.mask, self._get_weight(arc)
+        other_costs = [costs[index] - weight if mask >> index & 1 else costs[index] for index in indices]
+        limit = min(other_costs) + _ALTERNATIVE_MARGIN
+        cheapest = [index for index, cost in zip(indices, other_costs, strict=True) if cost <= limit]
+        self.alternatives.set_range(arc, arc.cell.channels[cheapest[0]], arc.cell.channels[cheapest[-1]])

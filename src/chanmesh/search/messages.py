@@ -11,6 +11,8 @@ NOGOOD_ID_BYTES = 16
 
 OperatorName = Annotated[str, Meta(min_length=1, max_length=limits.MAX_OPERATOR_NAME_LENGTH)]
 OperatorNames = Annotated[tuple[OperatorName, ...], Meta(max_length=limits.MAX_NOGOOD_TERM_COUNT)]
+CellName = Annotated[str, Meta(max_length=limits.MAX_NAME_LENGTH)]
+Channel = Annotated[int, Meta(ge=0, le=limits.MAX_CHANNEL)]
 Token = Annotated[bytes, Meta(min_length=TOKEN_BYTES, max_length=TOKEN_BYTES)]
 NogoodId = Annotated[bytes, Meta(min_length=NOGOOD_ID_BYTES, max_length=NOGOOD_ID_BYTES)]
 Counter = Annotated[int, Meta(ge=0, le=2**63 - 1)]
@@ -79,7 +81,17 @@ class Eviction(Struct, frozen=True, array_like=True, tag=4, gc=False):
     """The sender has evicted nogoods, so the receiver sends again those that are still violated."""
 
 
-SearchItem = Notice | Backtrack | Subscribe | Truths | Eviction
+class Alternatives(Struct, frozen=True, array_like=True, tag=9, gc=False):
+    """Two more candidate values for lightly constrained cells that the sender shares with the receiver."""
+
+    entries: Annotated[
+        tuple[tuple[CellName, CellName, Channel, Channel], ...],
+        Meta(max_length=2 * limits.MAX_CONSTRAINT_COUNT),
+    ]
+    """(sender's cell, receiver's cell, lowest channel, highest channel)."""
+
+
+SearchItem = Notice | Backtrack | Subscribe | Truths | Eviction | Alternatives
 
 
 def encode_bitmap(bits: int) -> bytes:

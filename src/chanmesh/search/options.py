@@ -9,7 +9,7 @@ class SearchOptions:
     """The cap on promotions: level is the logarithm of weight plus dead ends. 0 is a static order."""
     has_value_sets: bool = True
     """Literals name every channel with the same effect, instead of the current channel alone."""
-    max_nogoods_per_dead_end: int = 16
+    max_nogoods_per_dead_end: int = 4
     """How many disjoint nogoods may await an answer."""
     term_width: int = 16
     """How many neighbours' cells one term may name as alternative reasons for excluding a channel."""
@@ -23,10 +23,14 @@ class SearchOptions:
     """Wide nogoods over a clique are resolved on arrival, for all sets of channels."""
     max_unpinned_nogoods: int = 2_000
     """Above this, half of the nogoods that completeness does not need are evicted."""
-    max_breakout_phases: int = 10
+    max_disturbance_ratio: float = 6.0
+    """Breakout starts once an agent's moves have disturbed this multiple of its constraints."""
+    alternatives_weight_ratio: float = 2.0
+    """During breakout, a neighbour this many times larger is sent alternative values. `inf` sends none."""
+    max_breakout_phases: int = 12
     """How often breakout may take over where backtracking thrashes. 0 is pure ABT."""
     first_breakout_s: float = 12.0
-    """The length of the first breakout phase. Each later one is twice as long."""
+    """The length of the first breakout phase. Each later one is 1.5 times as long."""
 
     @classmethod
     def textbook(cls) -> "SearchOptions":

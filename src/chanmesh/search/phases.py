@@ -2,24 +2,28 @@
 
 An attempt starts in phase 0, and most end there. Even phases backtrack and odd ones run breakout. Every frame
 carries its sender's phase and a receiver adopts a later one, so a phase spreads only as far as conflicts do.
-Phases double in length and the last one backtracks for ever, which keeps the search complete.
+Phases grow longer, and the last one backtracks for ever, which keeps the search complete.
 """
 
-from chanmesh.search.breakout import Weighting
+from chanmesh.search.breakout import Strategy
 from chanmesh.search.options import SearchOptions
 
-_MAX_DISTURBANCE_RATIO = 6
-_MIN_ARC_COUNT = 300
-_WEIGHTINGS = (Weighting(0.5, 0.3), Weighting(0.3, 0.05), Weighting(0.3, 0.05), Weighting(0.15, 0.17))
-"""No one weighting suits every instance, so successive breakout phases take turns."""
+_GROWTH_FACTOR = 1.5
+_WEIGHT_ALLOWANCE = 300
+"""Added to an agent's weight, so that a few small agents can refute a contradiction undisturbed."""
+_MIN_HUB_NEIGHBOUR_COUNT = 150
+_HUB_DISTURBANCE_SHARE = 0.3
+_ORDINARY, _GENTLE = Strategy(0.35, 0.05, 0.6), Strategy(0.12, 0.25, 0.5)
+_STRATEGIES = (_ORDINARY, _ORDINARY, _ORDINARY, _GENTLE)
+"""Successive breakout phases take turns, because large cliques need weights that stay low."""
 
 
 class PhaseSchedule:
-    def __init__(self, options: SearchOptions, weight: int) -> None:
+    def __init__(self, options: SearchOptions, weight: int, neighbour_count: int) -> None:
         self.phase = 0
         self._options = options
-        self._last_phase = 2 * options.max_breakout_phases
-        self._max_disturbance = _MAX_DISTURBANCE_RATIO * (weight + _MIN_ARC_COUNT)
+        self._is_hub = neighbour_count >= _MIN_HUB_NEIGHBOUR_COUNT
+        self._max_disturbance = options.max_disturbance_ratio * (weight + _WEIGHT_ALLOWANCE)
         self._disturbance = 0
         self._started_at: float | None = None
 
@@ -28,29 +32,34 @@ class PhaseSchedule:
         return self.phase % 2 == 1
 
     @property
-    def weighting(self) -> Weighting:
-        return _WEIGHTINGS[self.phase // 2 % len(_WEIGHTINGS)]
+    def strategy(self) -> Strategy:
+        return _STRATEGIES[self.phase // 2 % len(_STRATEGIES)]
 
     @property
     def ends_at(self) -> float:
-        """When a breakout phase ends, and the earliest that a backtracking phase can."""
+        """When a breakout phase ends. The backtracking phase that follows it gets as long."""
         assert self._started_at is not None
-        if self.phase == 0:
-            return self._started_at
-        return self._started_at + self._options.first_breakout_s * (1 << (self.phase - 1) // 2)
+        return self._started_at + self._options.first_breakout_s * _GROWTH_FACTOR ** ((self.phase - 1) // 2)
 
     def record_move(self, arc_count: int) -> None:
-        """Backtracking is judged by the neighbours that it disturbs, which does not depend on CPU load."""
+        """Backtracking is judged by the constraints that it disturbs, which does not depend on CPU load."""
         self._disturbance += arc_count
 
     def adopt_phase(self, phase: int) -> None:
-        if (phase := min(phase, self._last_phase)) > self.phase:
+        if (phase := min(phase, 2 * self._options.max_breakout_phases)) > self.phase:
             self.phase, self._started_at, self._disturbance = phase, None, 0
 
     def advance_phase(self, now: float) -> None:
         """Start the next phase if this one is over."""
-        is_spent = self.is_breakout or self._disturbance > self._max_disturbance
-        if is_spent and self._started_at is not None and now >= self.ends_at:
+        if self._started_at is not None and self._is_over(now):
             self.adopt_phase(self.phase + 1)
         if self._started_at is None:
             self._started_at = now
+
+    def _is_over(self, now: float) -> bool:
+        if self.is_breakout:
+            return now >= self.ends_at
+        if self.phase > 0 and self._is_hub:
+            # A hub that keeps moving undoes what breakout has found, so it does not wait for `ends_at`.
+            return self._disturbance > _HUB_DISTURBANCE_SHARE * self._max_disturbance
+        return self._disturbance > self._max_disturbance and (self.phase == 0 or now >= self.ends_at)

@@ -85,6 +85,9 @@ class Arc:
         self.mask = 0
         """The channels of `cell` that conflict with `peer_channel`."""
 
+    def compute_mask(self, peer_channel: int) -> int:
+        return self.cell.compute_mask(self.constraint.get_conflicts(self.index, (peer_channel, peer_channel)))
+
     def get_peer_conflicts(self, channel: int) -> ChannelSet:
         """Return the channels of the peer's cell that conflict with `channel` on this agent's."""
         return self.constraint.get_conflicts(1 - self.index, (channel, channel))
@@ -101,6 +104,8 @@ class LocalProblem:
         """The violated arcs that the search has not examined since they became violated."""
         self.unchecked_cells: dict[Cell, None] = {}
         """The cells that have no value, or whose value may violate a rule."""
+        self.touched_cells: dict[Cell, None] = {}
+        """The cells whose costs changed since breakout last visited them."""
         self._removed_cells: dict[str, Cell] = {}
         """Cells whose links have yet to be replaced. They keep their arcs if they come back first."""
         self._document_rules: Mapping[str, Rule] | None = None
@@ -166,10 +171,8 @@ class LocalProblem:
 
     def _update_arc(self, arc: Arc, channel: int | None) -> None:
         arc.peer_channel = channel
-        if channel is None:
-            arc.mask = 0
-        else:
-            arc.mask = arc.cell.compute_mask(arc.constraint.get_conflicts(arc.index, (channel, channel)))
+        arc.mask = 0 if channel is None else arc.compute_mask(channel)
+        self.touched_cells[arc.cell] = None
         if arc.mask & arc.cell.value:
             self.violated_arcs[arc] = self.changed_arcs[arc] = None
         elif arc in self.violated_arcs:
@@ -193,6 +196,7 @@ class LocalProblem:
                 self.assign_value(cell, cell.find_value(channel))
                 self.unchecked_cells[cell] = None
         self.changed_arcs.update(self.violated_arcs)
+        self.touched_cells = {}
 
     def get_channels(self) -> dict[str, int]:
         return {name: cell.channel for name, cell in self.cells.items() if cell.channel is not None}

@@ -69,6 +69,11 @@ class Layout:
         return cells
 
 
+def _get_conflict_cost(peer_weight: int) -> int:
+    """A larger peer's cells have more constraints, so its move costs more."""
+    return CONFLICT_COST + peer_weight.bit_length() + peer_weight // 8
+
+
 def _project_clause(clause: Clause, cell: Cell) -> int:
     mask = clause[0]
     for part in clause[1:]:
@@ -125,7 +130,7 @@ class Restrictions:
                 if peer.rank > own_rank and arc not in relaxed:
                     exclusions.append(Exclusion(peer.rank, arc.mask, arc))
                 else:
-                    soft.append((arc.mask, CONFLICT_COST + peer.last_weight.bit_length()))
+                    soft.append((arc.mask, _get_conflict_cost(peer.last_weight)))
         for exclusion in exclusions:
             result.blocked |= exclusion.mask
         allowed, costs = ~result.blocked, result.costs

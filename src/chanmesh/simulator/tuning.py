@@ -12,6 +12,10 @@ Options = TypeVar("Options", AgentOptions, LeaderOptions, SearchOptions)
 _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
     SearchOptions: {
         "max_level": [0, 2],
+        "max_disturbance_ratio": [0.005, 0.03],
+        "first_breakout_s": [0.05, 0.3],
+        "max_breakout_phases": [1, 3],
+        "alternatives_weight_ratio": [1.0],
         "max_nogoods_per_dead_end": [1, 2],
         "wide_term_threshold": [0],
         "composition_threshold": [0],
