@@ -6,6 +6,7 @@ from chanmesh.search.priority import TOP_RANK
 from chanmesh.search.problem import Arc, Cell, Peer
 from chanmesh.search.restrictions import Exclusion, Reason, Restrictions
 from chanmesh.search.solver import Core
+from chanmesh.search.store import Literal
 
 
 class DeadEnd:
@@ -59,6 +60,10 @@ class DeadEnd:
             if literal.is_true and literal.owner is term.witness and term.rank > restrictions.own_rank
         ]
 
+    def watch_literals(self, literals: list[Literal]) -> None:
+        """The nogood that was sent also needs `literals`, so it is violated only while they are true."""
+        self._literals += literals
+
     def is_valid(self, own_rank: int) -> bool:
         """Whether the reasons are hard because of the same values, so that the nogood is still violated."""
         for arc, channel in zip(self.arcs, self._channels, strict=True):
@@ -75,7 +80,7 @@ def _cover_mask(mask: int, exclusions: list[Exclusion]) -> list[Exclusion]:
             chosen.append(exclusion)
             remaining &= ~exclusion.mask
     if len(chosen) > 2:
-        # Two reasons with the same lowest rank give a shorter nogood, and one that can be generalized.
+        # Two reasons with the same lowest rank give a shorter nogood, and a dead end that can be composed.
         lowest = chosen[-1]
         for exclusion in exclusions:
             if exclusion.rank >= lowest.rank and not mask & ~(exclusion.mask | lowest.mask):
@@ -89,6 +94,7 @@ def _cover_mask(mask: int, exclusions: list[Exclusion]) -> list[Exclusion]:
             del chosen[index]
     shares = []
     for rank, excluded, reason in chosen:
-        shares.append(Exclusion(rank, excluded & mask, reason))
+        if excluded & mask:
+            shares.append(Exclusion(rank, excluded & mask, reason))
         mask &= ~excluded
     return shares

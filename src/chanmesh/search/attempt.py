@@ -370,7 +370,7 @@ class AttemptSearch:
                 return
             dead_end = DeadEnd(outcome, restrictions)
             if not is_full:
-                self._backtrack(dead_end, restrictions)
+                self._backtrack(dead_end, now)
             if self._is_refuted or not dead_end.relaxed:
                 return
             relaxed.update(dead_end.relaxed)
@@ -405,7 +405,7 @@ class AttemptSearch:
                 self._schedule.record_move(len(cell.arcs))
                 self._problem.assign_value(cell, value)
 
-    def _backtrack(self, dead_end: DeadEnd, restrictions: Restrictions) -> None:
+    def _backtrack(self, dead_end: DeadEnd, now: float) -> None:
         """Derive and send the nogood of `dead_end`, unless the attempt or a link is not confirmed yet."""
         context = self._context
         peers = dict.fromkeys(arc.peer for arc in dead_end.arcs if arc.peer.rank != TOP_RANK)
@@ -414,7 +414,7 @@ class AttemptSearch:
             self._counters["unconfirmed_dead_end_count"] += 1
             return
         self._dead_ends.append(dead_end)
-        if self._get_deriver().derive_nogoods(dead_end, self._rank, self._dead_end_count):
+        if self._get_deriver().derive_nogoods(dead_end, self._rank, self._dead_end_count, now):
             self._dead_end_count += 1
             self._counters["dead_end_count"] += len(self._dead_ends) == 1
             self._is_refuted = dead_end.target is None

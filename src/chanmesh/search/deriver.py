@@ -20,6 +20,10 @@ from chanmesh.search.resolution import Resolver
 from chanmesh.search.restrictions import Layout
 from chanmesh.search.solver import LocalSolver
 
+_FIRST_CLIQUE_INTERVAL_S = 0.25
+_CLIQUE_INTERVAL_GROWTH = 1.25
+"""An agent starts clique eliminations ever less often: in a satisfiable network all of them fail."""
+
 
 class Deriver:
     def __init__(
@@ -42,22 +46,30 @@ class Deriver:
         self._outbox = outbox
         self._exchange = exchange
         self._get_solver = get_solver
+        self._next_clique_at = 0.0
+        self._clique_interval_s = _FIRST_CLIQUE_INTERVAL_S
         self._eliminator = CliqueEliminator(exchange.store, keyring, layout, context.is_current, get_solver)
 
-    def derive_nogoods(self, dead_end: DeadEnd, own_rank: int, dead_end_count: int) -> bool:
+    def derive_nogoods(self, dead_end: DeadEnd, own_rank: int, dead_end_count: int, now: float) -> bool:
         """Set `dead_end.target`, and return whether it counts towards a promotion or is a refutation."""
         options, store = self._options, self._exchange.store
         for stored in dead_end.premises:
             store.mark_used(stored)
-        if options.has_composition and dead_end_count >= options.composition_threshold:
+        is_persistent = dead_end_count >= options.elimination_threshold
+        if options.has_composition and is_persistent:
             self._send_composition(dead_end)
             if dead_end.target is not None:
                 return False  # This agent is now eliminated, and a promotion would undo that.
+        if options.has_clique_elimination and is_persistent and now >= self._next_clique_at:
+            seed = self._eliminator.derive_first_draft(dead_end, own_rank)
+            if seed is not None and self._send_channel_set(seed):
+                self._next_clique_at = now + self._clique_interval_s
+                self._clique_interval_s *= _CLIQUE_INTERVAL_GROWTH
         draft = Draft(self._keyring)
         resolver = Resolver(draft, own_rank)
         if options.term_width == 1 or dead_end_count < options.wide_term_threshold:
             resolver.resolve_narrow(dead_end, options.has_value_sets)
-        elif not resolver.substitute_cell(dead_end):
+        else:
             resolver.resolve_wide(dead_end, store, self._context.is_current, options.term_width)
         terms = draft.list_terms()
         if not terms:
@@ -69,18 +81,23 @@ class Deriver:
         return self._send_nogood(draft, terms, [dead_end.target])
 
     def eliminate_cliques(self, now: float) -> None:
-        """Resolve the wide nogoods that have arrived, whether or not the current values violate them."""
-        arrived = self._exchange.store.new_wide_nogoods
+        """Resolve the channel-set nogoods that have arrived, whatever the current values are."""
+        arrived = self._exchange.channel_set_nogoods
         if arrived and self._context.may_derive():
             for stored in arrived:
                 self._eliminator.add_premise(stored)
             arrived.clear()
         for draft in self._eliminator.derive_drafts():
-            terms = draft.list_terms()
-            targets = draft.list_owners(terms)[:1]
-            self._counters["clique_nogood_count"] += self._send_nogood(draft, terms, targets)
+            self._send_channel_set(draft)
         if self._eliminator.has_pending_work:
             self._outbox.output.wake_at = now
+
+    def _send_channel_set(self, draft: Draft) -> bool:
+        terms = draft.list_terms()
+        owners = draft.list_owners(terms)
+        is_sent = self._send_nogood(draft, terms, owners[:1], is_channel_set=len(owners) > 1)
+        self._counters["clique_nogood_count"] += is_sent
+        return is_sent
 
     def _send_composition(self, dead_end: DeadEnd) -> None:
         """Set `dead_end.target` if a composed nogood is violated."""
@@ -91,15 +108,18 @@ class Deriver:
             self._counters["composed_nogood_count"] += self._send_nogood(draft, terms, owners)
             if draft.find_target(terms) is not None:
                 dead_end.target = owners[0]
+                dead_end.watch_literals(draft.list_true_literals())
 
-    def _send_nogood(self, draft: Draft, terms: tuple[SealedTerm, ...], targets: list[Peer]) -> bool:
+    def _send_nogood(
+        self, draft: Draft, terms: tuple[SealedTerm, ...], targets: list[Peer], is_channel_set: bool = False
+    ) -> bool:
         """Return False if all `targets` were already sent these terms."""
-        digest = compute_nogood_id(b"", "", terms, ())
+        digest = compute_nogood_id(bytes(is_channel_set), "", terms, ())
         targets = [target for target in targets if self._exchange.mark_sent(target, digest)]
         if targets:
             nogood, owners = self._log_nogood(draft, terms), draft.list_owners(terms)
             for target in targets:
-                self._exchange.send_nogood(target, nogood, owners, draft.is_false)
+                self._exchange.send_nogood(target, nogood, owners, draft.is_false, is_channel_set)
         return bool(targets)
 
     def _log_nogood(self, draft: Draft, terms: tuple[SealedTerm, ...]) -> Nogood:

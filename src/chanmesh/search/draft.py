@@ -43,6 +43,9 @@ class Draft:
     def is_false(self, sealed: SealedLiteral) -> bool:
         return not self._literals[sealed].is_true
 
+    def list_true_literals(self) -> list[Literal]:
+        return [literal for literal in self._literals.values() if literal.is_true]
+
     def list_terms(self) -> tuple[SealedTerm, ...]:
         """Return the terms in a canonical order, without those that have all the literals of another."""
         ordered = sorted(self._terms, key=lambda term: (len(term), term))

@@ -3,6 +3,7 @@
 It is created when an agent first meets a nogood or a subscription, which most agents never do.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
@@ -16,6 +17,7 @@ from chanmesh.search.messages import (
     Eviction,
     Nogood,
     SealedLiteral,
+    SealedTerm,
     Subscribe,
     Truths,
     decode_bitmap,
@@ -24,7 +26,7 @@ from chanmesh.search.messages import (
 from chanmesh.search.outbox import Outbox
 from chanmesh.search.priority import TOP_RANK
 from chanmesh.search.problem import LocalProblem, Peer
-from chanmesh.search.store import NogoodStore, StoredNogood, Term, is_clause_violated
+from chanmesh.search.store import Literal, NogoodStore, StoredNogood, Term, is_clause_violated
 from chanmesh.search.subscriptions import Publisher, Subscriber
 
 _NOGOOD_PREFIX = "nogood/"
@@ -73,6 +75,9 @@ class NogoodExchange:
         """The agents that sent a nogood or subscribed. They are told of a restart and of an eviction."""
         self._unopened: dict[bytes, Backtrack] = {}
         """Nogoods with a literal of a link that has not arrived yet."""
+        self.channel_set_nogoods: deque[StoredNogood] = deque(maxlen=_MAX_UNOPENED_COUNT)
+        """Those that arrived since the clique elimination last took them."""
+        self._detached_terms: dict[SealedTerm, Term] = {}
         self._pinned_count = 0
         """The nogoods that the last eviction had to keep."""
         self._sent: dict[Peer, set[bytes]] = {}
@@ -97,8 +102,30 @@ class NogoodExchange:
 
     def receive_nogood(self, sender: Peer, item: Backtrack) -> None:
         self._add_contact(sender)
-        if self._store_nogood(item, sender):
+        if item.is_channel_set:
+            self._receive_channel_set(sender, item)
+        elif self._store_nogood(item, sender):
             self._outbox.output.writes[_NOGOOD_PREFIX + item.nogood.id.hex()] = msgspec.msgpack.encode(item)
+
+    def _receive_channel_set(self, sender: Peer, item: Backtrack) -> None:
+        """It is only a premise for the next clique member's nogoods, so it is not stored or followed."""
+        for name, priority in item.priorities.items():
+            if name != self._operator:
+                self._learn_priority(name, priority)
+        if len(self._detached_terms) > _MAX_SENT_COUNT:
+            self._detached_terms.clear()
+        for sealed in item.nogood.terms:
+            if sealed not in self._detached_terms:
+                own_mask, literals = 0, []
+                for literal in sealed:
+                    if literal[0] == self._operator:
+                        own_mask |= self._keyring.open_token(literal[1], sender) or 0
+                    else:
+                        literals.append(Literal(literal, self._learn_priority(literal[0], ()), False))
+                self._detached_terms[sealed] = Term(sealed, own_mask, tuple(literals))
+        terms = [self._detached_terms[sealed] for sealed in item.nogood.terms]
+        if terms:
+            self.channel_set_nogoods.append(StoredNogood(item.nogood, terms))
 
     def receive_subscription(self, sender: Peer, item: Subscribe) -> None:
         self._add_contact(sender)
@@ -176,7 +203,12 @@ class NogoodExchange:
         return _add_key(self._sent.setdefault(target, set()), digest)
 
     def send_nogood(
-        self, target: Peer, nogood: Nogood, owners: Iterable[Peer], is_false: Callable[[SealedLiteral], bool]
+        self,
+        target: Peer,
+        nogood: Nogood,
+        owners: Iterable[Peer],
+        is_false: Callable[[SealedLiteral], bool],
+        is_channel_set: bool = False,
     ) -> None:
         priorities = {
             peer.name: (peer.priority[0], peer.priority[1]) for peer in owners if peer is not target
@@ -184,7 +216,7 @@ class NogoodExchange:
         literals = (literal for term in nogood.terms for literal in term)
         false_literals = sum([1 << index for index, literal in enumerate(literals) if is_false(literal)])
         self._outbox.send_item(
-            target, nogood.id, Backtrack(nogood, priorities, encode_bitmap(false_literals))
+            target, nogood.id, Backtrack(nogood, priorities, encode_bitmap(false_literals), is_channel_set)
         )
 
     def forward_nogoods(self, state: int) -> None:

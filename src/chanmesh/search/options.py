@@ -13,14 +13,14 @@ class SearchOptions:
     """How many disjoint nogoods may await an answer."""
     term_width: int = 16
     """How many neighbours' cells one term may name as alternative reasons for excluding a channel."""
-    wide_term_threshold: int = 4
+    wide_term_threshold: int = 16
     """The dead ends after which an agent derives terms of more than one literal."""
     has_composition: bool = True
     """A dead end with two culprits gives the nogoods for all values of both."""
-    composition_threshold: int = 2
-    """The dead ends after which an agent composes."""
     has_clique_elimination: bool = True
-    """Wide nogoods over a clique are resolved on arrival, for all sets of channels."""
+    """The members of a possible clique resolve nogoods on arrival, for all sets of channels."""
+    elimination_threshold: int = 2
+    """The dead ends after which an agent composes, and starts clique eliminations."""
     max_unpinned_nogoods: int = 2_000
     """Above this, half of the nogoods that completeness does not need are evicted."""
     max_disturbance_ratio: float = 6.0
@@ -42,4 +42,5 @@ class SearchOptions:
             max_nogoods_per_dead_end=1,
             term_width=1,
             has_composition=False,
+            has_clique_elimination=False,
         )

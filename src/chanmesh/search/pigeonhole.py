@@ -3,7 +3,7 @@
 A *channel-set nogood* says that the channels of a set L are not all in use in a group of cells: each term is
 one channel, on an own cell or on one of the others. If the own cells cannot avoid completing such a set
 once the others use S, then "the others use all of S" is a channel-set nogood over a smaller group. So a
-clique with too few channels is refuted in one message delay for each member. A wide resolvent starts it.
+clique with too few channels is refuted in one message delay for each member.
 
 The channel of a foreign literal is sealed, and is guessed from the own literal in the same term. The guess
 only selects which resolvents to try, so a wrong one gives a sound nogood that is never violated.
@@ -12,9 +12,11 @@ only selects which resolvents to try, so a wrong one gives a sound nogood that i
 from collections.abc import Callable, Iterator
 from itertools import combinations, islice
 from math import comb
+from operator import attrgetter
 from typing import NamedTuple
 
 from chanmesh import limits
+from chanmesh.search.analysis import DeadEnd
 from chanmesh.search.draft import Draft
 from chanmesh.search.keyring import Keyring
 from chanmesh.search.priority import TOP_RANK
@@ -30,6 +32,7 @@ _MAX_SUBSET_PREMISE_COUNT = 128
 _STEP_SUBSET_COUNT = 16
 
 Channels = tuple[int, ...]
+_get_rank = attrgetter("rank")
 
 
 class _Group(NamedTuple):
@@ -81,6 +84,12 @@ def _classify_nogood(stored: StoredNogood, layout: Layout) -> tuple[_Group, _Pre
     return _Group(tuple(cells), owners, len(terms)), _Premise(stored, terms)
 
 
+def _has_capacity(subset: Channels, usages: dict[int, list[_Usage]]) -> bool:
+    """Whether enough cells remain in the group to use all of `subset`, and few enough for one term."""
+    widths = [len(usage.literals) for channel in subset for usage in usages[channel]]
+    return len(subset) <= min(widths) and max(widths) <= limits.MAX_TERM_LITERAL_COUNT
+
+
 class CliqueEliminator:
     def __init__(
         self,
@@ -101,6 +110,23 @@ class CliqueEliminator:
     @property
     def has_pending_work(self) -> bool:
         return any(elimination.pending for elimination in self._eliminations.values())
+
+    def derive_first_draft(self, dead_end: DeadEnd, own_rank: int) -> Draft | None:
+        """Return "the higher neighbours use all channels of the cell", if they may be a clique with it."""
+        cell = dead_end.cell
+        if cell is None or any(arc.mask.bit_count() > 1 for arc in dead_end.arcs):
+            return None
+        size = len(cell.channels)
+        if size < 3 or comb(size, size // 2) > _MAX_SUBSET_COUNT:
+            return None
+        neighbours = {arc.peer for arc in cell.arcs}
+        for _, _, term in self._store.list_binaries(cell):
+            neighbours.update(literal.owner for literal in term.literals)
+        higher = sorted((peer for peer in neighbours if own_rank < peer.rank < TOP_RANK), key=_get_rank)
+        owners = set(higher[: 2 * size])
+        usages = {channel: [self._build_usage(cell, channel, owners)] for channel in cell.channels}
+        channels = tuple(cell.channels)
+        return self._build_draft(channels, [], owners, usages) if _has_capacity(channels, usages) else None
 
     def add_premise(self, stored: StoredNogood) -> None:
         classified = _classify_nogood(stored, self._layout)
@@ -133,9 +159,8 @@ class CliqueEliminator:
             for channel in subset:
                 if channel not in usages:
                     usages[channel] = [self._build_usage(cell, channel, owners) for cell in group.cells]
-            widths = [len(usage.literals) for channel in subset for usage in usages[channel]]
-            if min(widths) < len(subset) or max(widths) > limits.MAX_TERM_LITERAL_COUNT:
-                elimination.pending.clear()  # Too few cells remain in the group to use that many channels.
+            if not _has_capacity(subset, usages):
+                elimination.pending.clear()
                 return
             premises = list(elimination.premises[subset].values())
             if self._is_dead_end(group.cells, subset, premises):
@@ -146,7 +171,7 @@ class CliqueEliminator:
         for cell in group.cells:
             adjacent = {
                 owner
-                for owner in sorted(owners, key=lambda owner: owner.rank)
+                for owner in sorted(owners, key=_get_rank)
                 if any(arc.cell is cell for arc in owner.arcs) and self._is_current(owner.name)
             }
             for _, _, term in self._store.list_binaries(cell):
@@ -158,7 +183,7 @@ class CliqueEliminator:
         support, value = Draft(self._keyring), cell.find_value(channel)
         literals = [
             support.seal_literal(owner, arc.peer_cell, conflicts)
-            for owner in sorted(owners, key=lambda owner: owner.rank)
+            for owner in sorted(owners, key=_get_rank)
             for arc in owner.arcs
             if arc.cell is cell and arc.peer_channel is not None and self._is_current(owner.name)
             if (conflicts := arc.get_peer_conflicts(channel))

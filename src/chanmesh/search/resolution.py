@@ -2,14 +2,13 @@
 
 A *narrow* resolvent names the culprits of this dead end. A *wide* one also names their alternatives: each
 term lists every higher agent that could exclude one channel, so one nogood covers all permutations of the
-culprits. A clique of n cells then needs 2^n nogoods instead of n!.
+culprits, and more of the receiver's values. It is several times larger, so only long searches use it.
 """
 
 from collections.abc import Callable
 from typing import NamedTuple
 
-from chanmesh import limits
-from chanmesh.model.channel_sets import ChannelSet, intersect_sets, unite_sets
+from chanmesh.model.channel_sets import NO_CHANNELS, ChannelSet, build_interval, intersect_sets, unite_sets
 from chanmesh.search.analysis import DeadEnd
 from chanmesh.search.draft import Draft
 from chanmesh.search.priority import TOP_RANK
@@ -31,7 +30,14 @@ class _Alternatives(NamedTuple):
 
 def _intersect_conflicts(arc: Arc, mask: int) -> ChannelSet:
     """Return the peer's channels that exclude all of `mask`, which is not empty."""
-    return intersect_sets([arc.get_peer_conflicts(arc.cell.channels[index]) for index in iterate_bits(mask)])
+    sets = []
+    for index in iterate_bits(mask):
+        sets.append(arc.get_peer_conflicts(arc.cell.channels[index]))
+        if not sets[-1]:
+            return NO_CHANNELS
+    if all(len(channels) == 2 for channels in sets):
+        return build_interval(max([start for start, _ in sets]), min([stop for _, stop in sets]))
+    return intersect_sets(sets)
 
 
 class Resolver:
@@ -69,32 +75,6 @@ class Resolver:
                 sets.setdefault((arc.peer, arc.peer_cell), []).append(conflicts)
         for (peer, cell), conflict_sets in sets.items():
             draft.add_term([draft.seal_literal(peer, cell, intersect_sets(conflict_sets))])
-
-    def substitute_cell(self, dead_end: DeadEnd) -> bool:
-        """If one arc alone forces a cell to violate one premise, restate the premise over the arc's peer.
-
-        Each own literal becomes "the peer forces it", so a wide premise stays as general as it was. Return
-        False, with nothing added, for any other dead end.
-        """
-        if len(dead_end.arcs) != 1 or len(dead_end.premises) != 1 or dead_end.cell is None:
-            return False
-        (arc,), (stored,), draft = dead_end.arcs, dead_end.premises, self._draft
-        if arc.peer.rank == TOP_RANK or any(
-            term.rank == TOP_RANK or len(term.literals) >= limits.MAX_TERM_LITERAL_COUNT
-            for term in stored.terms
-        ):
-            return False
-        draft.premises[stored] = None
-        for term in stored.terms:
-            literals = self._list_higher_literals(term)
-            if term.own_mask is not None:
-                outside = arc.cell.full_mask & ~(term.own_mask >> arc.cell.offset)
-                if not outside:
-                    continue
-                if forcing := _intersect_conflicts(arc, outside):
-                    literals.append(draft.seal_literal(arc.peer, arc.peer_cell, forcing))
-            draft.add_term(literals)
-        return True
 
     def resolve_wide(
         self, dead_end: DeadEnd, store: NogoodStore, is_current: Callable[[str], bool], width: int

@@ -115,8 +115,6 @@ class NogoodStore:
         self.live: dict[StoredNogood, None] = {}
         self.binaries: dict[StoredNogood, Binary] = {}
         """Without those that assume an offline operator's values, which must not spread needlessly."""
-        self.new_wide_nogoods: list[StoredNogood] = []
-        """Those that arrived with another agent's literal beside an own one, until they are taken."""
         self.violated: dict[StoredNogood, None] = {}
         """The live nogoods whose `soft_clause` the current values violate."""
         self.literals: dict[Peer, dict[bytes, Literal]] = {}
@@ -156,8 +154,6 @@ class NogoodStore:
         stored.last_used = self._clock
         if stored.binary is not None and not nogood.offline:
             self.binaries[stored] = stored.binary
-        elif terms[0].own_mask and terms[0].literals:
-            self.new_wide_nogoods.append(stored)
         self._changed_nogoods[stored] = None
         return True
 
@@ -258,7 +254,6 @@ class NogoodStore:
                 del stored.watch.watchers[stored]
             del self.nogoods[stored.nogood.id], self._contents[frozenset(stored.terms)]
             self.binaries.pop(stored, None)
-        self.new_wide_nogoods = [each for each in self.new_wide_nogoods if each.nogood.id in self.nogoods]
         used = {term for stored in self.nogoods.values() for term in stored.terms}
         self._terms = {sealed: term for sealed, term in self._terms.items() if term in used}
         for known in self.literals.values():

@@ -18,7 +18,7 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "alternatives_weight_ratio": [1.0],
         "max_nogoods_per_dead_end": [1, 2],
         "wide_term_threshold": [0],
-        "composition_threshold": [0],
+        "elimination_threshold": [0],
         "max_unpinned_nogoods": [2, 6],
     },
     AgentOptions: {"history_length": [3], "ack_delay_s": [0.0], "cold_vote_delay_s": [0.0]},
