@@ -45,6 +45,8 @@ class _Writer:
     revision: int = 1
     backlog: deque[tuple[JsonObject, ChangeTiming]] = field(default_factory=deque)
     needs_replacement: bool = False
+    is_suspended: bool = False
+    """While its disk is replaced, so that no second task starts."""
     task: asyncio.Task[None] | None = None
 
 
@@ -78,12 +80,13 @@ class ClientLoad:
         writers = [self._get_writer(operator) for operator in operators]
         tasks = [writer.task for writer in writers if writer.task is not None]
         for writer in writers:
-            writer.needs_replacement = True
+            writer.needs_replacement = writer.is_suspended = True
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
         self._recorder.record_fault("disk_loss", lost_disks=operators)
         for operator, writer in zip(operators, writers, strict=True):
+            writer.is_suspended = False
             writer.task = self._start_task(self._write_backlog(operator, writer))
 
     async def finish(
@@ -130,7 +133,7 @@ class ClientLoad:
         writer.document = merge_patch(writer.document, change.patch)
         writer.backlog.append((change.patch, timing))
         self.timings.append(timing)
-        if writer.task is None or (writer.task.done() and not writer.task.cancelled()):
+        if not writer.is_suspended and (writer.task is None or writer.task.done()):
             writer.task = self._start_task(self._write_backlog(change.operator, writer))
 
     async def _write_backlog(self, operator: str, writer: _Writer) -> None:
