@@ -10,9 +10,11 @@ from typing import Any
 
 from chanmesh.protocol.peer import Frame
 
-WINDOW_FRAMES = 64
+WINDOW_FRAMES = 8
 """Unacknowledged frames after which new entries only coalesce in the queue."""
-ACK_AFTER_FRAMES = 16
+ACK_AFTER_FRAMES = 4
+PACE_BURST_FRAMES = 2
+"""Frames that a paced link may send at once after a pause, beyond the first."""
 
 Payload = dict[Hashable, Any]
 
@@ -28,11 +30,13 @@ class Channel:
         "_acknowledged",
         "_early",
         "_is_resending",
+        "_pace_s",
         "_queued",
         "_reported",
         "_sequence",
         "_unacknowledged",
         "is_frame_due",
+        "paced_until",
         "peer_incarnation",
         "received",
         "received_at",
@@ -49,6 +53,9 @@ class Channel:
         self.sent_at = 0.0
         """When the retransmission timer last started."""
         self.retransmit_count = 0
+        self.paced_until = 0.0
+        """Queued entries wait until this time, because the peer is overloaded."""
+        self._pace_s = 0.0
         self._sequence = self._acknowledged = self._reported = 0
         self._is_resending = False
         self._queued: Payload = {}
@@ -90,6 +97,9 @@ class Channel:
         """Return the frames that `frame` makes deliverable, in order."""
         if frame.incarnation < self.peer_incarnation:
             return []
+        self._pace_s = frame.pace_ms / 1000
+        if not frame.pace_ms:
+            self.paced_until = 0.0
         if frame.peer_incarnation == own_incarnation:
             if self._acknowledged < frame.ack <= self._sequence:
                 self._acknowledged = frame.ack
@@ -132,8 +142,11 @@ class Channel:
                 _merge_payload(payload, earlier)
             _merge_payload(payload, self._queued)
             self._unacknowledged = []
-        elif self._queued and len(self._unacknowledged) < WINDOW_FRAMES:
+        elif self._queued and len(self._unacknowledged) < WINDOW_FRAMES and now >= self.paced_until:
             payload = self._queued
+            if self._pace_s:
+                earliest = now - PACE_BURST_FRAMES * self._pace_s
+                self.paced_until = max(self.paced_until, earliest) + self._pace_s
         elif self.is_frame_due:
             self.is_frame_due = False
             self._reported = self.received

@@ -12,6 +12,7 @@ from chanmesh.core.channel import Channel
 from chanmesh.core.committed import CommittedState
 from chanmesh.core.links import Link, map_values, select_values, validate_declaration
 from chanmesh.core.options import AgentOptions
+from chanmesh.core.pacing import LoadMeter
 from chanmesh.core.search_feed import SearchFeed
 from chanmesh.core.sharing import Sharing
 from chanmesh.errors import PeerProtocolError
@@ -74,6 +75,7 @@ class Exchange:
         presence: Mapping[str, Presence],
         standings: Mapping[str, Standing],
         counters: Counter[str],
+        max_frame_rate: int,
     ) -> None:
         self.operator = operator
         self.attempt = attempt
@@ -95,6 +97,9 @@ class Exchange:
         self._standings = standings
         self._counters = counters
         self._outgoing: dict[str, None] = {}
+        self._load = LoadMeter(max_frame_rate)
+        self.wake_at: float | None = None
+        """When `take_frames` has a paced frame to send."""
 
     def get_session(self, peer: str) -> Session:
         session = self.sessions.get(peer)
@@ -202,6 +207,7 @@ class Exchange:
         """Apply `frame`. Return whether the peer restarted, and the frames that it made deliverable."""
         session = self.get_session(peer)
         channel = session.channel
+        self._load.record_frame(peer, now)
         has_restarted = channel.observe_incarnation(frame.incarnation)
         if has_restarted:
             self._counters["peer_restart_count"] += 1
@@ -265,6 +271,7 @@ class Exchange:
     def take_frames(self, now: float, priority: Priority, cause: str | None) -> list[tuple[str, PeerMessage]]:
         frames: list[tuple[str, PeerMessage]] = []
         values = self.values
+        paced: dict[str, float] = {}
         for peer in self._outgoing:
             session = self.sessions[peer]
             if session.standing is not Standing.ACTIVE:
@@ -281,6 +288,9 @@ class Exchange:
                 session.sent_values = own_values
                 channel.enqueue(_VALUES, own_values)
             taken = channel.take_frame(now)
+            if channel.paced_until > now and channel.has_queued:
+                paced[peer] = channel.paced_until
+                self._counters["paced_frame_count"] += 1
             if taken is None or (not session.is_heard and self.presence.get(peer) is Presence.ABSENT):
                 continue
             base, sequence, payload = taken
@@ -302,7 +312,9 @@ class Exchange:
                 payload.get(_VALUES),
                 _NEEDS_OFFER in payload,
                 items,
+                self._load.pace_ms,
             )
             frames.append((peer, frame))
-        self._outgoing = {}
+        self._outgoing = dict.fromkeys(paced)
+        self.wake_at = min(paced.values(), default=None)
         return frames

@@ -24,6 +24,8 @@ class AgentOptions:
     cold_peer_timeout_s: float = 30.0
     presence_timeout_s: float = 1.0
     """After a restart into an open attempt: the longest wait for the neighbours' presence."""
+    max_frame_rate: int = 4000
+    """Frames per second from all peers together, above which an agent paces them."""
     history_length: int = 1000
     """How many changes of this operator's result stay readable by epoch number."""
 

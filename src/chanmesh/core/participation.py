@@ -97,6 +97,7 @@ class Participation:
             resources.presence,
             self._standings,
             resources.counters,
+            resources.options.max_frame_rate,
         )
         self._ballot = Ballot(
             exchange, committed, self.revision, get_attempt_tag(attempt), resources.counters
@@ -244,7 +245,7 @@ class Participation:
             (output.synced_peer_messages if has_writes else output.peer_messages).extend(frames)
             if self._timer_at is None:
                 self._timer_at = now + TIMER_INTERVAL_S
-        times = (self._timer_at, self._search_wake_at, vote_at)
+        times = (self._timer_at, self._search_wake_at, vote_at, self._exchange.wake_at)
         return min((time for time in times if time is not None), default=None)
 
     def _step_search(self, now: float, output: AgentOutput) -> bool:

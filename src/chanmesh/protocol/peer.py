@@ -62,6 +62,8 @@ class Frame(Struct, array_like=True, tag=0, gc=False):
     """The sender's candidate channels, in the order of its declaration's cells."""
     needs_offer: bool
     items: list[SearchItem]
+    pace_ms: Annotated[int, Meta(ge=0, le=10_000)] = 0
+    """The least interval between the receiver's frames that the overloaded sender asks for."""
 
 
 class Finding(Struct, frozen=True, array_like=True, gc=False):

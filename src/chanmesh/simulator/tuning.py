@@ -21,7 +21,12 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "elimination_threshold": [0],
         "max_unpinned_nogoods": [2, 6],
     },
-    AgentOptions: {"history_length": [3], "ack_delay_s": [0.0], "cold_vote_delay_s": [0.0]},
+    AgentOptions: {
+        "history_length": [3],
+        "ack_delay_s": [0.0],
+        "cold_vote_delay_s": [0.0],
+        "max_frame_rate": [8],
+    },
     LeaderOptions: {"max_listed_changes": [0, 1], "max_provisional_retries": [0], "slice_s": [0.2]},
 }
 
