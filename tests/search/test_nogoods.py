@@ -9,9 +9,9 @@ import pytest
 from chanmesh.checkers.central_sat import solve_with_cadical
 from chanmesh.checkers.problem import build_problem
 from chanmesh.core.step_review import StepReview
-from chanmesh.model.parsing import parse_document
+from chanmesh.model.parsing import apply_patch, parse_document
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
-from chanmesh.search.messages import Truths
+from chanmesh.search.messages import BridgeRequest, Truths
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import Peer
 from chanmesh.search.store import Literal
@@ -21,6 +21,8 @@ from chanmesh.workloads.generate import generate_workload
 from tests.search.network import ATTEMPT_TAG, SearchNetwork
 
 DIFFERENT = {"type": "separation", "distance": 1}
+EQUAL = {"type": "offset", "distance": 0}
+ABSENT_OPERATORS = [f"absent{index}" for index in range(300)]
 EAGER = SearchOptions(wide_term_threshold=0, elimination_threshold=0)
 
 
@@ -148,6 +150,28 @@ def test_clique_whose_operators_own_several_cells_is_eliminated():
     assert network.run(timeout_s=20) == "unsatisfiable"
     assert network.get_total("clique_nogood_count") > 0
     check_derivations(network)
+
+
+def test_bridges_of_any_rank_are_composed_on_request():
+    size = 7
+    owners, edges = [f"member{index}" for index in range(size)], []
+    for first, second in combinations(range(size), 2):
+        if second == first + 1:
+            owners.append(f"bridge{first}")
+            edges += [(first, len(owners) - 1, EQUAL), (len(owners) - 1, second, DIFFERENT)]
+        else:
+            edges.append((first, second, DIFFERENT))
+    # Sharing a second cell with many operators makes each bridge outrank the clique.
+    documents = [
+        apply_patch(document, {"cells": {"extra": {"channels": [1], "shared_with": ABSENT_OPERATORS}}})
+        if document.operator.startswith("bridge")
+        else document
+        for document in build_documents(owners, [range(size - 1)] * len(owners), edges)
+    ]
+    assert SearchNetwork(documents).start().run(timeout_s=10) == "unsatisfiable"
+    network = SearchNetwork(documents).start()
+    network.on_frame = lambda _, __, items: [item for item in items if not isinstance(item, BridgeRequest)]
+    assert network.run(timeout_s=10) == "timeout"
 
 
 def test_satisfiable_clique_starts_no_elimination():

@@ -18,7 +18,15 @@ from chanmesh.search.deriver import Deriver
 from chanmesh.search.exchange import NogoodExchange, has_exchange_rows
 from chanmesh.search.interface import AttemptContext, Priority, SearchOutput
 from chanmesh.search.keyring import Keyring
-from chanmesh.search.messages import Alternatives, Backtrack, Eviction, SearchItem, Subscribe, Truths
+from chanmesh.search.messages import (
+    Alternatives,
+    Backtrack,
+    BridgeRequest,
+    Eviction,
+    SearchItem,
+    Subscribe,
+    Truths,
+)
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.outbox import Outbox
 from chanmesh.search.phases import PhaseSchedule
@@ -199,6 +207,8 @@ class AttemptSearch:
             elif isinstance(item, Alternatives):
                 self._get_breakout().alternatives.receive_item(peer, item)
                 self._problem.touched_cells.update((arc.cell, None) for arc in peer.arcs)
+            elif isinstance(item, BridgeRequest):
+                self._get_deriver().add_bridges(peer)
             elif isinstance(item, Eviction):
                 self._get_exchange().forget_sent(peer)
                 self._dead_ends = [dead_end for dead_end in self._dead_ends if dead_end.target is not peer]
@@ -283,8 +293,7 @@ class AttemptSearch:
             state = self._problem.compute_state()
             self._exchange.store.refresh(self._rank, state)
             if not self._is_refuted:
-                if self._options.has_clique_elimination:
-                    self._get_deriver().eliminate_cliques(now)
+                self._get_deriver().derive_ahead(now)
                 self._exchange.forward_nogoods(state)
                 self._exchange.evict_nogoods(self._options.max_unpinned_nogoods)
                 self._exchange.send_subscriptions(state)

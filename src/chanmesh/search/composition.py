@@ -15,7 +15,7 @@ from chanmesh.search.analysis import DeadEnd
 from chanmesh.search.draft import Draft
 from chanmesh.search.keyring import Keyring
 from chanmesh.search.priority import TOP_RANK
-from chanmesh.search.problem import Peer
+from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.sealing import PSEUDONYM_BYTES
 from chanmesh.search.solver import LocalSolver
 from chanmesh.search.store import Literal, NogoodStore, StoredNogood
@@ -48,11 +48,31 @@ def compose_relations(
     sides = _find_sides(dead_end)
     if len(sides) != 2 or sides[0].owner.rank == TOP_RANK:
         return
+    yield from _compose_sides(sides, dead_end.cell, unary, store, keyring, get_solver)
+
+
+def compose_bridge(
+    cell: Cell, store: NogoodStore, keyring: Keyring, get_solver: Callable[[], LocalSolver]
+) -> Iterator[Draft]:
+    """Yield the composition of a *bridge*: a cell with two arcs, to peers of any rank with current links."""
+    sides = [_Side(arc.peer, arc.peer_cell) for arc in cell.arcs]
+    if sides[0] != sides[1]:
+        yield from _compose_sides(sides, cell, [], store, keyring, get_solver)
+
+
+def _compose_sides(
+    sides: list[_Side],
+    cell: Cell | None,
+    unary: list[StoredNogood],
+    store: NogoodStore,
+    keyring: Keyring,
+    get_solver: Callable[[], LocalSolver],
+) -> Iterator[Draft]:
+    """A dead end is the whole domain of `cell` excluded, or without `cell` a proof by the solver."""
     cases = [
         _list_arc_cases(owner, key) if isinstance(key, str) else _list_token_cases(owner, key, store)
         for owner, key in sides
     ]
-    cell = dead_end.cell
     if max(map(len, cases)) > _MAX_CASE_COUNT or (
         cell is None and len(cases[0]) * len(cases[1]) > _MAX_SOLVER_CALL_COUNT
     ):

@@ -5,17 +5,18 @@ from collections.abc import Callable
 import msgspec
 
 from chanmesh.search.analysis import DeadEnd
-from chanmesh.search.composition import compose_relations
+from chanmesh.search.composition import compose_bridge, compose_relations
 from chanmesh.search.derivation import Derivation, Premise, compute_nogood_id, format_log_key
 from chanmesh.search.draft import Draft
 from chanmesh.search.exchange import NogoodExchange
 from chanmesh.search.interface import AttemptContext, Refutation
 from chanmesh.search.keyring import Keyring
-from chanmesh.search.messages import Nogood, SealedTerm
+from chanmesh.search.messages import BridgeRequest, Nogood, SealedTerm
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.outbox import Outbox
 from chanmesh.search.pigeonhole import CliqueEliminator
-from chanmesh.search.problem import Peer
+from chanmesh.search.priority import TOP_RANK
+from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.resolution import Resolver
 from chanmesh.search.restrictions import Layout
 from chanmesh.search.solver import LocalSolver
@@ -48,7 +49,12 @@ class Deriver:
         self._get_solver = get_solver
         self._next_clique_at = 0.0
         self._clique_interval_s = _FIRST_CLIQUE_INTERVAL_S
-        self._eliminator = CliqueEliminator(exchange.store, keyring, layout, context.is_current, get_solver)
+        self._bridges: dict[Cell, None] = {}
+        """The requested bridges that wait for current links."""
+        self._asking_cells: set[Cell] = set()
+        self._eliminator = CliqueEliminator(
+            exchange.store, keyring, layout, context.is_current, get_solver, self._request_bridges
+        )
 
     def derive_nogoods(self, dead_end: DeadEnd, own_rank: int, dead_end_count: int, now: float) -> bool:
         """Set `dead_end.target`, and return whether it counts towards a promotion or is a refutation."""
@@ -80,8 +86,12 @@ class Deriver:
         assert dead_end.target is not None
         return self._send_nogood(draft, terms, [dead_end.target])
 
-    def eliminate_cliques(self, now: float) -> None:
-        """Resolve the channel-set nogoods that have arrived, whatever the current values are."""
+    def derive_ahead(self, now: float) -> None:
+        """Send the nogoods that need no dead end: those of bridges, and of cliques that others started."""
+        for cell in [cell for cell in self._bridges if self._has_current_links(cell)]:
+            del self._bridges[cell]
+            for draft in compose_bridge(cell, self._exchange.store, self._keyring, self._get_solver):
+                self._send_composed(draft)
         arrived = self._exchange.channel_set_nogoods
         if arrived and self._context.may_derive():
             for stored in arrived:
@@ -91,6 +101,25 @@ class Deriver:
             self._send_channel_set(draft)
         if self._eliminator.has_pending_work:
             self._outbox.output.wake_at = now
+
+    def add_bridges(self, requester: Peer) -> None:
+        if self._options.has_composition:
+            self._bridges.update((arc.cell, None) for arc in requester.arcs if len(arc.cell.arcs) == 2)
+
+    def _has_current_links(self, cell: Cell) -> bool:
+        return len(cell.arcs) == 2 and all(
+            arc.peer.rank != TOP_RANK
+            and arc.peer_channel is not None
+            and self._context.is_current(arc.peer.name)
+            for arc in cell.arcs
+        )
+
+    def _request_bridges(self, cell: Cell) -> None:
+        """A neighbour that ties two members of a clique together may never have a dead end of its own."""
+        if cell not in self._asking_cells and len(cell.arcs) <= 2 * len(cell.channels):
+            self._asking_cells.add(cell)
+            for peer in dict.fromkeys(arc.peer for arc in cell.arcs if arc.peer.rank != TOP_RANK):
+                self._outbox.send_item(peer, "bridges", BridgeRequest())
 
     def _send_channel_set(self, draft: Draft) -> bool:
         terms = draft.list_terms()
@@ -102,13 +131,15 @@ class Deriver:
     def _send_composition(self, dead_end: DeadEnd) -> None:
         """Set `dead_end.target` if a composed nogood is violated."""
         for draft in compose_relations(dead_end, self._exchange.store, self._keyring, self._get_solver):
-            terms = draft.list_terms()
-            # Both ends get it, so that it serves like a constraint whichever of them is promoted.
-            owners = draft.list_owners(terms)
-            self._counters["composed_nogood_count"] += self._send_nogood(draft, terms, owners)
-            if draft.find_target(terms) is not None:
-                dead_end.target = owners[0]
+            if (target := draft.find_target(self._send_composed(draft))) is not None:
+                dead_end.target = target
                 dead_end.watch_literals(draft.list_true_literals())
+
+    def _send_composed(self, draft: Draft) -> tuple[SealedTerm, ...]:
+        """Both ends get it, so that it serves like a constraint whichever of them is promoted."""
+        terms = draft.list_terms()
+        self._counters["composed_nogood_count"] += self._send_nogood(draft, terms, draft.list_owners(terms))
+        return terms
 
     def _send_nogood(
         self, draft: Draft, terms: tuple[SealedTerm, ...], targets: list[Peer], is_channel_set: bool = False

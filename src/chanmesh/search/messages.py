@@ -93,7 +93,11 @@ class Alternatives(Struct, frozen=True, array_like=True, tag=9, gc=False):
     """(sender's cell, receiver's cell, lowest channel, highest channel)."""
 
 
-SearchItem = Notice | Backtrack | Subscribe | Truths | Eviction | Alternatives
+class BridgeRequest(Struct, frozen=True, array_like=True, tag=10, gc=False):
+    """The sender may be in a clique, and asks for the nogoods of each cell that ties it to one other cell."""
+
+
+SearchItem = Notice | Backtrack | Subscribe | Truths | Eviction | Alternatives | BridgeRequest
 
 
 def encode_bitmap(bits: int) -> bytes:

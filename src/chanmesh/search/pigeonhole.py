@@ -63,6 +63,8 @@ class _Elimination:
         """For each subset S, the premises whose set L contains it, by L."""
         self.pending: dict[Channels, None] = {}
         """The subsets that gained a premise since they were last tried."""
+        self.owners: set[Peer] = set()
+        """The adjacent owners with which they were tried."""
 
 
 def _classify_nogood(stored: StoredNogood, layout: Layout) -> tuple[_Group, _Premise] | None:
@@ -98,12 +100,15 @@ class CliqueEliminator:
         layout: Layout,
         is_current: Callable[[str], bool],
         get_solver: Callable[[], LocalSolver],
+        request_bridges: Callable[[Cell], None],
     ) -> None:
         self._store = store
         self._keyring = keyring
         self._layout = layout
         self._is_current = is_current
         self._get_solver = get_solver
+        self._request_bridges = request_bridges
+        self._binary_count = 0
         self._eliminations: dict[_Group, _Elimination] = {}
         """The least recently used first."""
 
@@ -117,8 +122,9 @@ class CliqueEliminator:
         if cell is None or any(arc.mask.bit_count() > 1 for arc in dead_end.arcs):
             return None
         size = len(cell.channels)
-        if size < 3 or comb(size, size // 2) > _MAX_SUBSET_COUNT:
+        if not 3 <= size <= len(cell.arcs) or comb(size, size // 2) > _MAX_SUBSET_COUNT:
             return None
+        self._request_bridges(cell)
         neighbours = {arc.peer for arc in cell.arcs}
         for _, _, term in self._store.list_binaries(cell):
             neighbours.update(literal.owner for literal in term.literals)
@@ -139,6 +145,8 @@ class CliqueEliminator:
         elimination = self._eliminations[group] = self._eliminations.pop(group, _Elimination())
         if len(self._eliminations) > _MAX_GROUP_COUNT:
             del self._eliminations[next(iter(self._eliminations))]
+        for cell in group.cells:
+            self._request_bridges(cell)
         channels = tuple(sorted(premise.terms))
         for subset in islice(combinations(channels, size), _MAX_SUBSET_COUNT):
             premises = elimination.premises.setdefault(subset, {})
@@ -148,11 +156,16 @@ class CliqueEliminator:
 
     def derive_drafts(self) -> Iterator[Draft]:
         """Try a bounded number of the pending subsets of the latest group that has any."""
+        if len(self._store.binaries) != self._binary_count:
+            self._binary_count = len(self._store.binaries)
+            for group, elimination in self._eliminations.items():
+                if self._find_adjacent_owners(group) - elimination.owners:
+                    elimination.pending = dict.fromkeys(elimination.premises)
         groups = [group for group, elimination in self._eliminations.items() if elimination.pending]
         if not groups:
             return
         group, elimination = groups[-1], self._eliminations[groups[-1]]
-        owners = self._find_adjacent_owners(group)
+        owners = elimination.owners = self._find_adjacent_owners(group)
         usages: dict[int, list[_Usage]] = {}
         for subset in list(islice(elimination.pending, _STEP_SUBSET_COUNT)):
             del elimination.pending[subset]
@@ -161,10 +174,23 @@ class CliqueEliminator:
                     usages[channel] = [self._build_usage(cell, channel, owners) for cell in group.cells]
             if not _has_capacity(subset, usages):
                 elimination.pending.clear()
+                yield from self._remove_own_literals(group, elimination)
                 return
             premises = list(elimination.premises[subset].values())
             if self._is_dead_end(group.cells, subset, premises):
                 yield self._build_draft(subset, premises, owners, usages)
+
+    def _remove_own_literals(self, group: _Group, elimination: _Elimination) -> Iterator[Draft]:
+        """This agent is outside the clique. Pass the premises on if the other owners may still be one."""
+        premises = {each.stored: each for by_set in elimination.premises.values() for each in by_set.values()}
+        for stored, premise in premises.items() if len(premises) <= _STEP_SUBSET_COUNT else ():
+            terms = [[each for each in term.literals if each.owner in group.owners] for term in stored.terms]
+            if min(map(len, terms)) >= len(premise.terms):
+                draft = Draft(self._keyring)
+                draft.premises[stored] = None
+                for literals in terms:
+                    draft.add_term(literals)
+                yield draft
 
     def _find_adjacent_owners(self, group: _Group) -> set[Peer]:
         owners = set(group.owners)
