@@ -49,7 +49,6 @@ class SearchNetwork:
         self.item_counts = Counter()
         self.on_frame = None
         """Called with (sender, receiver, items). It returns the items to deliver."""
-        self._seed = seed
         self._step_s = step_s
         self._random = Random(seed)
         self._events = []
@@ -80,7 +79,7 @@ class SearchNetwork:
 
     def _join_attempt(self, operator, is_restart=False):
         sharing, committed = self.sharings[operator], self.committed
-        engine = self.engines[operator] = SearchEngine(operator, self.options, self._seed)
+        engine = self.engines[operator] = SearchEngine(operator, self.options, self._random.getrandbits(64))
         engine.set_document(sharing.document)
         for peer, own in sharing.declarations.items():
             if peer in self.sharings:
@@ -110,10 +109,10 @@ class SearchNetwork:
         heapq.heapify(self._events)
         self._value_frame_count = sum(1 for event in self._events if event[3] and event[3][2] is not None)
         self._published[operator] = {}
-        for sender, receiver in list(self._arrivals):
-            if sender == operator and receiver in self.engines:
-                self.engines[receiver].reset_peer(operator)
-                self.schedule_step(receiver)
+        for peer, engine in self.engines.items():
+            if (operator, peer) in self._arrivals or (peer, operator) in self._arrivals:
+                engine.reset_peer(operator)
+                self.schedule_step(peer)
 
     def schedule_step(self, operator, at=None):
         at = self.now if at is None else at

@@ -1,4 +1,4 @@
-"""Tells a much larger neighbour which conflicts a lightly constrained cell could escape.
+"""Tells a larger neighbour which conflicts a lightly constrained cell could escape.
 
 To a hub's cell, every other channel looks expensive, because dozens of neighbours have adapted to the current
 one. Most of them could move for free. During breakout, such a neighbour therefore proposes two more values
@@ -6,16 +6,20 @@ for its shared cell: the lowest and the highest of its cheapest channels. A chan
 conflicts with both counts in full, and any other conflict with that cell counts little.
 """
 
+from collections.abc import Hashable
+
 from chanmesh.model.channel_sets import ChannelSet, intersect_sets
+from chanmesh.model.rules import BaseRule
 from chanmesh.search.messages import Alternatives
 from chanmesh.search.outbox import Outbox
-from chanmesh.search.problem import Arc, Peer
+from chanmesh.search.problem import Arc, Cell, Peer
 
 
 class AlternativeExchange:
     def __init__(self, outbox: Outbox) -> None:
-        self.inescapable_masks: dict[Arc, int] = {}
-        """For each arc whose peer sent alternatives: the own channels that conflict with both."""
+        self.inescapable_masks: dict[Hashable, int] = {}
+        """The own channels that conflict with both alternatives, by arc or by (cell, id of its rule)."""
+        self._rule_ranges: dict[Hashable, tuple[int, int]] = {}
         self._outbox = outbox
         self._ranges: dict[Arc, tuple[int, int]] = {}
         self._sent: dict[Arc, ChannelSet] = {}
@@ -35,6 +39,16 @@ class AlternativeExchange:
             if conflicts != self._sent.get(arc):
                 self._sent[arc] = conflicts
                 self._changed_peers[arc.peer] = None
+
+    def set_rule_range(self, rule: BaseRule, index: int, cell: Cell, channels: tuple[int, int]) -> bool:
+        """The same for the other own cell of a rule on `cell`. Return whether the mask of `cell` changed."""
+        key = (cell, id(rule))
+        if self._rule_ranges.get(key) == channels:
+            return False
+        self._rule_ranges[key] = channels
+        low, high = (cell.compute_mask(rule.get_conflicts(index, (channel, channel))) for channel in channels)
+        previous, self.inescapable_masks[key] = self.inescapable_masks.get(key), low & high
+        return low & high != previous
 
     def send_items(self) -> None:
         for peer in self._changed_peers:

@@ -105,7 +105,10 @@ class AttemptSearch:
         for name in sorted(context.offline):
             self._learn_priority(name, ())
         if has_exchange_rows(context.saved):
-            self._get_exchange()
+            # A later row may raise a priority that an earlier row's terms have already cached.
+            store = self._get_exchange().store
+            for owner in store.literals:
+                store.update_rank(owner)
 
     @property
     def priority(self) -> Priority:

@@ -13,12 +13,12 @@ from typing import NamedTuple
 from chanmesh.search.alternatives import AlternativeExchange
 from chanmesh.search.outbox import Outbox
 from chanmesh.search.priority import TOP_RANK
-from chanmesh.search.problem import Arc, Cell, LocalProblem, iterate_bits
+from chanmesh.search.problem import Cell, LocalProblem, iterate_bits
 
 _TICK_S = 0.06
 """About one hop of the reference WAN. Faster ticks would act on views that are already stale."""
 _MAX_VISITS_PER_TICK = 2
-_SIDEWAYS_PROBABILITY = 0.3
+_SIDEWAYS_PROBABILITY = 0.5
 """Of a move to a channel that costs the same."""
 _TOLERANCE = 1e-6
 
@@ -34,6 +34,10 @@ class Strategy(NamedTuple):
     """Added per tick to a violated constraint's weight, which starts at 1."""
     decay_per_s: float
     move_probability: float
+
+
+def _get_degree(cell: Cell) -> int:
+    return len(cell.arcs) + len(cell.rules)
 
 
 def _add_cost(costs: list[float], mask: int, weight: float) -> None:
@@ -61,7 +65,7 @@ class Breakout:
         self._strategy = Strategy(0.0, 0.0, 0.0)
         self._excluded: Mapping[Cell, int] = {}
         self._weights: dict[Hashable, tuple[float, float]] = {}
-        """(weight above 1, when it was set) by arc, or by (cell, index of its rule)."""
+        """(weight above 1, when it was set) by arc, or by (cell, id of its rule)."""
         self._now = 0.0
 
     @property
@@ -119,12 +123,12 @@ class Breakout:
         return violating
 
     def _has_alternatives_work(self, cell: Cell) -> bool:
-        """Whether a cell without a conflict sends alternatives, or leaves a neighbour none."""
-        is_flexible = len(cell.arcs) + len(cell.rules) <= _MAX_FLEXIBLE_DEGREE
-        if is_flexible and any(arc.peer.last_weight > self._min_larger_weight for arc in cell.arcs):
+        """Whether a cell without a conflict has alternatives to offer, or leaves a neighbour none."""
+        if _get_degree(cell) <= _MAX_FLEXIBLE_DEGREE and self._min_larger_weight < inf:
             return True
-        masks = self.alternatives.inescapable_masks
-        return bool(masks) and any(masks.get(arc, 0) & cell.value for arc in cell.arcs)
+        masks, value = self.alternatives.inescapable_masks, cell.value
+        keys = (*cell.arcs, *((cell, id(rule)) for rule, _, _ in cell.rules))
+        return bool(masks) and any(masks.get(key, 0) & value for key in keys)
 
     def _get_weight(self, key: Hashable) -> float:
         if key not in self._weights:
@@ -136,40 +140,38 @@ class Breakout:
         """Return whether the cell moved."""
         value, weights, inescapable_masks = cell.value, self._weights, self.alternatives.inescapable_masks
         allowed = cell.full_mask & ~self._excluded.get(cell, 0)
-        costs = [0.0] * len(cell.channels)
-        violated: list[Hashable] = []
-        is_contested = False
+        masks: list[tuple[Hashable, int]] = []
+        has_peer_conflict = False
         for arc in cell.arcs:
-            if arc.mask & value:
-                violated.append(arc)
-                is_contested = True
+            masks.append((arc, arc.mask))
             if arc.peer.rank == TOP_RANK:
                 allowed &= ~arc.mask
-            weight = self._get_weight(arc) if arc in weights else 1.0
-            if (inescapable := inescapable_masks.get(arc)) is not None:
+            elif arc.mask & value:
+                has_peer_conflict = True
+        masks += [((cell, id(rule)), mask) for (rule, _, _), mask in zip(cell.rules, rule_masks, strict=True)]
+        if not allowed:
+            return False
+        costs = [0.0] * len(cell.channels)
+        is_contested = False
+        for key, mask in masks:
+            weight = self._get_weight(key) if key in weights else 1.0
+            if (inescapable := inescapable_masks.get(key)) is not None:
                 if inescapable:
                     _add_cost(costs, inescapable, weight * (1 - _ESCAPABLE_SHARE))
                     is_contested = is_contested or inescapable & value != 0
                 weight *= _ESCAPABLE_SHARE
-            _add_cost(costs, arc.mask, weight)
-        for index, mask in enumerate(rule_masks):
-            if mask & value:
-                violated.append((cell, index))
-            _add_cost(costs, mask, self._get_weight((cell, index)))
-        if not allowed:
-            return False
+            _add_cost(costs, mask, weight)
         indices = list(iterate_bits(allowed))
-        if len(cell.arcs) + len(cell.rules) <= _MAX_FLEXIBLE_DEGREE:
-            for arc in cell.arcs:
-                if arc.peer.last_weight > self._min_larger_weight and arc.peer.rank != TOP_RANK:
-                    self._update_alternatives(arc, indices, costs)
+        if _get_degree(cell) <= _MAX_FLEXIBLE_DEGREE and self._min_larger_weight < inf:
+            self._offer_alternatives(cell, rule_masks, indices, costs)
+        violated = [key for key, mask in masks if mask & value]
         if not (violated or is_contested):
             return False
         current = value.bit_length() - 1
         lowest_cost = min([costs[index] for index in indices if index != current], default=inf)
         gain = costs[current] - lowest_cost if allowed & value else inf
         if gain > _TOLERANCE:
-            probability = self._strategy.move_probability if is_contested else 1.0
+            probability = self._strategy.move_probability if has_peer_conflict or is_contested else 1.0
             self._problem.touched_cells[cell] = None
         else:
             probability = _SIDEWAYS_PROBABILITY if violated and gain > -_TOLERANCE else 0.0
@@ -181,10 +183,24 @@ class Breakout:
         self._problem.assign_value(cell, 1 << self._random.choice(best))
         return True
 
-    def _update_alternatives(self, arc: Arc, indices: list[int], costs: list[float]) -> None:
-        """Find the cheapest channels of `arc.cell` as they would be without `arc`."""
-        mask, weight = arc.mask, self._get_weight(arc)
-        other_costs = [costs[index] - weight if mask >> index & 1 else costs[index] for index in indices]
-        limit = min(other_costs) + _ALTERNATIVE_MARGIN
-        cheapest = [index for index, cost in zip(indices, other_costs, strict=True) if cost <= limit]
-        self.alternatives.set_range(arc, arc.cell.channels[cheapest[0]], arc.cell.channels[cheapest[-1]])
+    def _offer_alternatives(
+        self, cell: Cell, rule_masks: list[int], indices: list[int], costs: list[float]
+    ) -> None:
+        """Tell larger neighbours, and own cells with more constraints, where `cell` could go instead."""
+
+        def find_range(key: Hashable, mask: int) -> tuple[int, int]:
+            weight = self._get_weight(key)
+            others = [costs[index] - weight if mask >> index & 1 else costs[index] for index in indices]
+            limit = min(others) + _ALTERNATIVE_MARGIN
+            cheapest = [index for index, cost in zip(indices, others, strict=True) if cost <= limit]
+            return cell.channels[cheapest[0]], cell.channels[cheapest[-1]]
+
+        for arc in cell.arcs:
+            if arc.peer.last_weight > self._min_larger_weight and arc.peer.rank != TOP_RANK:
+                self.alternatives.set_range(arc, *find_range(arc, arc.mask))
+        order = (_get_degree(cell), cell.offset)
+        for (rule, index, cells), mask in zip(cell.rules, rule_masks, strict=True):
+            if len(cells) == 2 and (_get_degree(other := cells[1 - index]), other.offset) > order:
+                channels = find_range((cell, id(rule)), mask)
+                if self.alternatives.set_rule_range(rule, 1 - index, other, channels):
+                    self._problem.touched_cells[other] = None

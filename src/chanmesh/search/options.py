@@ -25,7 +25,7 @@ class SearchOptions:
     """Above this, half of the nogoods that completeness does not need are evicted."""
     max_disturbance_ratio: float = 6.0
     """Breakout starts once an agent's moves have disturbed this multiple of its constraints."""
-    alternatives_weight_ratio: float = 2.0
+    alternatives_weight_ratio: float = 1.5
     """During breakout, a neighbour this many times larger is sent alternative values. `inf` sends none."""
     max_breakout_phases: int = 12
     """How often breakout may take over where backtracking thrashes. 0 is pure ABT."""

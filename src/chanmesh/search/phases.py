@@ -13,7 +13,7 @@ _WEIGHT_ALLOWANCE = 300
 """Added to an agent's weight, so that a few small agents can refute a contradiction undisturbed."""
 _MIN_HUB_NEIGHBOUR_COUNT = 150
 _HUB_DISTURBANCE_SHARE = 0.3
-_ORDINARY, _GENTLE = Strategy(0.35, 0.05, 0.6), Strategy(0.12, 0.25, 0.5)
+_ORDINARY, _GENTLE = Strategy(0.28, 0.05, 0.6), Strategy(0.12, 0.25, 0.5)
 _STRATEGIES = (_ORDINARY, _ORDINARY, _ORDINARY, _GENTLE)
 """Successive breakout phases take turns, because large cliques need weights that stay low."""
 
