@@ -139,7 +139,7 @@ class Neighbour(Host):
         channel = self.channel
         now = time.monotonic()
         taken = channel.take_frame(now)
-        paced_until = getattr(channel, "paced_until", 0.0)
+        paced_until = channel.paced_until
         if channel.has_queued and paced_until > now and self._pace_timer is None:
             self._pace_timer = asyncio.get_running_loop().call_later(
                 paced_until - now + 0.002, self._end_pause

@@ -1,0 +1,36 @@
+from chanmesh.core.channel import PACE_BURST_FRAMES, Channel
+from chanmesh.core.pacing import LoadMeter
+from chanmesh.protocol.peer import AttemptId, Frame
+
+
+def receive_pace(channel, pace_ms, now):
+    frame = Frame(AttemptId(1, 1, 1, False), 1, 1, 0, 0, 0, (), None, None, None, False, [], pace_ms=pace_ms)
+    channel.accept(frame, 1, now)
+
+
+def offer_value(channel, value, now):
+    channel.enqueue("value", value)
+    taken = channel.take_frame(now)
+    return taken and taken[2]["value"]
+
+
+def test_pace_shares_the_rate_among_active_peers_and_ends_with_the_load():
+    meter = LoadMeter(max_frame_rate=4000)
+    for index in range(20_000):
+        meter.record_frame(f"n{index % 3000}", 10 + index / 50_000)
+    assert meter.pace_ms == 750
+    for index in range(3000):
+        meter.record_frame(f"n{index}", 11 + index / 1000)
+    assert meter.pace_ms == 0
+
+
+def test_paced_channel_sends_a_burst_and_then_only_the_newest_value():
+    channel = Channel()
+    receive_pace(channel, 500, now=10)
+    sent = [offer_value(channel, value, now=10) for value in range(1, 7)]
+    assert [value for value in sent if value] == list(range(1, PACE_BURST_FRAMES + 2))
+    assert channel.paced_until == 10.5
+    assert channel.take_frame(10.5)[2] == {"value": 6}
+    assert offer_value(channel, 7, now=10.6) is None
+    receive_pace(channel, 0, now=10.7)
+    assert channel.take_frame(10.7)[2] == {"value": 7}
