@@ -44,6 +44,7 @@ from chanmesh.search.solver import Core, LocalSolver
 from chanmesh.search.store import is_clause_violated
 
 _PROGRESS_KEY = "progress"
+_MAX_STEP_SOLVER_CALL_COUNT = 2
 _DURABLE_VALUES_WEIGHT = 64
 """From this weight on, every move is written: losing it in a restart would disturb too many neighbours."""
 
@@ -367,7 +368,12 @@ class AttemptSearch:
         relaxed = {reason for dead_end in self._dead_ends for reason in dead_end.relaxed}
         if self._is_first_step:
             self._hard_arcs.update((arc, None) for arc in problem.violated_arcs if arc.peer.rank > self._rank)
+        known_count = len(self._dead_ends)
+        max_call_count = self._counters["solver_call_count"] + _MAX_STEP_SOLVER_CALL_COUNT
         while (conflicts := self._list_conflicts(relaxed)) or optional_cells:
+            if self._counters["solver_call_count"] >= max_call_count and len(self._dead_ends) > known_count:
+                self._outbox.output.wake_at = now  # The next step goes on from the recorded dead ends.
+                return
             live = self._exchange.store.live if self._exchange else ()
             restrictions = Restrictions(self._get_layout(), live, self._rank, relaxed)
             outcome = self._solve(restrictions, conflicts, optional_cells)

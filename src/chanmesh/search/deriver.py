@@ -68,9 +68,10 @@ class Deriver:
                 return False  # This agent is now eliminated, and a promotion would undo that.
         if options.has_clique_elimination and is_persistent and now >= self._next_clique_at:
             seed = self._eliminator.derive_first_draft(dead_end, own_rank)
-            if seed is not None and self._send_channel_set(seed):
+            if seed is not None:
                 self._next_clique_at = now + self._clique_interval_s
-                self._clique_interval_s *= _CLIQUE_INTERVAL_GROWTH
+                if self._send_channel_set(seed):
+                    self._clique_interval_s *= _CLIQUE_INTERVAL_GROWTH
         draft = Draft(self._keyring)
         resolver = Resolver(draft, own_rank)
         if options.term_width == 1 or dead_end_count < options.wide_term_threshold:

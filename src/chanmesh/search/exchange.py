@@ -230,8 +230,8 @@ class NogoodExchange:
         needed = [term for term in stored.terms if not (term.own_mask or 0) & state]
         target = min(needed, key=lambda term: term.rank).witness
         assert target is not None
-        literals = {literal.sealed: literal for term in stored.terms for literal in term.literals}
         if _add_key(self._forwarded.setdefault(target, set()), stored.nogood.id):
+            literals = {literal.sealed: literal for term in stored.terms for literal in term.literals}
             self._counters["forwarded_nogood_count"] += 1
 
             def is_false(sealed: SealedLiteral) -> bool:
@@ -242,9 +242,11 @@ class NogoodExchange:
             owners = dict.fromkeys(literal.owner for literal in literals.values())
             self.send_nogood(target, stored.nogood, owners, is_false)
         # Without this, holders with stale priorities could each wait for the next one to move.
-        for literal in literals.values():
-            if literal.is_true and literal.owner.rank != TOP_RANK:
-                self._outbox.tell_priority(literal.owner)
+        told = self._outbox.told
+        for term in stored.terms:
+            for literal in term.literals:
+                if literal.is_true and literal.owner not in told and literal.owner.rank != TOP_RANK:
+                    self._outbox.tell_priority(literal.owner)
 
     def evict_nogoods(self, max_unpinned_count: int) -> None:
         if len(self.store.nogoods) <= self._pinned_count + max_unpinned_count:

@@ -17,8 +17,9 @@ _SLICE_CONFLICT_COUNT = 1_000
 _MINISAT_SLICE_COUNT = 8
 """MiniSat is cheaper to create and to call, but resets its restart and clause limits at each call, so slices
 need not terminate. After this many timeouts in a row CaDiCaL, which keeps its limits, replaces it."""
-_MINIMIZATION_CONFLICT_COUNT = 50
-_MAX_MINIMIZATION_CALL_COUNT = 64
+_MINIMIZATION_CONFLICT_COUNT = 20
+_PROBE_CONFLICT_COUNT = 50
+_MAX_MINIMIZATION_CALL_COUNT = 24
 _MAX_SELECTOR_COUNT = 4_000
 
 
@@ -117,7 +118,7 @@ class LocalSolver:
         if len(self._selectors) > _MAX_SELECTOR_COUNT and not self.is_interrupted and clauses:
             self._load_rules()
         assumptions = [*(-bit - 1 for bit in iterate_bits(excluded)), *map(self._get_selector, clauses)]
-        return self._run(assumptions, _MINIMIZATION_CONFLICT_COUNT) is False
+        return self._run(assumptions, _PROBE_CONFLICT_COUNT) is False
 
     def solve(self, restrictions: Restrictions, values: Mapping[Cell, int]) -> dict[Cell, int] | Core | None:
         """Return values near `values`, or a core, or None if the slice ended first."""
