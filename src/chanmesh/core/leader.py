@@ -339,6 +339,7 @@ class Leader:
             for name in (*behind, *requests):
                 if name in scheduler.requests and name not in scheduler.blocked:
                     scheduler.add_request(name, scheduler.requests[name], is_fresh=True)
+            scheduler.reserve_slice(2 * (now - tally.opened_at))
             self._abandon_attempt("provisional")
             return
         refutation = RefutationRecord(tally.record.attempt, operator, message.nogood_id)

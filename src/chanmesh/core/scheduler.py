@@ -29,6 +29,7 @@ class Scheduler:
         """The time slice of the last selection."""
         self._deferred_slice_s = options.slice_s
         self._deferred_at = 0.0
+        self._reserved_slice_s = 0.0
 
     def add_request(self, operator: str, request: Request, is_fresh: bool) -> None:
         """A request that is not fresh cannot change the last verdict, so it only accompanies others."""
@@ -57,6 +58,10 @@ class Scheduler:
             if operator in self.requests and operator not in self.fresh:
                 self.blocked.pop(operator, None)
                 self.deferred[operator] = None
+
+    def reserve_slice(self, slice_s: float) -> None:
+        """Give the next fresh attempt at least `slice_s`, because it has to repeat a refutation."""
+        self._reserved_slice_s = min(slice_s, self._options.max_slice_s)
 
     def block(self, operator: str, waiting_for: tuple[str, ...], retry_at: float) -> None:
         if operator in self.requests and operator not in self.fresh:
@@ -98,5 +103,6 @@ class Scheduler:
 
     def take_fresh(self) -> list[str]:
         selected, self.fresh = list(self.fresh), {}
-        self.slice_s = self._options.slice_s + 0.02 * len(selected)
+        self.slice_s = max(self._options.slice_s, self._reserved_slice_s) + 0.02 * len(selected)
+        self._reserved_slice_s = 0.0
         return selected
