@@ -44,6 +44,7 @@ from chanmesh.search.solver import Core, LocalSolver
 from chanmesh.search.store import is_clause_violated
 
 _PROGRESS_KEY = "progress"
+_BREAKOUT_TRUTHS_INTERVAL_S = 1.5
 _MAX_STEP_SOLVER_CALL_COUNT = 2
 _DURABLE_VALUES_WEIGHT = 64
 """From this weight on, every move is written: losing it in a restart would disturb too many neighbours."""
@@ -201,6 +202,7 @@ class AttemptSearch:
             self._schedule.adopt_phase(priority[2])
         elif priority[2] < self._phase and items:
             self._outbox.tell_priority(peer)
+        self._has_unsent_truths |= self._is_in_breakout and any(isinstance(item, Subscribe) for item in items)
         for item in items:
             if isinstance(item, Truths):
                 self._get_exchange().receive_truths(peer, item)
@@ -247,6 +249,8 @@ class AttemptSearch:
         self._phase = self._schedule.phase
         self._reset_told()
         self._dead_ends = []
+        if self._exchange is not None:
+            self._exchange.forget_sent()  # A nogood that is sent again tells its holder of the phase.
         # An agent that has no values yet keeps solving its own rules.
         has_values = all(cell.value for cell in problem.cells.values())
         self._is_in_breakout = self._schedule.is_breakout and has_values
@@ -270,18 +274,17 @@ class AttemptSearch:
             move_count = breakout.run_tick(now)
             self._counters["move_count"] += move_count
             self.has_moved = move_count > 0
+            self._has_unsent_truths |= self.has_moved
+            self._schedule.record_tick()
         changed, problem.changed_arcs = problem.changed_arcs, {}
         for arc in changed:
             if arc.peer.rank != TOP_RANK:
                 self._outbox.tell_priority(arc.peer)
-        wake_at = self._schedule.ends_at
-        if breakout.has_work:
-            wake_at = min(wake_at, breakout.next_tick_at)
-        # Nobody acts on truths until the phase ends, so they only need to be recent by then.
+        wake_at = breakout.next_tick_at if breakout.has_work else self._schedule.breakout_deadline
+        # Nobody acts on truths during breakout, so they only need to be recent when it ends.
         if self._exchange is not None:
-            self._has_unsent_truths |= self.has_moved
             if now >= self._truths_due_at:
-                self._has_unsent_truths, self._truths_due_at = False, now + (self._schedule.ends_at - now) / 2
+                self._has_unsent_truths, self._truths_due_at = False, now + _BREAKOUT_TRUTHS_INTERVAL_S
                 self._exchange.send_subscriptions(problem.compute_state())
             elif self._has_unsent_truths:
                 wake_at = min(wake_at, self._truths_due_at)
@@ -434,5 +437,6 @@ class AttemptSearch:
         self._dead_ends.append(dead_end)
         if self._get_deriver().derive_nogoods(dead_end, self._rank, self._dead_end_count, now):
             self._dead_end_count += 1
+            self._schedule.record_dead_end()
             self._counters["dead_end_count"] += len(self._dead_ends) == 1
             self._is_refuted = dead_end.target is None

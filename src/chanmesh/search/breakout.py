@@ -15,7 +15,7 @@ from chanmesh.search.outbox import Outbox
 from chanmesh.search.priority import TOP_RANK
 from chanmesh.search.problem import Cell, LocalProblem, iterate_bits
 
-_TICK_S = 0.06
+TICK_S = 0.06
 """About one hop of the reference WAN. Faster ticks would act on views that are already stale."""
 _MAX_VISITS_PER_TICK = 2
 _SIDEWAYS_PROBABILITY = 0.5
@@ -81,7 +81,7 @@ class Breakout:
     def run_tick(self, now: float) -> int:
         """Visit the cells that are in conflict or whose costs changed. Return how many moves they made."""
         problem = self._problem
-        self._now, self.next_tick_at = now, now + _TICK_S * self._random.uniform(0.75, 1.25)
+        self._now, self.next_tick_at = now, now + TICK_S * self._random.uniform(0.75, 1.25)
         conflicted = problem.unchecked_cells | dict.fromkeys(arc.cell for arc in problem.violated_arcs)
         queue = list(conflicted | problem.touched_cells)
         self._random.shuffle(queue)

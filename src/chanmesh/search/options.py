@@ -23,13 +23,13 @@ class SearchOptions:
     """The dead ends after which an agent composes, and starts clique eliminations."""
     max_unpinned_nogoods: int = 2_000
     """Above this, half of the nogoods that completeness does not need are evicted."""
-    max_disturbance_ratio: float = 6.0
+    max_disturbance_ratio: float = 8.0
     """Breakout starts once an agent's moves have disturbed this multiple of its constraints."""
     alternatives_weight_ratio: float = 1.5
     """During breakout, a neighbour this many times larger is sent alternative values. `inf` sends none."""
     max_breakout_phases: int = 12
     """How often breakout may take over where backtracking thrashes. 0 is pure ABT."""
-    first_breakout_s: float = 12.0
+    first_breakout_s: float = 20.0
     """The length of the first breakout phase. Each later one is 1.5 times as long."""
 
     @classmethod

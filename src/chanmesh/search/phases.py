@@ -5,14 +5,16 @@ carries its sender's phase and a receiver adopts a later one, so a phase spreads
 Phases grow longer, and the last one backtracks for ever, which keeps the search complete.
 """
 
-from chanmesh.search.breakout import Strategy
+from chanmesh.search.breakout import TICK_S, Strategy
 from chanmesh.search.options import SearchOptions
 
 _GROWTH_FACTOR = 1.5
 _WEIGHT_ALLOWANCE = 300
 """Added to an agent's weight, so that a few small agents can refute a contradiction undisturbed."""
 _MIN_HUB_NEIGHBOUR_COUNT = 150
-_HUB_DISTURBANCE_SHARE = 0.3
+_MAX_HUB_DEAD_END_COUNT = 64
+_HUB_DISTURBANCE_SHARE = 0.25
+_MAX_SLOWDOWN = 8
 _ORDINARY, _GENTLE = Strategy(0.28, 0.05, 0.6), Strategy(0.12, 0.25, 0.5)
 _STRATEGIES = (_ORDINARY, _ORDINARY, _ORDINARY, _GENTLE)
 """Successive breakout phases take turns, because large cliques need weights that stay low."""
@@ -24,7 +26,7 @@ class PhaseSchedule:
         self._options = options
         self._is_hub = neighbour_count >= _MIN_HUB_NEIGHBOUR_COUNT
         self._max_disturbance = options.max_disturbance_ratio * (weight + _WEIGHT_ALLOWANCE)
-        self._disturbance = 0
+        self._disturbance = self._dead_end_count = self._tick_count = 0
         self._started_at: float | None = None
 
     @property
@@ -36,30 +38,43 @@ class PhaseSchedule:
         return _STRATEGIES[self.phase // 2 % len(_STRATEGIES)]
 
     @property
-    def ends_at(self) -> float:
-        """When a breakout phase ends. The backtracking phase that follows it gets as long."""
+    def _length_s(self) -> float:
+        """The nominal length of a breakout phase. The backtracking phase that follows it gets as long."""
+        return self._options.first_breakout_s * _GROWTH_FACTOR ** ((self.phase - 1) // 2)
+
+    @property
+    def breakout_deadline(self) -> float:
+        """When breakout ends at an agent that has no conflict, and so does not tick."""
         assert self._started_at is not None
-        return self._started_at + self._options.first_breakout_s * _GROWTH_FACTOR ** ((self.phase - 1) // 2)
+        return self._started_at + _MAX_SLOWDOWN * self._length_s
 
     def record_move(self, arc_count: int) -> None:
-        """Backtracking is judged by the constraints that it disturbs, which does not depend on CPU load."""
         self._disturbance += arc_count
+
+    def record_dead_end(self) -> None:
+        self._dead_end_count += 1
+
+    def record_tick(self) -> None:
+        self._tick_count += 1
 
     def adopt_phase(self, phase: int) -> None:
         if (phase := min(phase, 2 * self._options.max_breakout_phases)) > self.phase:
-            self.phase, self._started_at, self._disturbance = phase, None, 0
+            self.phase, self._started_at = phase, None
+            self._disturbance = self._dead_end_count = self._tick_count = 0
 
     def advance_phase(self, now: float) -> None:
         """Start the next phase if this one is over."""
-        if self._started_at is not None and self._is_over(now):
+        if self._started_at is not None and self._is_over(now, self._started_at):
             self.adopt_phase(self.phase + 1)
         if self._started_at is None:
             self._started_at = now
 
-    def _is_over(self, now: float) -> bool:
+    def _is_over(self, now: float, started_at: float) -> bool:
+        """Work is counted in ticks, moves and dead ends, because an overloaded machine does less a second."""
         if self.is_breakout:
-            return now >= self.ends_at
-        if self.phase > 0 and self._is_hub:
-            # A hub that keeps moving undoes what breakout has found, so it does not wait for `ends_at`.
+            return self._tick_count * TICK_S >= self._length_s or now >= self.breakout_deadline
+        # A hub that keeps moving undoes what breakout has found, so it does not wait for its share of time.
+        if self._is_hub and (self.phase > 0 or self._dead_end_count >= _MAX_HUB_DEAD_END_COUNT):
             return self._disturbance > _HUB_DISTURBANCE_SHARE * self._max_disturbance
-        return self._disturbance > self._max_disturbance and (self.phase == 0 or now >= self.ends_at)
+        has_had_share = self.phase == 0 or now >= started_at + self._length_s
+        return has_had_share and self._disturbance > self._max_disturbance
