@@ -21,14 +21,13 @@ from aiohttp import web
 from chanmesh.agent.api import create_application
 from chanmesh.agent.directory import find_operator_directories
 from chanmesh.agent.host import Host, HostSettings
-from chanmesh.core.channel import Channel
-from chanmesh.core.links import derive_literal_key
-from chanmesh.core.participation import get_attempt_tag
+from chanmesh.core.agent.channel import Channel
+from chanmesh.core.agent.links import derive_literal_key
 from chanmesh.logs import configure_logging
 from chanmesh.net.connection import parse_address
 from chanmesh.net.descriptors import raise_open_file_limit
 from chanmesh.protocol.control import Progress, Sync
-from chanmesh.protocol.peer import Frame, Offer
+from chanmesh.protocol.peer import Frame, Offer, get_attempt_tag
 from chanmesh.search.messages import Backtrack, Nogood
 from chanmesh.search.sealing import LiteralCipher
 

@@ -12,7 +12,7 @@ import msgspec
 from chanmesh.checkers.verify import verify_results
 from chanmesh.cli.simulate import parse_search_options
 from chanmesh.core.io import AgentOutput
-from chanmesh.core.leader_status import LeaderStatus
+from chanmesh.core.leader.status import LeaderStatus
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.document import Document

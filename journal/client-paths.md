@@ -10,7 +10,7 @@ flat, at 2 ms. A patch of one constraint took 8 ms and 58 ms, although its job i
 
 The suspects were the parser and the store, which rewrites the whole document for each revision. `apply_patch` took
 0.15 ms. In a py-spy profile of the hub (60 ms of CPU per change), encoding the document for the store was 2%.
-Rebuilding `core.links.Sharing`, the declarations for all 3,000 neighbours, was 65%, and comparing the new declarations
+Rebuilding `core.agent.links.Sharing`, the declarations for all 3,000 neighbours, was 65%, and comparing the new declarations
 with the old ones was 17%.
 
 ## Options

@@ -9,7 +9,7 @@ import pytest
 
 ACKNOWLEDGE_BEFORE_WRITE = """
 from chanmesh.agent.runner import AgentRunner
-from chanmesh.core.transaction import Transaction
+from chanmesh.core.agent.transaction import Transaction
 
 async def skip_sync(self):
     self.request_step()
@@ -26,7 +26,7 @@ async def skip_read_index(self, timeout_s):
 AgentService._establish_read = skip_read_index
 """
 DECIDE_WITHOUT_BALANCE = """
-from chanmesh.core.tally import Tally
+from chanmesh.core.leader.tally import Tally
 
 Tally.is_balanced = property(lambda self: not self.missing)
 """

@@ -1,5 +1,5 @@
-from chanmesh.core.channel import PACE_BURST_FRAMES, Channel
-from chanmesh.core.pacing import LoadMeter
+from chanmesh.core.agent.channel import PACE_BURST_FRAMES, Channel
+from chanmesh.core.agent.pacing import LoadMeter
 from chanmesh.protocol.peer import AttemptId, Frame
 
 

@@ -5,14 +5,13 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from chanmesh.core import agent, ballot
-from chanmesh.core.agent import Agent
-from chanmesh.core.ballot import Ballot
-from chanmesh.core.committed import CommittedState
+from chanmesh.core.agent import Agent, ballot, state_machine
+from chanmesh.core.agent.ballot import Ballot
+from chanmesh.core.agent.committed import CommittedState
+from chanmesh.core.agent.participation import Participation
 from chanmesh.core.leader import Leader
-from chanmesh.core.ledger import Ledger
-from chanmesh.core.participation import Participation
-from chanmesh.core.tally import Tally
+from chanmesh.core.leader.ledger import Ledger
+from chanmesh.core.leader.tally import Tally
 from chanmesh.protocol.control import Presence, Vote
 from chanmesh.protocol.peer import Frame
 from tests.core.cooperative import LEADER, Cooperative, ScriptedSearch, create_document, create_pair
@@ -47,7 +46,7 @@ def wrap_method(owner, name, wrapper):
 def create_scripted_pair(monkeypatch):
     """Like `create_pair` with wide domains. Each agent takes its channel from the returned dictionary."""
     channels = {"a": 1, "b": 2}
-    monkeypatch.setattr(agent, "SearchEngine", partial(ScriptedSearch, channels))
+    monkeypatch.setattr(state_machine, "SearchEngine", partial(ScriptedSearch, channels))
     domain = [1, 2, 3, 4]
     documents = create_document("a", domain, differs_from="b"), create_document("b", domain, "a")
     return Cooperative(*documents), channels

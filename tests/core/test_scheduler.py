@@ -1,5 +1,5 @@
+from chanmesh.core.leader.scheduler import Scheduler
 from chanmesh.core.options import LeaderOptions
-from chanmesh.core.scheduler import Scheduler
 
 
 def test_reserved_slice_is_capped_and_applies_to_one_attempt():

@@ -1,6 +1,6 @@
 import random
 
-from chanmesh.core.sharing import Sharing
+from chanmesh.core.agent.sharing import Sharing
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Separation
 

@@ -6,8 +6,8 @@ from hashlib import blake2b
 from itertools import count
 from random import Random
 
-from chanmesh.core.links import bind_constraints, derive_literal_key
-from chanmesh.core.sharing import Sharing
+from chanmesh.core.agent.links import bind_constraints, derive_literal_key
+from chanmesh.core.agent.sharing import Sharing
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import AttemptContext
 from chanmesh.search.options import SearchOptions

@@ -8,7 +8,7 @@ import pytest
 
 from chanmesh.checkers.central_sat import solve_with_cadical
 from chanmesh.checkers.problem import build_problem
-from chanmesh.core.step_review import StepReview
+from chanmesh.core.agent.step_review import StepReview
 from chanmesh.model.parsing import apply_patch, parse_document
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.search.messages import BridgeRequest, Truths

@@ -5,15 +5,14 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from chanmesh.core import ballot, participation
-from chanmesh.core.agent import Agent
-from chanmesh.core.attempt_rows import AttemptRows
-from chanmesh.core.ballot import Ballot
-from chanmesh.core.history import History
+from chanmesh.core.agent import Agent, ballot, participation
+from chanmesh.core.agent.attempt_rows import AttemptRows
+from chanmesh.core.agent.ballot import Ballot
+from chanmesh.core.agent.history import History
+from chanmesh.core.agent.participation import Participation
+from chanmesh.core.agent.revisions import RevisionLog
 from chanmesh.core.leader import Leader
-from chanmesh.core.participation import Participation
-from chanmesh.core.revisions import RevisionLog
-from chanmesh.core.tally import Tally
+from chanmesh.core.leader.tally import Tally
 from chanmesh.protocol.control import Refuted
 from chanmesh.simulator.seeds import run_seed
 

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from chanmesh.core.leader_status import LeaderStatus
+from chanmesh.core.leader.status import LeaderStatus
 
 DEFAULT_INVITATION_LIFETIME_S = 7 * 86_400
 

@@ -9,7 +9,7 @@ import aiohttp
 import msgspec
 
 from chanmesh.coordinator import admin
-from chanmesh.core.leader_status import AuditStatus, EpochSummary
+from chanmesh.core.leader.status import AuditStatus, EpochSummary
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, UndecidedError
 from chanmesh.model.parsing import validate_operator_name
 

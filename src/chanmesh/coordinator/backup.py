@@ -11,7 +11,7 @@ import msgspec
 from chanmesh.coordinator.enrolment import hash_authority
 from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Registry
 from chanmesh.coordinator.tables import CORE_PREFIX, INVITATION_TABLE
-from chanmesh.core.ledger import RESTORED_KEY
+from chanmesh.core.leader.ledger import RESTORED_KEY
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.net.pki import Authority
 

@@ -21,7 +21,7 @@ from chanmesh.coordinator.tables import CORE_PREFIX
 from chanmesh.coordinator.wire import DirectoryEntry, Rejected
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import Leader
-from chanmesh.core.leader_status import LeaderStatus
+from chanmesh.core.leader.status import LeaderStatus
 from chanmesh.core.options import LeaderOptions
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.protocol.control import Presence

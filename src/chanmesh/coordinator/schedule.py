@@ -10,7 +10,7 @@ import msgspec
 from chanmesh.coordinator.admin import Settings
 from chanmesh.coordinator.tables import Table
 from chanmesh.coordinator.wire import validate_addresses
-from chanmesh.core.leader_status import EpochSummary
+from chanmesh.core.leader.status import EpochSummary
 from chanmesh.errors import InputError
 
 

@@ -13,6 +13,11 @@ from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
 from chanmesh.protocol.peer import PeerMessage
 
 
+def format_number(number: int) -> str:
+    """Format `number` so that keys sort numerically."""
+    return f"{number:019d}"
+
+
 class StoreReader(Protocol):
     """Reads an agent's key-value store. Called only in the constructor and in `step`."""
 

@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from chanmesh.client import AgentClient, AgentUnreachableError, RateLimitError
 from chanmesh.coordinator.api_client import CooperativeClient
-from chanmesh.core.leader_status import LeaderStatus
+from chanmesh.core.leader.status import LeaderStatus
 from chanmesh.errors import ChanmeshError, RevisionMismatchError, UndecidedError
 from chanmesh.launcher.layout import ProcessSpec
 from chanmesh.launcher.manifests import Access

@@ -12,6 +12,9 @@ from chanmesh.protocol.peer import AttemptId, Counter, Finding
 
 Identifier = Annotated[bytes, Meta(max_length=32)]
 
+DIGEST_MODULUS = 1 << 128
+"""The link digests of a vote, and the votes of an attempt, are summed modulo this number."""
+
 
 class Presence(StrEnum):
     """Advice from the directory. A wrong value costs time and never safety."""

@@ -3,6 +3,7 @@
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.msgpack import encode
 
 from chanmesh.model.rules import Constraint
 from chanmesh.search.messages import Nogood, NogoodId, SearchItem
@@ -18,6 +19,11 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     number: Counter
     epoch: Counter
     is_cold: bool
+
+
+def get_attempt_tag(attempt: AttemptId) -> bytes:
+    """Return the bytes that bind sealed literals and nogood ids to `attempt`."""
+    return encode(attempt)
 
 
 class Declaration(Struct, frozen=True, array_like=True, gc=False):

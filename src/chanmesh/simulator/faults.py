@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from random import Random
 
-from chanmesh.core.ledger import RESTORED_KEY
+from chanmesh.core.leader.ledger import RESTORED_KEY
 from chanmesh.protocol.control import Presence
 from chanmesh.simulator.agent_driver import AgentDriver
 from chanmesh.simulator.clients import Clients

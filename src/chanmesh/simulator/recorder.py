@@ -5,19 +5,17 @@ from collections.abc import Callable, Mapping
 from msgspec import msgpack
 
 from chanmesh.checkers.problem import JsonObject
-from chanmesh.core.committed import Header
-from chanmesh.core.io import AgentOutput, LeaderOutput
-from chanmesh.core.leader_status import EpochSummary
-from chanmesh.core.ledger import AttemptRecord, LedgerHeader
-from chanmesh.core.links import derive_literal_key
-from chanmesh.core.participation import get_attempt_tag
-from chanmesh.core.sharing import Sharing
-from chanmesh.core.transaction import format_number
+from chanmesh.core.agent.committed import Header
+from chanmesh.core.agent.links import derive_literal_key
+from chanmesh.core.agent.sharing import Sharing
+from chanmesh.core.io import AgentOutput, LeaderOutput, format_number
+from chanmesh.core.leader.ledger import AttemptRecord, LedgerHeader
+from chanmesh.core.leader.status import EpochSummary
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, MemberRecord, Revision, Sync
-from chanmesh.protocol.peer import Declaration, Frame, PeerMessage
+from chanmesh.protocol.peer import Declaration, Frame, PeerMessage, get_attempt_tag
 from chanmesh.simulator.agent_driver import AgentDriver
 from chanmesh.simulator.history import Attempt, Epoch, History, SavedRevision
 from chanmesh.simulator.network import COORDINATOR

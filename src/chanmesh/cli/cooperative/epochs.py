@@ -11,7 +11,7 @@ from chanmesh.cli.cooperative.connection import add_json_option, format_time, pa
 from chanmesh.cli.operator.output import format_count, format_names, print_json, print_line, print_table
 from chanmesh.coordinator.admin import CooperativeStatus
 from chanmesh.coordinator.api_client import CooperativeClient
-from chanmesh.core.leader_status import EpochSummary
+from chanmesh.core.leader.status import EpochSummary
 from chanmesh.errors import ExitCode, UndecidedError
 
 _STATUS_EPOCH_COUNT = 5

@@ -15,7 +15,6 @@ from chanmesh.model.rules import Allowed, Constraint, Forbidden
 from chanmesh.protocol.peer import Declaration
 from chanmesh.search.interface import BoundConstraint
 
-DIGEST_MODULUS = 1 << 128
 MAIL_BLOCK_BYTES = 256
 
 

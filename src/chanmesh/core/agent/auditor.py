@@ -9,19 +9,26 @@ are repeated and answers can be recomputed from the log, so a restart costs only
 from collections import Counter, deque
 from typing import TYPE_CHECKING
 
-from chanmesh.core.attempt_rows import AttemptRows, Involvement
-from chanmesh.core.committed import CommittedState
+from chanmesh.core.agent.attempt_rows import AttemptRows, Involvement
+from chanmesh.core.agent.committed import CommittedState
 from chanmesh.core.io import AgentOutput
-from chanmesh.core.participation import get_attempt_tag
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.explanation import Explanation, NeighbourConstraint
 from chanmesh.protocol.control import Audited, RefutationRecord, Revision
-from chanmesh.protocol.peer import Declaration, Finding, PeerMessage, TraceMessage, TraceReply, TraceRequest
+from chanmesh.protocol.peer import (
+    Declaration,
+    Finding,
+    PeerMessage,
+    TraceMessage,
+    TraceReply,
+    TraceRequest,
+    get_attempt_tag,
+)
 from chanmesh.search.derivation import Derivation, compute_nogood_id
 from chanmesh.search.messages import Nogood
 
 if TYPE_CHECKING:
-    from chanmesh.core.step_review import StepReview
+    from chanmesh.core.agent.step_review import StepReview
 
 RETRY_INTERVAL_S = 2.0
 CHECKS_PER_STEP = 8
@@ -251,7 +258,7 @@ class Auditor:
 
     def _create_review(self, refutation: RefutationRecord) -> "StepReview":
         # Most agents never audit, so they do not pay for the checker's imports.
-        from chanmesh.core.step_review import StepReview
+        from chanmesh.core.agent.step_review import StepReview
 
         sharing = self._committed.get_sharing(self._covered)
         return StepReview(sharing, self._get_declarations(), get_attempt_tag(refutation.attempt))

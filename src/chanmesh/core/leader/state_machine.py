@@ -10,12 +10,12 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 
 from chanmesh.core.io import LeaderOutput
-from chanmesh.core.leader_status import AttemptKind, AttemptStatus, LeaderStatus
-from chanmesh.core.ledger import Ledger
+from chanmesh.core.leader.ledger import Ledger
+from chanmesh.core.leader.roster import MemberSession, Roster
+from chanmesh.core.leader.scheduler import Scheduler
+from chanmesh.core.leader.status import AttemptKind, AttemptStatus, LeaderStatus
+from chanmesh.core.leader.tally import Tally
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
-from chanmesh.core.roster import MemberSession, Roster
-from chanmesh.core.scheduler import Scheduler
-from chanmesh.core.tally import Tally
 from chanmesh.errors import ConflictError
 from chanmesh.protocol.control import (
     AgentMessage,

@@ -5,9 +5,9 @@ from collections.abc import Hashable, Mapping, Sequence
 from msgspec import to_builtins
 
 from chanmesh.checkers.derivation_step import Atom, Membership, StepChecker
-from chanmesh.core.attempt_rows import Involvement
-from chanmesh.core.links import bind_constraints, derive_literal_key
-from chanmesh.core.sharing import Sharing
+from chanmesh.core.agent.attempt_rows import Involvement
+from chanmesh.core.agent.links import bind_constraints, derive_literal_key
+from chanmesh.core.agent.sharing import Sharing
 from chanmesh.protocol.peer import Declaration
 from chanmesh.search.derivation import Derivation, open_literal
 from chanmesh.search.messages import Nogood, SealedLiteral

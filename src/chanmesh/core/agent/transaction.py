@@ -10,11 +10,6 @@ from chanmesh.core.io import AgentOutput, StoreReader
 T = TypeVar("T")
 
 
-def format_number(number: int) -> str:
-    """Format `number` so that keys sort numerically."""
-    return f"{number:019d}"
-
-
 class Transaction:
     __slots__ = ("_deleted_prefixes", "_needs_sync", "_writes", "store")
 

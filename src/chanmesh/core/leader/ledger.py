@@ -11,8 +11,8 @@ from msgspec import Struct
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
-from chanmesh.core.leader_status import AttemptKind, AuditStatus, EpochSummary, Verdict
-from chanmesh.core.transaction import format_number
+from chanmesh.core.io import format_number
+from chanmesh.core.leader.status import AttemptKind, AuditStatus, EpochSummary, Verdict
 from chanmesh.protocol.control import Audited, Mail, MemberRecord, RefutationRecord, Request, Vote
 from chanmesh.protocol.peer import AttemptId
 

@@ -4,17 +4,15 @@ from collections import Counter
 from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass
 
-from msgspec.msgpack import encode
-
-from chanmesh.core.attempt_rows import AttemptRows
-from chanmesh.core.ballot import Ballot
-from chanmesh.core.committed import CommittedState
-from chanmesh.core.exchange import Exchange, Standing
+from chanmesh.core.agent.attempt_rows import AttemptRows
+from chanmesh.core.agent.ballot import Ballot
+from chanmesh.core.agent.committed import CommittedState
+from chanmesh.core.agent.exchange import Exchange, Standing
+from chanmesh.core.agent.search_feed import SearchFeed
 from chanmesh.core.io import AgentOutput
 from chanmesh.core.options import AgentOptions
-from chanmesh.core.search_feed import SearchFeed
 from chanmesh.protocol.control import OpenAttempt, Presence, Progress, Refuted, Retry, Revision, Vote
-from chanmesh.protocol.peer import AttemptId, Frame
+from chanmesh.protocol.peer import AttemptId, Frame, get_attempt_tag
 from chanmesh.search.interface import AttemptContext
 
 TIMER_INTERVAL_S = 1.0
@@ -49,10 +47,6 @@ class Admission:
     """An earlier incarnation of this agent may have taken part."""
     participants: Container[str]
     """Operators known to take part, whatever the directory says."""
-
-
-def get_attempt_tag(attempt: AttemptId) -> bytes:
-    return encode(attempt)
 
 
 class Participation:

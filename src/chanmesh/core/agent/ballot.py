@@ -8,11 +8,11 @@ every touched link verified the same state, and every other link is as in the pr
 from collections import Counter
 from collections.abc import Callable, Mapping
 
-from chanmesh.core.committed import Candidate, CommittedState
-from chanmesh.core.exchange import Exchange, Session, Standing
-from chanmesh.core.guard import satisfies_document, satisfies_link
-from chanmesh.core.links import DIGEST_MODULUS, Link, LinkEnd, compute_digest, seal_mail, select_values
-from chanmesh.protocol.control import Presence, Revision, Vote
+from chanmesh.core.agent.committed import Candidate, CommittedState
+from chanmesh.core.agent.exchange import Exchange, Session, Standing
+from chanmesh.core.agent.guard import satisfies_document, satisfies_link
+from chanmesh.core.agent.links import Link, LinkEnd, compute_digest, seal_mail, select_values
+from chanmesh.protocol.control import DIGEST_MODULUS, Presence, Revision, Vote
 
 
 class Ballot:

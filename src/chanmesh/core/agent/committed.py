@@ -13,11 +13,11 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
-from chanmesh.core.history import Entry, History, find_retuned
-from chanmesh.core.links import Link, find_unbound, open_mail
-from chanmesh.core.revisions import RevisionLog
-from chanmesh.core.sharing import Sharing
-from chanmesh.core.transaction import Transaction
+from chanmesh.core.agent.history import Entry, History, find_retuned
+from chanmesh.core.agent.links import Link, find_unbound, open_mail
+from chanmesh.core.agent.revisions import RevisionLog
+from chanmesh.core.agent.sharing import Sharing
+from chanmesh.core.agent.transaction import Transaction
 from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.control import Mail, Revision, Update
 from chanmesh.protocol.peer import AttemptId

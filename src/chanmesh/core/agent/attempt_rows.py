@@ -4,7 +4,8 @@ from collections.abc import Container, Mapping
 
 from msgspec import Struct
 
-from chanmesh.core.transaction import Transaction, format_number
+from chanmesh.core.agent.transaction import Transaction
+from chanmesh.core.io import format_number
 from chanmesh.protocol.peer import Declaration
 from chanmesh.search.derivation import LOG_PREFIX, Derivation, format_log_key
 

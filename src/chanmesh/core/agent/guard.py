@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from chanmesh.core.links import Link, LinkEnd
+from chanmesh.core.agent.links import Link, LinkEnd
 from chanmesh.model.document import Document, split_reference
 
 

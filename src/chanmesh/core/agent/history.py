@@ -5,7 +5,8 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
-from chanmesh.core.transaction import Transaction, format_number
+from chanmesh.core.agent.transaction import Transaction
+from chanmesh.core.io import format_number
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.result import Result
 

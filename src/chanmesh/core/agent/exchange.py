@@ -8,13 +8,13 @@ from collections import Counter
 from collections.abc import Hashable, Mapping
 from enum import Enum
 
-from chanmesh.core.channel import Channel
-from chanmesh.core.committed import CommittedState
-from chanmesh.core.links import Link, map_values, select_values, validate_declaration
+from chanmesh.core.agent.channel import Channel
+from chanmesh.core.agent.committed import CommittedState
+from chanmesh.core.agent.links import Link, map_values, select_values, validate_declaration
+from chanmesh.core.agent.pacing import LoadMeter
+from chanmesh.core.agent.search_feed import SearchFeed
+from chanmesh.core.agent.sharing import Sharing
 from chanmesh.core.options import AgentOptions
-from chanmesh.core.pacing import LoadMeter
-from chanmesh.core.search_feed import SearchFeed
-from chanmesh.core.sharing import Sharing
 from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.control import Presence
 from chanmesh.protocol.peer import AttemptId, Declaration, Frame, Offer, PeerMessage

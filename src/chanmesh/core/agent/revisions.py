@@ -2,7 +2,8 @@
 
 from collections.abc import Callable, Container
 
-from chanmesh.core.transaction import Transaction, format_number
+from chanmesh.core.agent.transaction import Transaction
+from chanmesh.core.io import format_number
 from chanmesh.errors import ConflictError
 from chanmesh.model.document import Document
 from chanmesh.protocol.control import Revision

@@ -1,8 +1,7 @@
 """The votes of the open attempt, and the rule that decides it."""
 
-from chanmesh.core.ledger import AttemptRecord, Ledger
-from chanmesh.core.links import DIGEST_MODULUS
-from chanmesh.protocol.control import OpenAttempt, Request, Vote
+from chanmesh.core.leader.ledger import AttemptRecord, Ledger
+from chanmesh.protocol.control import DIGEST_MODULUS, OpenAttempt, Request, Vote
 
 
 class Tally:

@@ -16,18 +16,18 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from chanmesh.core.attempt_rows import AttemptRows
-from chanmesh.core.auditor import Auditor
-from chanmesh.core.committed import CommittedState
-from chanmesh.core.history import History
+from chanmesh.core.agent.attempt_rows import AttemptRows
+from chanmesh.core.agent.auditor import Auditor
+from chanmesh.core.agent.committed import CommittedState
+from chanmesh.core.agent.history import History
+from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.core.agent.links import find_unbound
+from chanmesh.core.agent.participation import Admission, Participation, Resources
+from chanmesh.core.agent.revisions import RevisionLog
+from chanmesh.core.agent.search_feed import SearchFeed
+from chanmesh.core.agent.transaction import Transaction
 from chanmesh.core.io import AgentOutput, StoreReader
-from chanmesh.core.leader_session import LeaderSession
-from chanmesh.core.links import find_unbound
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
-from chanmesh.core.participation import Admission, Participation, Resources
-from chanmesh.core.revisions import RevisionLog
-from chanmesh.core.search_feed import SearchFeed
-from chanmesh.core.transaction import Transaction
 from chanmesh.errors import ConflictError, EpochUnavailableError, PeerProtocolError, UndecidedError
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.explanation import Explanation

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from chanmesh.core.ledger import Ledger
+from chanmesh.core.leader.ledger import Ledger
 from chanmesh.protocol.control import Presence, Sync
 
 

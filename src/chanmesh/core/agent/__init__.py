@@ -1,0 +1,5 @@
+"""An operator's side of the epoch protocol. Drivers use only `Agent`."""
+
+from chanmesh.core.agent.state_machine import Agent
+
+__all__ = ["Agent"]
