@@ -217,3 +217,44 @@ async def test_etcd_refuses_the_cooperatives_certificates(etcd, tmp_path):
     await gateway.close()
     with pytest.raises(InputError, match="https"):
         EtcdGateway(["http://127.0.0.1:1"], etcd.tls_directory)
+
+
+@run_async
+async def test_late_duplicate_of_the_cleanup_deletes_no_chunk(etcd, tmp_path, monkeypatch):
+    async with open_etcd(etcd, tmp_path) as registry:
+        transactions = []
+
+        async def repeat_cleanup_after_each_transaction(index, send):
+            transactions.append(send)
+            reply = await send()
+            if index > 0:
+                await transactions[0]()
+            return reply
+
+        lease = await registry.elect_leader("a:1")
+        intercept_transactions(registry, monkeypatch, repeat_cleanup_after_each_transaction)
+        await lease.read_rows()
+        rows = create_rows(4, 8_000)
+        await lease.commit(rows)
+        monkeypatch.undo()
+        await lease.release()
+        assert (await acquire_lease(registry))[1] == rows
+
+
+@run_async
+async def test_equal_fence_under_another_lease_is_not_confirmed(etcd, tmp_path):
+    """A rebuilt etcd cluster repeats revision numbers, and therefore fences."""
+    async with open_etcd(etcd, tmp_path) as registry:
+        lease, _ = await acquire_lease(registry)
+        grant = await registry.gateway.call("lease/grant", {"TTL": 120}, 30)
+        request = {"key": f"{tmp_path}/leader".encode(), "value": b"b:1", "lease": grant["ID"]}
+        await registry.gateway.call("kv/put", request, 30)
+        with pytest.raises(RegistryError, match="lease was lost"):
+            await lease.confirm()
+
+
+@run_async
+async def test_missing_gateway_route_names_the_etcd_option(etcd, tmp_path):
+    async with open_etcd(etcd, tmp_path) as registry:
+        with pytest.raises(RegistryError, match=r"HTTP 404.*enable-grpc-gateway"):
+            await registry.gateway.call("kv/missing", {}, 30)

@@ -132,19 +132,18 @@ class EtcdLease:
             await asyncio.gather(
                 *(self._write([put]) for put in puts[start : start + _CONCURRENT_CHUNK_COUNT])
             )
-        head = _Head(FORMAT_VERSION, first_sequence, sequence, self._fence)
-        head_value = msgspec.json.encode(head)
-        operations = [last_put, {"request_put": {"key": self._head_key, "value": head_value}}]
+        operations: list[Mapping[str, Any]] = [last_put]
         if is_snapshot:
             operations.append({"request_delete_range": {"key": self._log_key, "range_end": entry_key}})
-        revision = await self._write(operations, head_value)
-        self._head, self._head_value = head, head_value
+        revision = await self._write_head(first_sequence, sequence, operations)
         if is_snapshot:
             self._compaction = asyncio.create_task(self._compact_history(revision))
 
     async def confirm(self) -> None:
-        reply = await self._call("kv/range", {"key": self._leader_key, "keys_only": True})
-        if "kvs" not in reply or int(reply["kvs"][0]["create_revision"]) != self._fence:
+        reply = await self._call("kv/range", {"key": self._leader_key})
+        pair = reply.get("kvs", [{}])[0]
+        # A rebuilt cluster repeats revision numbers, so the lease id must match too.
+        if (pair.get("create_revision"), pair.get("lease")) != (str(self._fence), self._lease_id):
             raise RegistryError("the leader lease was lost")
 
     async def keep_alive(self) -> None:
@@ -182,8 +181,10 @@ class EtcdLease:
                 key = b64decode(pair["key"])
                 chunks.setdefault(key.rpartition(b"/")[0], []).append(b64decode(pair["value"]))
             key = key + b"\0" if reply.get("more") else end_key
-        # An earlier leader may have left the first chunks of a commit that never took effect.
-        await self._write([{"request_delete_range": {"key": end_key, "range_end": self._log_key + b"\xff"}}])
+        # An earlier leader may have left the first chunks of a commit that never took effect. The deletion
+        # also rewrites `head`, or a late duplicate would delete the first chunks of this leader's commit.
+        deletion = {"request_delete_range": {"key": end_key, "range_end": self._log_key + b"\xff"}}
+        await self._write_head(head.first_sequence, head.last_sequence, [deletion])
         expected_count = head.last_sequence - head.first_sequence + 1
         if len(chunks) != expected_count:
             raise RegistryError(f"the registry's log has {len(chunks)} entries, expected {expected_count}")
@@ -193,6 +194,17 @@ class EtcdLease:
             _apply_writes(rows, _entry_decoder.decode(entry))
         self._snapshot_bytes, self._log_bytes = sum(map(len, entries[:1])), sum(map(len, entries[1:]))
         return rows
+
+    async def _write_head(
+        self, first_sequence: int, last_sequence: int, operations: Sequence[Mapping[str, Any]]
+    ) -> int:
+        """Run `operations` and replace `head` in one transaction, which therefore applies at most once."""
+        head = _Head(FORMAT_VERSION, first_sequence, last_sequence, self._fence)
+        head_value = msgspec.json.encode(head)
+        head_put = {"request_put": {"key": self._head_key, "value": head_value}}
+        revision = await self._write([*operations, head_put], head_value)
+        self._head, self._head_value = head, head_value
+        return revision
 
     async def _write(
         self, operations: Sequence[Mapping[str, Any]], new_head_value: bytes | None = None

@@ -57,6 +57,8 @@ class EtcdGateway:
                 asyncio.timeout(timeout_s),
                 self._session.post(url, data=msgspec.json.encode(request)) as response,
             ):
+                if response.status == 404 and response.content_type != "application/json":
+                    raise aiohttp.ClientError("HTTP 404; set `enable-grpc-gateway: true` in etcd's file")
                 reply: dict[str, Any] = msgspec.json.decode(await response.read(), type=dict)
             if response.status == 200 and "error" not in reply:
                 return reply

@@ -39,6 +39,7 @@ class SqliteRegistry:
         execute("PRAGMA locking_mode = EXCLUSIVE")
         execute("PRAGMA journal_mode = WAL")
         execute("PRAGMA synchronous = FULL")
+        execute("PRAGMA fullfsync = ON")
         (version,) = execute("PRAGMA user_version").fetchone()
         if version not in (0, FORMAT_VERSION):
             raise ValueError(f"format version is {version}, expected {FORMAT_VERSION}")
