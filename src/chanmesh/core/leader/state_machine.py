@@ -186,7 +186,9 @@ class Leader:
             return None
         options, roster = self._options, self._roster
         started_at, heard_at = self._startup
-        ready_at = min(started_at + options.startup_timeout_s, heard_at + options.startup_quiet_s)
+        # A replica verifies the keys of co-hosted members one by one, so a large cooperative needs longer.
+        timeout_s = options.startup_timeout_s + SECONDS_PER_MEMBER * len(roster.sessions)
+        ready_at = min(started_at + timeout_s, heard_at + options.startup_quiet_s)
         if not roster.sessions:
             ready_at = started_at + options.startup_timeout_s
         if (roster.unseen or self._is_recovering) and now < ready_at:
