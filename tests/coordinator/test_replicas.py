@@ -11,6 +11,7 @@ from chanmesh.coordinator import client, leadership, wire
 from chanmesh.coordinator.backup import read_backup, restore_backup
 from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
+from chanmesh.core.leader.ledger import LINEAGE_EPOCH_GAP
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.net import pki
 from chanmesh.protocol.control import Presence
@@ -248,3 +249,31 @@ async def test_restore_of_an_old_backup_keeps_later_changes_and_revocations(tmp_
         assert (await wait_for_solution(services, after=epoch))[1] == channels
         states = await cooperative.get_member_states()
         assert states == {"alder": "online", "birch": "online", "dogwood": "revoked"}
+
+
+@pytest.mark.parametrize("fault", ["none", "older_copy", "lost_file"])
+@run_async
+async def test_registry_rollback_is_detected_before_any_member_connects(tmp_path, fault):
+    async with Cooperative(tmp_path) as cooperative:
+        path = cooperative.directories[0].registry_path
+        pairs = (("alder", "birch"), ("birch", "alder"))
+        services = [await cooperative.start_agent(*pair) for pair in pairs]
+        epoch, _ = await wait_for_solution(services)
+        await cooperative.stop_replica()
+        older_content = path.read_bytes()
+        await cooperative.start_replica()
+        await services[0].patch_document({"cells": {"north": {"channels": [9]}}}, None, None)
+        await wait_for_solution(services, after=epoch)
+        epoch = (await cooperative.client.get_status()).epoch
+        await cooperative.stop_replica()
+        for operator, _ in pairs:
+            await cooperative.stop_agent(operator)
+        if fault == "older_copy":
+            path.write_bytes(older_content)
+        elif fault == "lost_file":
+            path.unlink()
+        expected_epoch = epoch if fault == "none" else epoch + LINEAGE_EPOCH_GAP
+        for _ in range(2):
+            await cooperative.start_replica()
+            assert (await cooperative.client.get_status()).epoch == expected_epoch
+            await cooperative.stop_replica()

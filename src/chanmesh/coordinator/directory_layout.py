@@ -44,6 +44,11 @@ class CooperativeDirectory:
         return self.path / "revocations.json"
 
     @property
+    def epoch_marker_path(self) -> Path:
+        """The latest epoch that this replica committed, which reveals a lost or older registry."""
+        return self.path / "last-epoch"
+
+    @property
     def etcd_marker_path(self) -> Path:
         """Exists once the directory was used with etcd."""
         return self.path / "uses-etcd"

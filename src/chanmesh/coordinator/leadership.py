@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from chanmesh.coordinator import admin, uplink
+from chanmesh.coordinator.epoch_marker import EpochMarker
 from chanmesh.coordinator.membership import REVOKED_REASON, Membership, MembershipChanges
 from chanmesh.coordinator.registry.interface import Lease
 from chanmesh.coordinator.schedule import Schedule
@@ -57,8 +58,10 @@ class Leadership:
         options: LeaderOptions,
         is_nightly_enabled: bool,
         counters: Counter[str],
+        epoch_marker: EpochMarker,
     ) -> None:
         self._lease = lease
+        self._epoch_marker = epoch_marker
         self._address = address
         self._is_nightly_enabled = is_nightly_enabled
         self._counters = counters
@@ -141,6 +144,7 @@ class Leadership:
         stepped_at = time.monotonic()
         if writes:
             await self._lease.commit(writes)
+            self._epoch_marker.record_commit(writes)
             self._counters["registry_commits"] += 1
         elif needs_fence:
             await self._lease.confirm()
@@ -159,6 +163,7 @@ class Leadership:
 
     def _run_maintenance(self, now: float) -> None:
         self._maintenance_at = now + _MAINTENANCE_INTERVAL_S
+        self._epoch_marker.save()
         for operator in [name for name, deadline in self._reattach_deadlines.items() if deadline <= now]:
             self._end_session(operator)
         if self._is_nightly_enabled and self._schedule.take_due_run(time.time()):

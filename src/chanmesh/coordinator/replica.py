@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from chanmesh import limits
 from chanmesh.coordinator import uplink, wire
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.coordinator.epoch_marker import EpochMarker
 from chanmesh.coordinator.hosts import HostServer
 from chanmesh.coordinator.leadership import Leadership, ReplicaLink
 from chanmesh.coordinator.registry.interface import Lease, Registry, RegistryError
@@ -85,6 +86,7 @@ class Replica:
         self.leadership: Leadership | None = None
         self.address = ""
         self._registry = registry
+        self._epoch_marker = EpochMarker(directory.epoch_marker_path)
         self._options = options
         self._hosts = HostServer(self.authority, self.router, self.counters)
         self._server_context = pki.create_tls_context(self.authority.certificate_pem, is_server=True)
@@ -193,9 +195,16 @@ class Replica:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(lease.keep_alive())
                 stored = await lease.read_rows()
-                options = self._options
+                options, marker = self._options, self._epoch_marker
+                marker.mark_if_behind(stored)
                 self.leadership = leadership = Leadership(
-                    lease, stored, self.address, options.leader, options.is_nightly_enabled, self.counters
+                    lease,
+                    stored,
+                    self.address,
+                    options.leader,
+                    options.is_nightly_enabled,
+                    self.counters,
+                    marker,
                 )
                 logger.info("leading", extra={"replica": self.address, "row_count": len(stored)})
                 del stored
@@ -212,6 +221,7 @@ class Replica:
                 logger.error("stepping down after an internal error", exc_info=error)
         finally:
             self.leadership = None
+            self._epoch_marker.save()
             self.router.close_uplink()
             for connection in list(self._followers):
                 connection.close("stepped down")

@@ -17,7 +17,10 @@ from chanmesh.protocol.control import Audited, Mail, MemberRecord, RefutationRec
 from chanmesh.protocol.peer import AttemptId
 
 RESTORED_KEY = "restored"
-"""Written into a registry that is restored from a backup, so that its first leader starts a new lineage."""
+"""Written into a registry that is restored from a backup, so that its first leader starts a new lineage.
+
+The value is empty, or the decimal number of an epoch that the lost history reached.
+"""
 LINEAGE_EPOCH_GAP = 1_000_000
 """A new lineage skips this many epoch numbers, to stay above those that only offline members have seen."""
 MAX_RANGE_COUNT = 1000
@@ -81,7 +84,7 @@ class Ledger:
         """Operators with a revision that only unsatisfiable epochs cover."""
         if RESTORED_KEY in stored:
             self.writes[RESTORED_KEY] = None
-            self.start_lineage(self.header.epoch)
+            self.start_lineage(int(stored[RESTORED_KEY] or 0))
 
     def _draw_lineage(self) -> int:
         return int.from_bytes(self._random_bytes(4)) + 1

@@ -1,0 +1,55 @@
+"""Detects a registry that was lost, or replaced by an older copy, without `cooperative restore`.
+
+A file outside the registry holds the latest epoch that this replica committed. It is written after the
+commit and never synced, so it can lag behind an intact registry but never exceed it.
+"""
+
+import logging
+import os
+from collections.abc import Mapping
+from pathlib import Path
+
+from msgspec.msgpack import decode
+
+from chanmesh.coordinator.tables import CORE_PREFIX
+from chanmesh.core.leader.ledger import RESTORED_KEY, LedgerHeader
+
+logger = logging.getLogger(__name__)
+
+_HEADER_KEY = CORE_PREFIX + "header"
+
+
+def _read_epoch(rows: Mapping[str, bytes | None]) -> int:
+    header = rows.get(_HEADER_KEY)
+    return decode(header, type=LedgerHeader).epoch if header else 0
+
+
+class EpochMarker:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        try:
+            self._epoch = self._saved_epoch = int(path.read_bytes())
+        except (OSError, ValueError):
+            self._epoch = self._saved_epoch = 0
+
+    def mark_if_behind(self, stored: dict[str, bytes]) -> None:
+        """Mark the rows `stored` as restored if they lack an epoch that this replica committed."""
+        stored_epoch = _read_epoch(stored)
+        if stored_epoch < self._epoch:
+            fields = {"registry_epoch": stored_epoch, "committed_epoch": self._epoch}
+            logger.warning("the registry is behind; starting a new lineage", extra=fields)
+            stored[CORE_PREFIX + RESTORED_KEY] = b"%d" % self._epoch
+
+    def record_commit(self, writes: Mapping[str, bytes | None]) -> None:
+        self._epoch = max(self._epoch, _read_epoch(writes))
+
+    def save(self) -> None:
+        if self._epoch == self._saved_epoch:
+            return
+        try:
+            # A fixed width lets one write replace the number, with no truncation that a crash could expose.
+            with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                file.write(b"%020d\n" % self._epoch)
+        except OSError as error:
+            logger.error("cannot save the epoch marker", extra={"error": str(error)})
+        self._saved_epoch = self._epoch
