@@ -1,5 +1,6 @@
 import json
 import logging
+import subprocess
 import sys
 
 import click
@@ -75,3 +76,22 @@ def test_log_shows_exception_text_only_on_request(includes_exception_text):
     assert json.loads(line)["operator"] == "a\nb"
     assert "KeyError" in line
     assert (cell in line) == includes_exception_text
+
+
+@pytest.mark.parametrize("command", ["agent", "coordinator"])
+@pytest.mark.parametrize(
+    ("options", "is_refused"),
+    [
+        ("--api-listen=0.0.0.0:0", True),
+        ("--api-listen=[::]:0", True),
+        ("--api-listen=0.0.0.0:0 --insecure-api", False),
+        ("--api-listen=[::1]:0", False),
+        ("--api-listen=localhost:0", False),
+    ],
+)
+def test_api_beyond_loopback_needs_a_flag(tmp_path, command, options, is_refused):
+    """The data directory is empty, so an accepted address also ends the command before it binds."""
+    arguments = [sys.executable, "-m", "chanmesh", command, f"--data-dir={tmp_path}", *options.split()]
+    result = subprocess.run(arguments, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 2
+    assert ("has no TLS" if is_refused else str(tmp_path)) in result.stderr

@@ -7,6 +7,7 @@ import difflib
 import functools
 import tomllib
 from collections.abc import Callable
+from ipaddress import ip_address
 from pathlib import Path
 from typing import Any
 
@@ -94,6 +95,34 @@ add_data_directory_option = add_setting(
     default=DEFAULT_DATA_DIRECTORY,
     help="The operator's key, API token and store.",
 )
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def add_api_options(default_address: str) -> Callable[[Command], Command]:
+    """Add --api-listen. The HTTP APIs have no TLS, so an address beyond loopback needs --insecure-api."""
+
+    def decorate_command(command: Command) -> Command:
+        @add_setting("--api-listen", type=ADDRESS, default=default_address, help="The HTTP API and web page.")
+        @add_setting("--insecure-api", is_flag=True, help="Allow a non-loopback --api-listen, without TLS.")
+        @functools.wraps(command)
+        def run_command(api_listen: str, insecure_api: bool, **arguments: Any) -> Any:
+            if not insecure_api and not is_loopback_host(parse_address(api_listen)[0]):
+                raise InputError(
+                    f"--api-listen is {api_listen!r}, which is not loopback: the API has no TLS, so its "
+                    "token and data would be sent unencrypted. Use an SSH tunnel or a TLS proxy, or pass "
+                    "--insecure-api on a trusted network"
+                )
+            return command(api_listen=api_listen, **arguments)
+
+        return run_command
+
+    return decorate_command
 
 
 def add_logging_options(command: Command) -> Command:

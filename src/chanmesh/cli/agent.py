@@ -9,6 +9,7 @@ from pathlib import Path
 
 import click
 import uvloop
+from pysat._utils import MainThread
 
 from chanmesh.agent.backup import create_backup, restore_backup
 from chanmesh.agent.directory import OperatorDirectory
@@ -19,6 +20,7 @@ from chanmesh.net.descriptors import raise_open_file_limit
 from chanmesh.search.options import SearchOptions
 from chanmesh.settings import (
     ADDRESS,
+    add_api_options,
     add_conditions_options,
     add_config_option,
     add_data_directory_option,
@@ -38,12 +40,7 @@ logger = logging.getLogger(__name__)
     type=ADDRESS,
     help="The address that other agents dial, if it differs from --listen, as behind NAT.",
 )
-@add_setting(
-    "--api-listen",
-    type=ADDRESS,
-    default="127.0.0.1:7400",
-    help="The HTTP API and web page. It has no TLS, so keep it on loopback or a private network.",
-)
+@add_api_options("127.0.0.1:7400")
 @add_setting(
     "--coordinator",
     "coordinators",
@@ -76,6 +73,7 @@ def agent_command(
     settings = HostSettings(data_directory, listen, advertise, api_listen, coordinators, conditions, options)
     raise_open_file_limit()
     _tune_interpreter()
+    disable_solver_signal_handler()
     uvloop.run(_run_host(settings))
 
 
@@ -84,7 +82,15 @@ def _tune_interpreter() -> None:
     # A commit thread waits this long for the GIL while the event loop is busy. The default is 5 ms.
     sys.setswitchinterval(0.001)
     # Most objects are long-lived link state, which the default threshold of 700 would scan again and again.
-    gc.set_threshold(10_000, 10, 10)
+    gc.set_threshold(3_000, 5, 70)
+
+
+def disable_solver_signal_handler() -> None:
+    """On the main thread, python-sat takes over SIGINT during each call, and has no option against it.
+
+    Its handler raises an error in the caller and leaves SIGINT blocked, so Ctrl-C would not stop the agent.
+    """
+    MainThread.check = staticmethod(lambda: False)
 
 
 async def _run_host(settings: HostSettings) -> None:

@@ -15,7 +15,7 @@ from chanmesh.coordinator.replica import ReplicaOptions
 from chanmesh.coordinator.service import serve_coordinator
 from chanmesh.core.options import LeaderOptions
 from chanmesh.net.descriptors import raise_open_file_limit
-from chanmesh.settings import ADDRESS, add_config_option, add_logging_options, add_setting
+from chanmesh.settings import ADDRESS, add_api_options, add_config_option, add_logging_options, add_setting
 
 
 @click.command()
@@ -23,7 +23,7 @@ from chanmesh.settings import ADDRESS, add_config_option, add_logging_options, a
 @add_directory_option
 @add_setting("--listen", type=ADDRESS, default="0.0.0.0:7410", help="For agents and other replicas.")
 @add_setting("--advertise", type=ADDRESS, help="Where other replicas reach this one.  [default: --listen]")
-@add_setting("--api-listen", type=ADDRESS, default="127.0.0.1:7411", help="For the HTTP API and the page.")
+@add_api_options("127.0.0.1:7411")
 @add_etcd_options
 @add_setting("--nightly/--no-nightly", default=True, help="Start the scheduled nightly run while leading.")
 @add_setting("--hold", is_flag=True, help="For tests: open no attempt before the first requested solve.")

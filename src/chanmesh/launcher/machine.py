@@ -27,6 +27,7 @@ from chanmesh.launcher.processes import ProcessTable, ResourceUsage
 from chanmesh.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.launcher.provisioning import convert_to_etcd_member
 from chanmesh.net.connection import format_address
+from chanmesh.settings import is_loopback_host
 from chanmesh.workloads.files import read_scenario
 
 T = TypeVar("T")
@@ -80,6 +81,7 @@ class Machine:
         listen_host = _get_listen_host(process.host)
         command += [f"--listen={format_address(listen_host, process.port)}", f"--advertise={process.address}"]
         command += [f"--api-listen={format_address(listen_host, process.api_port)}"]
+        command += [] if is_loopback_host(listen_host) else ["--insecure-api"]
         if process.role == "coordinator":
             command += ["--hold", "--no-nightly", *(f"--etcd={member.client_url}" for member in members)]
             return command + ([f"--etcd-tls-dir={directory / ETCD_TLS_DIRECTORY}"] if members else [])
