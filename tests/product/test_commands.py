@@ -92,13 +92,26 @@ def test_apply_merges_tables_and_replaces_documents(run_command, backend, tmp_pa
     assert set(backend.document.cells) == {"north", "core", "south"}
     assert "No change" in run_command("apply", "cells.csv")
     assert backend.revision == 2
-    assert "Remove from shared_with of north: cedar" in run_command("apply", "cells.csv", "--replace")
+    output = run_command("apply", "cells.csv", "--replace", "--unshare")
+    assert "Remove from shared_with of north: cedar" in output
     assert (set(backend.document.cells), backend.document.rules) == ({"north", "south"}, {})
     (tmp_path / "empty.csv").write_text("cell;channels\n")
     assert "remove every cell" in run_command("apply", "empty.csv", "--replace", exit_code=2)
     assert json.loads(run_command("apply", "-", "--json", stdin=json.dumps(DOCUMENT)))["revision"] == 4
     run_command("patch", "-", stdin='{"rules": {"r1": {"distance": 3}}}')
     assert backend.document.rules["r1"].distance == 3
+
+
+def test_apply_of_an_older_document_withdraws_consent_only_on_request(run_command, backend):
+    older = json.dumps(DOCUMENT)
+    assert "Add to shared_with of core: birch" in run_command("share", "core", "birch")
+    assert "shares core with birch" in run_command("apply", "-", stdin=older, exit_code=2)
+    assert backend.document.cells["core"].shared_with == ("birch",)
+    run_command("apply", "-", "--unshare", stdin=older)
+    assert backend.document.cells["core"].shared_with == ()
+    # The document's own constraint keeps north shared with birch, so nothing is withdrawn.
+    run_command("patch", "-", stdin='{"cells": {"north": {"shared_with": ["cedar", "birch"]}}}')
+    run_command("apply", "-", stdin=older)
 
 
 def test_validate_needs_no_agent(tmp_path):

@@ -51,6 +51,15 @@ def add_change_options(command: Command) -> Command:
     return run_command
 
 
+def find_removed_sharing(old: Document, new: Document) -> dict[str, list[str]]:
+    """Return, for the cells in both documents, the operators that only `old` lists in `shared_with`."""
+    return {
+        name: sorted(removed)
+        for name, cell in old.cells.items()
+        if name in new.cells and (removed := set(cell.shared_with) - set(new.cells[name].shared_with))
+    }
+
+
 def print_changes(old: Document, new: Document, patch: Patch) -> None:
     for section, changes in patch.items():
         names: dict[str, list[str]] = {"Add": [], "Change": [], "Remove": []}
@@ -60,12 +69,10 @@ def print_changes(old: Document, new: Document, patch: Patch) -> None:
         for verb, group in names.items():
             if group:
                 print_line(f"{verb} {section if len(group) > 1 else section[:-1]}: {format_names(group)}")
-    # A file from before `chanmesh accept` withdraws that consent, which must not go unnoticed.
-    for name in patch.get("cells", ()):
-        if name in old.cells and name in new.cells:
-            withdrawn = sorted(set(old.cells[name].shared_with) - set(new.cells[name].shared_with))
-            if withdrawn:
-                print_line(f"Remove from shared_with of {name}: {format_names(withdrawn)}")
+    for name, neighbours in find_removed_sharing(new, old).items():
+        print_line(f"Add to shared_with of {name}: {format_names(neighbours)}")
+    for name, neighbours in find_removed_sharing(old, new).items():
+        print_line(f"Remove from shared_with of {name}: {format_names(neighbours)}")
 
 
 async def submit_change(

@@ -1,17 +1,22 @@
 """`validate`, `apply` and `patch`: documents from files."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import click
 
 from chanmesh import limits
-from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, submit_change
+from chanmesh.cli.operator.changes import (
+    ChangeOptions,
+    add_change_options,
+    find_removed_sharing,
+    submit_change,
+)
 from chanmesh.cli.operator.connection import json_option, pass_client
-from chanmesh.cli.operator.output import format_count, print_json, print_line
+from chanmesh.cli.operator.output import format_count, format_names, print_json, print_line
 from chanmesh.client import AgentClient
 from chanmesh.errors import ExitCode, InputError
-from chanmesh.model.document import Cell, Document
+from chanmesh.model.document import Cell, Document, split_reference
 from chanmesh.model.editing import SECTIONS, get_section
 from chanmesh.model.parsing import (
     apply_patch,
@@ -82,31 +87,62 @@ def validate_command(paths: tuple[Path, ...], operator: str | None, is_json: boo
         print_line(f"Valid: {', '.join(counts)}.{note}")
 
 
+def _check_consent_is_kept(saved: Document, document: Document) -> None:
+    """A file that predates `chanmesh accept` would otherwise unbind the neighbour's constraints."""
+    implied = {(item.cells[0], split_reference(item.cells[1])[0]) for item in document.constraints.values()}
+    withdrawn = [
+        f"{cell} with {neighbour}"
+        for cell, neighbours in find_removed_sharing(saved, document).items()
+        for neighbour in neighbours
+        if (cell, neighbour) not in implied
+    ]
+    if withdrawn:
+        raise InputError(
+            f"the saved document shares {format_names(withdrawn)}, but the files do not; "
+            "add that to shared_with, or pass --unshare to withdraw the consent"
+        )
+
+
 @click.command("apply")
 @files_argument
 @click.option("--replace", "is_replacing", is_flag=True, help="Make the CSV files the whole document.")
+@click.option("--unshare", "is_unsharing", is_flag=True, help="Withdraw consent that the files do not list.")
 @add_change_options
 @pass_client
 async def apply_command(
-    client: AgentClient, paths: tuple[Path, ...], is_replacing: bool, options: ChangeOptions
+    client: AgentClient,
+    paths: tuple[Path, ...],
+    is_replacing: bool,
+    is_unsharing: bool,
+    options: ChangeOptions,
 ) -> ExitCode:
     """Save a document, or load CSV tables into the saved one.
 
     A JSON or TOML file ("-" is JSON on standard input) replaces the whole document. The rows of CSV files
     are added, or replace the entries of the same name.
     """
+
+    async def submit_document(build: Callable[[Document], Document], is_replacement: bool) -> ExitCode:
+        def edit_document(saved: Document) -> Document:
+            document = build(saved)
+            if not is_unsharing:
+                _check_consent_is_kept(saved, document)
+            return document
+
+        return await submit_change(client, options, edit_document, is_replacement)
+
     loaded = load_files(paths)
     if isinstance(loaded, Document):
         if loaded.operator != client.operator:
             source = _get_source(paths[0])
             raise InputError(f"{source}: operator is {loaded.operator!r}; expected {client.operator!r}")
-        return await submit_change(client, options, lambda _: loaded, is_replacement=True)
+        return await submit_document(lambda _: loaded, is_replacement=True)
     if is_replacing:
         document = merge_tables(Document(client.operator, {}), loaded)
         if not document.cells:
             raise InputError("--replace would remove every cell, because the files list none")
-        return await submit_change(client, options, lambda _: document, is_replacement=True)
-    return await submit_change(client, options, lambda saved: merge_tables(saved, loaded))
+        return await submit_document(lambda _: document, is_replacement=True)
+    return await submit_document(lambda saved: merge_tables(saved, loaded), is_replacement=False)
 
 
 @click.command("patch")
