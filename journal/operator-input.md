@@ -19,7 +19,7 @@ above a wider one was skipped as a title. The header is now the first complete o
 
 Ambiguous input is refused with its fix: `1,234`, ranges converted to dates, and unquoted lists that spill into the next
 column. Unknown columns are refused because a misspelt `shared_with` would otherwise be dropped. A date saved as its
-serial number cannot be told from a channel.
+serial number cannot be told from a channel, so it is refused too (dependency-review.md).
 
 CSV rows are merged into the saved document by default. Replacing was the other option, but applying only `cells.csv`
 would then delete every constraint, and every consent given with `accept`.

@@ -121,3 +121,19 @@ def test_fuzzed_tables_parse_or_raise_input_error():
         except InputError as error:
             assert str(error).startswith("plan.csv: ")
     assert accepted_count > 100
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_date"), [("46392", "2027-01-05"), ("46392.00", "2027-01-05"), ("14611", "1940-01-01")]
+)
+def test_date_serial_as_the_only_channel_is_refused(text, expected_date):
+    with pytest.raises(InputError, match=rf"row 2 .*date {expected_date}; write \[{text[:5]}\]"):
+        parse_tables(f"cell,channels\nnorth,{text}\n")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [("[46392]", (46392,)), ("46392-46393", (46392, 46393)), ("38000", (38000,)), ("636666", (636666,))],
+)
+def test_large_channels_that_are_not_date_serials_are_accepted(text, expected):
+    assert parse_tables(f"cell,channels\nnorth,{text}\n").cells["north"].channels == expected

@@ -5,6 +5,7 @@ import io
 import re
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from datetime import date, timedelta
 from itertools import islice
 from pathlib import Path
 
@@ -40,6 +41,8 @@ SUMMARY_NAMES = ("total", "totals", "subtotal", "grand total", "sum")
 
 _GROUPED_NUMBER = re.compile(r"[0-9]{1,3}([,\N{NO-BREAK SPACE}\N{NARROW NO-BREAK SPACE}][0-9]{3}){1,3}")
 _CHANNEL_LIST = re.compile(r"[0-9][-0-9]*")
+_SINGLE_NUMBER = re.compile(r"[0-9]{5}(\.00?)?")
+_SERIAL_DATE_ORIGIN = date(1899, 12, 30)
 _MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
 _CONVERTED_WORD = re.compile(rf"true|false|{_MONTH}[-/. ]*[0-9].*", re.IGNORECASE)
 
@@ -180,8 +183,20 @@ def load_table(path: Path) -> Table:
     return parse_table(read_text(path), str(path))
 
 
+def _check_serial_date(text: str, number: int) -> None:
+    """A spreadsheet stores "1-5" as a day of the current year, and "1-40" as 1 January 1940."""
+    day = _SERIAL_DATE_ORIGIN + timedelta(days=number)
+    if 2020 <= day.year < 2050 or (day.day == 1 and 1930 <= day.year < 2020):
+        raise InputError(
+            f"channels is {format_value(text)}, which is either one channel or a range that the spreadsheet "
+            f"converted to the date {day}; write [{number}], or retype the range as text"
+        )
+
+
 def _parse_channels(text: str) -> list[int]:
     channels = notation.parse_channels(text)
+    if _SINGLE_NUMBER.fullmatch(text):
+        _check_serial_date(text, channels[0])
     is_ascending_list = len(channels) > 2 and channels == sorted(channels)
     if _GROUPED_NUMBER.fullmatch(text) and not is_ascending_list:
         raise InputError(
