@@ -3,7 +3,7 @@
 from random import Random
 
 from chanmesh.checkers.problem import merge_patch
-from chanmesh.core.options import AgentOptions, LeaderOptions
+from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, LeaderOptions
 from chanmesh.protocol.control import Presence
 from chanmesh.search.interface import SearchOutput
 from chanmesh.simulator.checkers import check_history
@@ -69,12 +69,12 @@ class ScriptedNetwork:
 class Cooperative:
     """Starts with `documents` solved in epoch 1."""
 
-    def __init__(self, *documents):
+    def __init__(self, *documents, agent_options=DEFAULT_AGENT_OPTIONS):
         scheduler = Scheduler()
         self.network = ScriptedNetwork(scheduler)
         self.recorder = Recorder(scheduler)
         self.history = self.recorder.history
-        options = (Timing(), AgentOptions(), LeaderOptions(is_held=True))
+        options = (Timing(), agent_options, LeaderOptions(is_held=True))
         self.cluster = Cluster(scheduler, Random(0), self.network, *options, self.recorder)
         self.agents = self.cluster.agents
         self.clients = Clients(self.cluster, self.recorder)

@@ -10,6 +10,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from chanmesh.model.channel_sets import ChannelSet
 from chanmesh.model.document import Document
 from chanmesh.model.rules import BaseRule, Constraint, Rule
+from chanmesh.search.domains import prune_domains
 from chanmesh.search.interface import BoundConstraint, Priority
 from chanmesh.search.priority import UNKNOWN_PRIORITY, compute_rank, compute_tie_break
 
@@ -117,9 +118,8 @@ class LocalProblem:
             name: cell for name, cell in previous.items() if name not in document.cells and cell.arcs
         }
         self.bit_count = 0
-        for name, entry in document.cells.items():
+        for name, channels in prune_domains(document).items():
             cell = self.cells[name] = previous.get(name) or Cell(name)
-            channels = sorted(set(entry.channels))
             if channels != cell.channels:
                 is_changed = True
                 cell.channels, cell.full_mask = channels, (1 << len(channels)) - 1

@@ -1,0 +1,310 @@
+"""P5 and P7: decode everything that agents send, store remotely, log or export, and look for secrets."""
+
+import copy
+import dataclasses
+from collections import Counter
+from itertools import product
+from random import Random
+
+import msgspec
+import pytest
+import uvloop
+
+from chanmesh.checkers.problem import is_satisfied
+from chanmesh.core.agent import Agent
+from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
+from chanmesh.launcher.layout import ClusterOptions
+from chanmesh.launcher.local import LocalCluster
+from chanmesh.model.parsing import parse_document
+from chanmesh.protocol.peer import Frame
+from chanmesh.search.messages import Backtrack
+from chanmesh.search.options import SearchOptions
+from chanmesh.search.sealing import LiteralCipher
+from chanmesh.simulator.instances import InstanceGenerator
+from chanmesh.simulator.recorder import decode_message
+from chanmesh.workloads.files import Change
+from tests.core.cooperative import LEADER, Cooperative
+
+SEEDS = range(1, 31)
+CANARY_NAME = "canary"
+CANARY_CHANNEL = 1_357_924_680
+"""In the domain of every cell, where a private rule keeps it from being proposed."""
+PRIVATE_CHANNEL = 1_864_297_531
+
+
+def create_documents(seed):
+    return copy.deepcopy(InstanceGenerator(Random(seed)).documents)
+
+
+def select_options(seed):
+    """Every second seed starts breakout, wide terms and eliminations at once."""
+    eager = SearchOptions(
+        max_disturbance_ratio=0.005,
+        first_breakout_s=0.1,
+        alternatives_weight_ratio=1.0,
+        wide_term_threshold=0,
+        elimination_threshold=0,
+    )
+    return AgentOptions(search=eager) if seed % 2 else DEFAULT_AGENT_OPTIONS
+
+
+def add_canaries(documents):
+    """Add secrets that leave the solutions for the shared cells as they are."""
+    documents = copy.deepcopy(documents)
+    for document in documents.values():
+        cells = document["cells"]
+        rules = document["rules"] = {
+            f"{CANARY_NAME}-{name}": rule for name, rule in document["rules"].items()
+        }
+        for name, cell in cells.items():
+            cell["channels"] = [*cell["channels"], CANARY_CHANNEL]
+            rule = {
+                "type": "forbidden",
+                "cells": [name, CANARY_NAME],
+                "tuples": [[CANARY_CHANNEL, PRIVATE_CHANNEL]],
+            }
+            rules[f"{CANARY_NAME}-{name}"] = rule
+        cells[CANARY_NAME] = {"channels": [PRIVATE_CHANNEL], "shared_with": []}
+    return documents
+
+
+def give_each_cell_its_own_channels(documents):
+    """Rewrite `documents` into an equivalent problem. Return each channel's (operator, cell)."""
+    relabelled, owners = {}, {}
+    for operator, document in documents.items():
+        for name, cell in document["cells"].items():
+            channels = relabelled[f"{operator}/{name}"] = {}
+            for channel in cell["channels"]:
+                channels[channel] = 1_000_000_007 + 7_654_321 * len(owners) % 10**9
+                owners[channels[channel]] = (operator, name)
+            cell["channels"] = list(channels.values())
+    for operator, document in documents.items():
+        for section in (document["rules"], document["constraints"]):
+            for name, relation in list(section.items()):
+                cells = [
+                    relabelled[cell if "/" in cell else f"{operator}/{cell}"] for cell in relation["cells"]
+                ]
+                rows = [
+                    [cell[channel] for cell, channel in zip(cells, row, strict=True)]
+                    for row in product(*cells)
+                    if not is_satisfied(relation, list(row))
+                ]
+                section[name] = {"type": "forbidden", "cells": relation["cells"], "tuples": rows}
+                if not rows:
+                    del section[name]
+    return owners
+
+
+def exercise_protocol(documents, agent_options=DEFAULT_AGENT_OPTIONS):
+    """A cold solve or its refutation and audit, a bypass, a nightly run and a rejoin after a lost disk."""
+    cooperative = Cooperative(*documents.values(), agent_options=agent_options)
+    offline, online = list(documents)[:2]
+    cooperative.stop_agent(offline)
+    cells = {
+        name: {"channels": cell["channels"][1:] or cell["channels"]}
+        for name, cell in documents[online]["cells"].items()
+    }
+    cooperative.patch_document(online, {"cells": cells})
+    cooperative.run_for(5)
+    cooperative.start_agent(offline)
+    cooperative.cluster.leader.request_solve(is_cold=False)
+    cooperative.run_for(5)
+    cooperative.stop_agent(online, rows={})
+    cooperative.start_agent(online)
+    cooperative.clients.supply_lost_document(online)
+    cooperative.run_for(10)
+    return cooperative
+
+
+def list_leaves(value):
+    if isinstance(value, dict):
+        value = list(value.items())
+    return (
+        [leaf for item in value for leaf in list_leaves(item)] if isinstance(value, list | tuple) else [value]
+    )
+
+
+def contains_channel(data, channel):
+    """Look for the binary and the decimal form, also inside byte strings."""
+    return any(form in data for form in (channel.to_bytes(4), channel.to_bytes(4, "little"), b"%d" % channel))
+
+
+def contains_canary(data):
+    channels = (CANARY_CHANNEL, PRIVATE_CHANNEL)
+    return CANARY_NAME.encode() in data or any(contains_channel(data, channel) for channel in channels)
+
+
+def list_unsealed_channels(history, message):
+    """Return the interval bounds that the owners can read in the literals of `message`."""
+    attempt = next(attempt for attempt in history.attempts if attempt.number == message.attempt.number)
+    literals = [
+        literal
+        for item in message.items
+        if isinstance(item, Backtrack)
+        for term in item.nogood.terms
+        for literal in term
+    ]
+    bounds = []
+    for owner, token in literals:
+        opened = [LiteralCipher(key, attempt.tag, owner).open(token) for key in history.link_keys[owner]]
+        bounds += next(filter(None, opened)).channels
+    return bounds
+
+
+def find_canary_leaks(seeds):
+    leaks, counts = [], Counter()
+    for seed in seeds:
+        cooperative = exercise_protocol(add_canaries(create_documents(seed)), select_options(seed))
+        for sender, receiver, payload in cooperative.network.sent:
+            message = decode_message(sender, receiver, payload)
+            counts[type(message).__name__] += 1
+            counts.update(type(item).__name__ for item in getattr(message, "items", ()))
+            counts["mail"] += len(getattr(message, "bypassed", ()))
+            bounds = (
+                list_unsealed_channels(cooperative.history, message) if isinstance(message, Frame) else []
+            )
+            counts["bound"] += len(bounds)
+            is_near = any(
+                abs(bound - canary) < 100 for bound in bounds for canary in (CANARY_CHANNEL, PRIVATE_CHANNEL)
+            )
+            if is_near or contains_canary(payload):
+                leaks.append((seed, sender, receiver, message))
+        leaks += [(seed, key) for key, row in cooperative.cluster.registry.items() if contains_canary(row)]
+    return leaks, counts
+
+
+def find_channel_leaks(seeds):
+    leaks, counts = [], Counter()
+    for seed in seeds:
+        documents = create_documents(seed)
+        owners = give_each_cell_its_own_channels(documents)
+        audiences = {
+            (operator, name): {operator, *cell["shared_with"]}
+            for operator, document in documents.items()
+            for name, cell in document["cells"].items()
+        }
+        neighbours = set()
+        for operator, document in documents.items():
+            for constraint in document["constraints"].values():
+                own_cell, reference = constraint["cells"]
+                peer = reference.partition("/")[0]
+                audiences[operator, own_cell].add(peer)
+                neighbours |= {(operator, peer), (peer, operator)}
+        for sender, receiver, payload in exercise_protocol(documents, select_options(seed)).network.sent:
+            counts["non_neighbour"] += (
+                LEADER not in (sender, receiver) and (sender, receiver) not in neighbours
+            )
+            visible = [cell for channel, cell in owners.items() if contains_channel(payload, channel)]
+            counts["channel"] += len(visible)
+            leaves = list_leaves(msgspec.msgpack.decode(payload))
+            texts = {leaf.rpartition("/")[2] for leaf in leaves if isinstance(leaf, str)}
+            visible += [cell for cell in audiences if cell[1] in texts]
+            leaks += [(seed, sender, receiver, cell) for cell in visible if receiver not in audiences[cell]]
+    return leaks, counts
+
+
+def describe_shape(value):
+    """Keep the kinds and sizes of the fields, and drop their values."""
+    if isinstance(value, dict):
+        value = list(value.items())
+    if isinstance(value, list | tuple):
+        return tuple(map(describe_shape, value))
+    return (type(value).__name__, len(value) if isinstance(value, str | bytes) else None)
+
+
+def list_shapes(documents):
+    cooperative = exercise_protocol(documents)
+    return [
+        (sender, receiver, len(payload), describe_shape(msgspec.msgpack.decode(payload)))
+        for sender, receiver, payload in cooperative.network.sent
+    ]
+
+
+def test_no_message_or_registry_row_holds_a_private_name_or_channel():
+    leaks, counts = find_canary_leaks(SEEDS)
+    assert leaks == []
+    for kind in (
+        "Frame",
+        "TraceRequest",
+        "TraceReply",
+        "Sync",
+        "Vote",
+        "Refuted",
+        "Audited",
+        "Alternatives",
+        "mail",
+        "bound",
+    ):
+        assert counts[kind] > 0, f"the runs sent no {kind}"
+
+
+def test_cell_names_and_channels_reach_only_the_operators_that_the_cell_is_shared_with():
+    leaks, counts = find_channel_leaks(SEEDS)
+    assert leaks == []
+    assert counts["channel"] > 1000
+    assert counts["non_neighbour"] > 0
+
+
+@pytest.mark.parametrize("seed", range(1, 11))
+def test_different_secrets_with_the_same_behaviour_give_fields_of_the_same_kinds_and_sizes(seed):
+    documents = create_documents(seed)
+    other = copy.deepcopy(documents)
+    for document in other.values():
+        document["rules"] = {f"{name}-with-a-longer-name": rule for name, rule in document["rules"].items()}
+        names = [f"private-{index}" for index in range(12)]
+        document["cells"] |= {name: {"channels": list(range(10**6, 10**6 + 30))} for name in names}
+        document["rules"]["site"] = {"type": "separation", "cells": names, "distance": 2}
+    assert list_shapes(documents) == list_shapes(other)
+
+
+@pytest.mark.parametrize("find_leaks", [find_canary_leaks, find_channel_leaks])
+def test_seeded_leak_is_found(find_leaks, monkeypatch):
+    step = Agent.step
+
+    def step_and_leak(self, now):
+        output = step(self, now)
+        channels = [channel for cell in self.document.cells.values() for channel in cell.channels]
+        frames = [
+            (peer, msgspec.structs.replace(frame, cause=str(channels)) if isinstance(frame, Frame) else frame)
+            for peer, frame in output.peer_messages
+        ]
+        return dataclasses.replace(output, peer_messages=frames)
+
+    monkeypatch.setattr(Agent, "step", step_and_leak)
+    assert find_leaks(range(1, 4))[0]
+
+
+async def collect_exports(documents, directory):
+    """Solve, refute and audit on real processes. Return the metrics, the logs and the coordinator's files."""
+    async with LocalCluster(
+        list(map(parse_document, documents)), directory, ClusterOptions(process_count=2)
+    ) as cluster:
+        driver, operator = cluster.driver, documents[0]["operator"]
+        await cluster.supervise(driver.solve("cold"))
+        cells = {
+            name: {"channels": [CANARY_CHANNEL]} for name in documents[0]["cells"] if name != CANARY_NAME
+        }
+        await cluster.supervise(driver.apply_changes([Change(0, operator, {"cells": cells})]))
+        audit = await cluster.supervise(driver.get_cooperative_client().audit_refutation())
+        assert audit.state == "verified"
+        exports = {"status": msgspec.json.encode(await driver.get_leader_status())}
+        for name, process in cluster.processes.items():
+            operators, access = process.operators, driver.access
+            token = access.operator_tokens[operators[0]] if operators else access.cooperative_token
+            url, headers = f"http://{process.api_address}/metrics", {"Authorization": f"Bearer {token}"}
+            async with driver.session.get(url, headers=headers, raise_for_status=True) as response:
+                exports[f"{name} metrics"] = await response.read()
+            exports[f"{name} log"] = cluster.table.get_log_path(name).read_bytes()
+        for name in cluster.list_names("coordinator"):
+            files = (cluster.directory / name).rglob("*")
+            exports |= {str(path): path.read_bytes() for path in files if path.is_file()}
+        stores = b"".join(path.read_bytes() for path in cluster.get_operator_directory(operator).iterdir())
+        return exports, stores
+
+
+def test_metrics_logs_and_the_coordinators_disk_hold_no_secret(tmp_path):
+    documents = list(add_canaries(create_documents(1)).values())
+    exports, stores = uvloop.run(collect_exports(documents, tmp_path / "run"))
+    assert contains_canary(stores)
+    assert sum(b"chanmesh_" in data for name, data in exports.items() if name.endswith("metrics")) == 3
+    assert [name for name, data in exports.items() if contains_canary(data)] == []
