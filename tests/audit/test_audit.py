@@ -1,3 +1,4 @@
+from itertools import combinations
 from random import Random
 
 import msgspec
@@ -157,3 +158,16 @@ def test_checker_accepts_exactly_the_channels_without_support(definition, bounda
     checker.add_constraint("k", "x", "b/y", definition, is_own_first=True)
     checker.start_step([[Membership("b/y", boundaries)]], ["k"])
     assert checker.continue_step() is is_valid
+
+
+def test_checker_finishes_a_step_that_exceeds_many_conflict_budgets():
+    """Ten cells on nine channels. MiniSat alone had no verdict after 299 calls."""
+    cells = {f"c{index}": {"channels": list(range(9))} for index in range(10)}
+    rules = {
+        "-".join(pair): {"type": "separation", "cells": list(pair), "distance": 1}
+        for pair in combinations(cells, 2)
+    }
+    checker = StepChecker({"operator": "a", "cells": cells, "rules": rules})
+    checker.start_step([], checker.rule_keys)
+    assert any(checker.continue_step() for _ in range(100))
+    assert set(checker.find_core(set(checker.rule_keys))) == set(checker.rule_keys)

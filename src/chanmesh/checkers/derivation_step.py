@@ -15,6 +15,9 @@ from chanmesh.checkers.problem import JsonObject, Problem, is_satisfied
 
 CHANNEL_LIMIT = 2**31
 CONFLICT_BUDGET = 5_000
+MINISAT_TIMEOUT_COUNT = 4
+"""MiniSat resets its restart and clause limits at each call, so budgeted calls need not terminate. After this
+many timeouts CaDiCaL, which keeps its limits, replaces it."""
 
 
 class Membership(NamedTuple):
@@ -39,25 +42,30 @@ class StepChecker(Encoder):
         super().__init__(Problem([(document["operator"], name) for name in names], list(domains), [], {}))
         self._cells = dict(zip(names, self.literals, strict=True))
         self._solver = Solver(name="minisat22")
+        self._clauses: list[Clause] = []
+        self._timeout_count = 0
         self._selectors: dict[Hashable, int] = {}
         self._atoms: dict[Atom, int] = {}
         self._thresholds: dict[str, tuple[list[int], list[int]]] = {}
         self._true = self._add_variable()
-        self._solver.add_clause([self._true])
+        self._add_clauses([[self._true]])
         self._assumed: dict[int, Hashable] = {}
         self._conclusion = self._true
         for literals in self.literals:
             variables = list(literals.values())
-            self._solver.append_formula([variables, *self._encode_at_most(variables, 1)])
+            self._add_clauses([variables, *self._encode_at_most(variables, 1)])
         for name, rule in document.get("rules", {}).items():
             cells = [self._cells[cell] for cell in rule["cells"]]
             self._add_entry(("rule", name), getattr(self, f"_encode_{rule['type']}")(cells, rule))
         self.rule_keys = list(self._selectors)
 
+    def _add_clauses(self, clauses: Sequence[Clause]) -> None:
+        self._clauses += clauses
+        self._solver.append_formula(clauses)
+
     def _add_entry(self, key: Hashable, clauses: Iterable[Clause]) -> None:
         selector = self._selectors[key] = self._add_variable()
-        for clause in clauses:
-            self._solver.add_clause([-selector, *clause])
+        self._add_clauses([[-selector, *clause] for clause in clauses])
 
     def add_constraint(
         self, key: Hashable, own_cell: str, peer_cell: str, definition: JsonObject, is_own_first: bool
@@ -90,16 +98,21 @@ class StepChecker(Encoder):
     def start_step(self, conclusion: Terms, keys: Iterable[Hashable]) -> None:
         """Claim `conclusion` from the rules, constraints and premises named by `keys`."""
         if self._conclusion != self._true:
-            self._solver.add_clause([-self._conclusion])
+            self._add_clauses([[-self._conclusion]])
         self._conclusion = self._add_variable()
         for term in conclusion:
-            self._solver.add_clause([-self._conclusion, *map(self._get_atom, term)])
+            self._add_clauses([[-self._conclusion, *map(self._get_atom, term)]])
         self._assumed = {self._selectors[key]: key for key in keys}
 
     def continue_step(self) -> bool | None:
         """Return whether the claim holds, or None if the conflict budget ended first."""
         is_satisfiable = self._solve(list(self._assumed))
-        return None if is_satisfiable is None else not is_satisfiable
+        if is_satisfiable is not None:
+            return not is_satisfiable
+        self._timeout_count += 1
+        if self._timeout_count == MINISAT_TIMEOUT_COUNT:
+            self._solver = Solver(name="cadical195", bootstrap_with=self._clauses)
+        return None
 
     def find_core(self, known: set[Hashable]) -> list[Hashable]:
         """After a claim held: the keys that it needs. Those outside `known` are dropped where possible."""
@@ -125,7 +138,7 @@ class StepChecker(Encoder):
         index = bisect_left(bounds, bound)
         if bounds[index] != bound:
             variable = self._add_variable()
-            self._solver.append_formula([[-variable, variables[index - 1]], [-variables[index], variable]])
+            self._add_clauses([[-variable, variables[index - 1]], [-variables[index], variable]])
             bounds.insert(index, bound)
             variables.insert(index, variable)
         return variables[index]
@@ -159,5 +172,5 @@ class StepChecker(Encoder):
         if len(literals) == 1:
             return literals[0]
         variable = self._add_variable()
-        self._solver.append_formula([[-variable, *literals], *([variable, -literal] for literal in literals)])
+        self._add_clauses([[-variable, *literals], *([variable, -literal] for literal in literals)])
         return variable
