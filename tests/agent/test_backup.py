@@ -95,3 +95,15 @@ def test_truncated_backup_changes_nothing(store, tmp_path, size):
 def test_backup_cannot_overwrite_the_store(store, tmp_path):
     assert run_command("backup", store.path, "--data-dir", tmp_path / "a").exit_code == 2
     assert store.get("key") == b"2"
+
+
+def test_backup_overwrites_only_an_earlier_backup_of_the_operator(store, tmp_path):
+    other = provision_directory(tmp_path / "b", "b")
+    Store(other.store_path, "b").close()
+    document_path = tmp_path / "a.toml"
+    document_path.write_text('operator = "a"')
+    for path, operator in [(document_path, "a"), (other.store_path, "a"), (tmp_path / "backup", "b")]:
+        content = path.read_bytes()
+        result = run_command("backup", path, "--data-dir", tmp_path / operator)
+        assert (result.exit_code, path.read_bytes()) == (2, content)
+    assert run_command("backup", tmp_path / "backup", "--data-dir", tmp_path / "a").exit_code == 0

@@ -92,7 +92,10 @@ def test_single_coordinator(shell):
     first_epoch = json.loads(watcher.stdout.readline())["epoch"]
     shell.set_channels("birch", [1])
     assert json.loads(watcher.stdout.readline())["epoch"] == first_epoch + 1
-    shell.run("cooperative", "backup", "registry.backup")
+    for _ in range(2):
+        shell.run("cooperative", "backup", "registry.backup")
+    result = shell.run("cooperative", "backup", "cooperative/ca-key.pem", exit_codes=(2,))
+    assert "is not a backup" in result.stderr
 
     shell.set_channels("alder", [1], exit_code=3)
     shell.run("cooperative", "solve", "--wait", exit_codes=(3,))

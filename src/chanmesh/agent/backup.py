@@ -44,6 +44,20 @@ def _publish_file(temporary_path: Path, path: Path) -> None:
     pki.sync_path(path.parent)
 
 
+def _check_replaceable(path: Path, operator: str) -> None:
+    """A new backup may replace only an empty file or an earlier backup of `operator`."""
+    with contextlib.suppress(sqlite3.Error, StorageError, OSError):
+        if not path.exists() or not path.stat().st_size:
+            return
+        with _open_existing(path, "ro") as backup:
+            if (
+                read_store_owner(backup, path) == operator
+                and backup.execute("SELECT 1 FROM files").fetchall()
+            ):
+                return
+    raise InputError(f"{path} exists and is not a backup of {operator!r}; delete it or choose another path")
+
+
 def create_backup(directory: OperatorDirectory, backup_path: Path) -> str:
     """Write a backup, also while the agent runs, and return the operator's name."""
     operator = directory.read_operator()
@@ -51,6 +65,7 @@ def create_backup(directory: OperatorDirectory, backup_path: Path) -> str:
         raise InputError(f"{directory.store_path} does not exist, so there is no document to back up")
     if backup_path.resolve().parent == directory.path.resolve():
         raise InputError(f"{backup_path} is inside the data directory; choose a path on another disk")
+    _check_replaceable(backup_path, operator)
     try:
         with _open_existing(directory.store_path, "rw") as store:
             read_store_owner(store, directory.store_path)

@@ -99,6 +99,9 @@ async def backup_command(client: CooperativeClient, output_path: Path) -> None:
     """Write a consistent copy of the running registry to FILE. It does not hold the authority's key."""
     content = await client.download_backup()
     try:
+        # A backup starts with gzip's two-byte signature, unlike the registry and the authority's key.
+        if output_path.exists() and output_path.read_bytes()[:2] not in (b"", content[:2]):
+            raise InputError(f"{output_path} exists and is not a backup; delete it or choose another path")
         write_private_file(output_path, content)
     except OSError as error:
         raise InputError(f"{output_path}: {error.strerror}") from error
