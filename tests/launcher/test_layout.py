@@ -12,6 +12,7 @@ from chanmesh.launcher.layout import (
     partition_operators,
     plan_processes,
 )
+from chanmesh.launcher.machine import Machine
 from chanmesh.launcher.provisioning import prepare_bundles, read_hosts
 from chanmesh.launcher.report import summarize_distribution
 from chanmesh.workloads.generate import generate_scenario
@@ -97,3 +98,12 @@ def test_bad_host_list_is_refused(tmp_path, content, message):
 def test_percentiles_use_the_nearest_rank():
     assert summarize_distribution(range(200, 0, -1)) == {"p50": 100, "p99": 198, "max": 200}
     assert summarize_distribution([]) == {"p50": None, "p99": None, "max": None}
+
+
+@pytest.mark.parametrize(("host", "is_insecure"), [("node0", True), ("127.0.0.2", False)])
+def test_only_a_cluster_beyond_loopback_passes_insecure_api(tmp_path, host, is_insecure):
+    prepare_bundles(generate_scenario("loose", 10, 1), [host], ClusterOptions(), 7400, tmp_path)
+    with tarfile.open(tmp_path / f"{host}.tar.gz") as archive:
+        archive.extractall(tmp_path / host, filter="tar")
+    machine = Machine(tmp_path / host / "bundle")
+    assert {"--insecure-api" in machine.build_command(name) for name in machine.processes} == {is_insecure}
