@@ -6,8 +6,8 @@ import msgspec
 import pytest
 from click.testing import CliRunner
 
-from chanmesh.checkers.history import check_history
-from chanmesh.checkers.history_format import (
+from chanmesh.checkers.history.check import check_history
+from chanmesh.checkers.history.format import (
     AssignmentRead,
     DocumentRead,
     Fault,

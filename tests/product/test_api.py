@@ -227,7 +227,7 @@ def test_metrics_hold_no_cell_or_neighbour_name(url, backend):
 
 
 def test_quota_refills_at_the_stated_rate():
-    quota = Quota(limits.MAX_REQUEST_BURST, 0.0)
+    quota = Quota()
     for now, allowed_count in ((0.0, limits.MAX_REQUEST_BURST), (1.0, limits.MAX_REQUEST_RATE)):
         for _ in range(allowed_count):
             quota.acquire(now)

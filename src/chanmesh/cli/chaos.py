@@ -11,8 +11,8 @@ from typing import Any
 import click
 import msgspec
 
-from chanmesh.checkers.history import check_history
-from chanmesh.checkers.history_format import read_history
+from chanmesh.checkers.history.check import check_history
+from chanmesh.checkers.history.format import read_history
 from chanmesh.cli.run import (
     DEFAULT_TIMEOUT_S,
     DIRECTORY,
@@ -23,10 +23,10 @@ from chanmesh.cli.run import (
     run_with_timeout,
 )
 from chanmesh.errors import ExitCode, InputError
-from chanmesh.launcher.chaos import FaultOptions, LoadOptions, record_history, run_chaos
-from chanmesh.launcher.chaos_clients import ChangeTiming
-from chanmesh.launcher.chaos_faults import FAULT_WEIGHTS
-from chanmesh.launcher.chaos_workload import MIN_OPERATOR_COUNT, generate_chaos_changes
+from chanmesh.launcher.chaos.clients import ChangeTiming
+from chanmesh.launcher.chaos.faults import FAULT_WEIGHTS
+from chanmesh.launcher.chaos.run import FaultOptions, LoadOptions, record_history, run_chaos
+from chanmesh.launcher.chaos.workload import MIN_OPERATOR_COUNT, generate_chaos_changes
 from chanmesh.launcher.driver import ClusterDriver
 from chanmesh.launcher.layout import ClusterOptions
 from chanmesh.launcher.manifests import Access, read_manifest

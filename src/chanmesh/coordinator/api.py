@@ -3,6 +3,7 @@
 import asyncio
 import hmac
 import logging
+import time
 from importlib.resources import files
 from types import NoneType
 from typing import TypeVar
@@ -12,15 +13,15 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from chanmesh import limits
-from chanmesh.agent.api.responses import create_json_response, translate_errors
 from chanmesh.coordinator import admin
 from chanmesh.coordinator.backup import encode_backup
 from chanmesh.coordinator.enrolment import Token, hash_authority
 from chanmesh.coordinator.metrics import render_metrics
-from chanmesh.coordinator.rate_limit import RateLimit
 from chanmesh.coordinator.replica import Replica
 from chanmesh.errors import InputError, UndecidedError
 from chanmesh.model.parsing import decode_json
+from chanmesh.net.rate_limit import RateLimit
+from chanmesh.net.responses import create_json_response, translate_errors
 
 logger = logging.getLogger(__name__)
 
@@ -77,7 +78,7 @@ class CooperativeApi:
             is_valid = hmac.compare_digest(token.strip().encode(errors="replace"), self._token)
             if scheme.lower() != "bearer" or not is_valid:
                 raise web.HTTPUnauthorized(text="expected 'Authorization: Bearer TOKEN' with the API token")
-            if not self._limit.try_acquire():
+            if not self._limit.try_acquire(time.monotonic()):
                 raise web.HTTPTooManyRequests(text=f"the limit is {self._limit.rate:g} requests a second")
             return await handler(request)
 

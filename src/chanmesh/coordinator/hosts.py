@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+import time
 from collections import Counter
 from collections.abc import Coroutine
 from dataclasses import replace
@@ -12,11 +13,11 @@ import msgspec
 
 from chanmesh import limits
 from chanmesh.coordinator import admin, wire
-from chanmesh.coordinator.rate_limit import RateLimit
 from chanmesh.coordinator.router import CALL_TIMEOUT_S, Host, Router
 from chanmesh.errors import ChanmeshError, InputError, PeerProtocolError, UndecidedError
 from chanmesh.net import pki
 from chanmesh.net.connection import Connection, ConnectionOptions, format_address, parse_address
+from chanmesh.net.rate_limit import RateLimit
 
 logger = logging.getLogger(__name__)
 
@@ -97,7 +98,7 @@ class HostServer:
             return self.authority.certificate_pem
         if not isinstance(frame, wire.Enrol):
             raise PeerProtocolError("this request needs a member's certificate")
-        if not self._enrolment_limit.try_acquire():
+        if not self._enrolment_limit.try_acquire(time.monotonic()):
             raise UndecidedError(f"the limit is {limits.MAX_ENROLMENT_RATE} enrolments a second")
         enrolment = await self.router.call_leader(
             admin.Redeem(frame.secret, frame.public_key), admin.Enrolment
@@ -218,7 +219,7 @@ class HostSession:
         return b""
 
     def _charge(self, cost: float) -> None:
-        if not self._limit.try_acquire(max(cost, 1)):
+        if not self._limit.try_acquire(time.monotonic(), max(cost, 1)):
             self._server.counters["rate_limited_hosts"] += 1
             raise PeerProtocolError(f"the limit is {self._limit.rate:g} control messages a second")
 

@@ -1,1 +1,1 @@
-"""Identities, TLS connections and injected network conditions."""
+"""What both kinds of process need from the network: identities, TLS, injected conditions, HTTP replies."""

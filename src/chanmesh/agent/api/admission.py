@@ -3,39 +3,39 @@
 import hmac
 import time
 from collections.abc import Awaitable, Callable, Mapping
-from dataclasses import dataclass
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from chanmesh import limits
 from chanmesh.agent.api.backend import Backend
+from chanmesh.net.rate_limit import RateLimit
 
 OperatorHandler = Callable[[web.Request, str, Backend], Awaitable[web.Response]]
 
 
-@dataclass(slots=True)
 class Quota:
-    """A token bucket for the request rate, and the number of requests in progress."""
+    """One operator's request rate, and its number of requests in progress."""
 
-    credit: float
-    updated_at: float
-    active_count: int = 0
+    __slots__ = ("_active_count", "_rate_limit")
+
+    def __init__(self) -> None:
+        self._rate_limit = RateLimit(
+            limits.MAX_REQUEST_RATE, limits.MAX_REQUEST_BURST / limits.MAX_REQUEST_RATE
+        )
+        self._active_count = 0
 
     def acquire(self, now: float) -> None:
-        refill = (now - self.updated_at) * limits.MAX_REQUEST_RATE
-        self.credit, self.updated_at = min(limits.MAX_REQUEST_BURST, self.credit + refill), now
-        if self.credit < 1:
-            raise web.HTTPTooManyRequests(text=f"the limit is {limits.MAX_REQUEST_RATE} requests a second")
-        if self.active_count >= limits.MAX_CONCURRENT_REQUEST_COUNT:
+        if self._active_count >= limits.MAX_CONCURRENT_REQUEST_COUNT:
             raise web.HTTPTooManyRequests(
                 text=f"the limit is {limits.MAX_CONCURRENT_REQUEST_COUNT} concurrent requests"
             )
-        self.credit -= 1
-        self.active_count += 1
+        if not self._rate_limit.try_acquire(now):
+            raise web.HTTPTooManyRequests(text=f"the limit is {limits.MAX_REQUEST_RATE} requests a second")
+        self._active_count += 1
 
     def release(self) -> None:
-        self.active_count -= 1
+        self._active_count -= 1
 
 
 class Admission:
@@ -61,11 +61,10 @@ class Admission:
     def protect(self, handler: OperatorHandler) -> Handler:
         async def handle_request(request: web.Request) -> web.Response:
             operator, service = self._authenticate(request)
-            now = time.monotonic()
             quota = self._quotas.get(operator)
             if quota is None:
-                quota = self._quotas[operator] = Quota(limits.MAX_REQUEST_BURST, now)
-            quota.acquire(now)
+                quota = self._quotas[operator] = Quota()
+            quota.acquire(time.monotonic())
             try:
                 return await handler(request, operator, service)
             finally:

@@ -12,10 +12,10 @@ from chanmesh.agent.api.admission import Admission
 from chanmesh.agent.api.backend import Backend
 from chanmesh.agent.api.openapi import build_description
 from chanmesh.agent.api.requests import check_query, parse_assignment_query, read_write_request
-from chanmesh.agent.api.responses import create_json_response, translate_errors
 from chanmesh.errors import InputError, UndecidedError
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.replies import WriteReply
+from chanmesh.net.responses import create_json_response, translate_errors
 
 HostMetrics = Callable[[], Mapping[str, float]]
 

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Literal, NamedTuple
 
 from chanmesh.checkers.central_sat import solve_with_cadical
-from chanmesh.checkers.history_documents import DocumentLog
+from chanmesh.checkers.history.documents import DocumentLog
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem
 from chanmesh.checkers.verify import check_assignments as check_assignments
 

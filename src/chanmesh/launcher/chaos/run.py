@@ -9,10 +9,10 @@ from pathlib import Path
 import msgspec
 
 from chanmesh.errors import ChanmeshError
-from chanmesh.launcher.chaos_clients import ChangeTiming, ClientLoad
-from chanmesh.launcher.chaos_cluster import ChaosCluster
-from chanmesh.launcher.chaos_faults import FAULT_WEIGHTS, FaultInjector, plan_faults
-from chanmesh.launcher.chaos_recorder import Recorder
+from chanmesh.launcher.chaos.clients import ChangeTiming, ClientLoad
+from chanmesh.launcher.chaos.cluster import ChaosCluster
+from chanmesh.launcher.chaos.faults import FAULT_WEIGHTS, FaultInjector, plan_faults
+from chanmesh.launcher.chaos.recorder import Recorder
 from chanmesh.launcher.driver import ClusterDriver, retry_request
 from chanmesh.launcher.layout import ClusterOptions
 from chanmesh.launcher.polling import join_tasks

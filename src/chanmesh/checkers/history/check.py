@@ -12,9 +12,9 @@ from itertools import accumulate, pairwise
 
 from msgspec import Struct
 
-from chanmesh.checkers.history_documents import DocumentLog
-from chanmesh.checkers.history_epochs import Report, check_refutation, check_solution, list_possible_documents
-from chanmesh.checkers.history_format import (
+from chanmesh.checkers.history.documents import DocumentLog
+from chanmesh.checkers.history.epochs import Report, check_refutation, check_solution, list_possible_documents
+from chanmesh.checkers.history.format import (
     AssignmentRead,
     DocumentRead,
     Event,

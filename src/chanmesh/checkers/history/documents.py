@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
-from chanmesh.checkers.history_format import AssignmentRead, DocumentRead, Violation, Write
+from chanmesh.checkers.history.format import AssignmentRead, DocumentRead, Violation, Write
 from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.errors import InputError
 

@@ -16,7 +16,7 @@ import msgspec
 
 from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.errors import ChanmeshError
-from chanmesh.launcher.chaos_recorder import RETRY_INTERVAL_S, Recorder
+from chanmesh.launcher.chaos.recorder import RETRY_INTERVAL_S, Recorder
 from chanmesh.launcher.polling import join_tasks
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result

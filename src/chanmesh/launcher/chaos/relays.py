@@ -139,7 +139,7 @@ class RelayProcess:
 
     async def start(self, routes: Sequence[Route]) -> None:
         self._process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", "chanmesh.launcher.chaos_relays"),
+            *(sys.executable, "-m", "chanmesh.launcher.chaos.relays"),
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
             start_new_session=True,

@@ -8,7 +8,7 @@ from typing import Self
 
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
-from chanmesh.launcher.chaos_relays import RelayProcess, Route
+from chanmesh.launcher.chaos.relays import RelayProcess, Route
 from chanmesh.launcher.local import LocalCluster
 
 

@@ -9,7 +9,7 @@ from typing import Any, Literal, Self, TypeVar
 
 import msgspec
 
-from chanmesh.checkers.history_format import (
+from chanmesh.checkers.history.format import (
     AssignmentRead,
     DocumentRead,
     Event,

@@ -1,7 +1,5 @@
 """A token bucket."""
 
-import time
-
 
 class RateLimit:
     """Allows `rate` units per second on average, and bursts of `burst_s` seconds' worth."""
@@ -12,10 +10,10 @@ class RateLimit:
         self.rate = rate
         self._burst_s = burst_s
         self._debt = 0.0
-        self._updated_at = time.monotonic()
+        self._updated_at = 0.0
 
-    def try_acquire(self, cost: float = 1.0) -> bool:
-        now = time.monotonic()
+    def try_acquire(self, now: float, cost: float = 1.0) -> bool:
+        """`now` is monotonic time in seconds."""
         self._debt = max(self._debt - (now - self._updated_at) * self.rate, 0.0)
         self._updated_at = now
         if self._debt + cost > self.rate * self._burst_s:

@@ -8,10 +8,10 @@ from pathlib import Path
 from random import Random
 from typing import NamedTuple
 
-from chanmesh.launcher.chaos_clients import ClientLoad
-from chanmesh.launcher.chaos_cluster import ChaosCluster, restore_snapshot, take_snapshot
-from chanmesh.launcher.chaos_recorder import Recorder
-from chanmesh.launcher.chaos_relays import Partition
+from chanmesh.launcher.chaos.clients import ClientLoad
+from chanmesh.launcher.chaos.cluster import ChaosCluster, restore_snapshot, take_snapshot
+from chanmesh.launcher.chaos.recorder import Recorder
+from chanmesh.launcher.chaos.relays import Partition
 from chanmesh.launcher.polling import join_tasks
 
 FAULT_WEIGHTS = {
