@@ -1,6 +1,8 @@
 """Bugs that the simulator's seeds found, each reduced to a script."""
 
-from chanmesh.protocol.control import Presence, Vote
+from chanmesh.core.leader.scheduler import Scheduler
+from chanmesh.core.options import LeaderOptions
+from chanmesh.protocol.control import Presence, Request, Revision, Vote
 from chanmesh.protocol.peer import TraceReply
 from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair
 
@@ -183,3 +185,23 @@ def test_request_without_a_change_does_not_end_the_slice_of_a_slow_attempt():
     cooperative.run_for(0.1)
     assert cooperative.history.epochs[-1].covered["a"].number == 2
     assert cooperative.cluster.leader.leader.counters["slice_abandon_count"] == 0
+
+
+def test_deferred_rejoining_operator_is_not_separated_from_the_others():
+    scheduler = Scheduler(LeaderOptions())
+    for operator in "ab":
+        scheduler.add_request(operator, Request(Revision(1), is_rejoining=True), is_fresh=True)
+    assert scheduler.select(0.0) == ["a", "b"]
+    scheduler.defer("a", 1.0, elapsed_s=1.0)
+    scheduler.requeue("ab")
+    assert (scheduler.select(1.0), scheduler.fresh) == (["a", "b"], {})
+
+
+def test_request_that_alternates_between_blocked_and_deferred_does_not_starve_a_fresh_one():
+    scheduler = Scheduler(LeaderOptions())
+    scheduler.add_request("a", Request(Revision(1)), is_fresh=False)
+    scheduler.add_request("b", Request(Revision(1)), is_fresh=True)
+    scheduler.block("a", ("c",), retry_at=0.0)
+    assert scheduler.select(0.0) == ["a"]
+    scheduler.defer("a", 1.0, elapsed_s=1.0)
+    assert scheduler.select(1.0) == ["b"]

@@ -20,7 +20,7 @@ SAFEGUARDS = []
 
 
 def register_race(remove_safeguard, expected_error):
-    """`remove_safeguard(monkeypatch)` must make the race fail with a message that matches `expected_error`."""
+    """After `remove_safeguard(monkeypatch)`, the race must fail with `expected_error`."""
 
     def register(race):
         SAFEGUARDS.append(pytest.param(race, remove_safeguard, expected_error, id=race.__name__))

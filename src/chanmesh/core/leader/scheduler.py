@@ -4,7 +4,7 @@ Requests are fresh, deferred or blocked. Fresh ones run together. When an attemp
 while others wait, the initiators that caused the search are deferred. Deferred requests run together with
 a slice that doubles, then yield for several times as long, and run without limit while nobody waits.
 A blocked request waits for the offline operators that it needs, and is then tried alone, or with the
-rejoining operators if it waits for those: two of them can each need the other.
+rejoining operators if it waits for those. These always run together, because each can need the others.
 """
 
 from collections.abc import Iterable
@@ -87,15 +87,28 @@ class Scheduler:
 
     def select(self, now: float) -> list[str]:
         """Take the operators whose requests form the next attempt."""
+        selected = self._select_queue(now)
+        if any(self.requests[operator].is_rejoining for operator in selected):
+            selected += self._take_rejoining()
+        return list(dict.fromkeys(selected))
+
+    def _take_rejoining(self) -> list[str]:
+        rejoining = self.find_rejoining()
+        for operator in rejoining:
+            self.fresh.pop(operator, None)
+            self.blocked.pop(operator, None)
+        return rejoining
+
+    def _select_queue(self, now: float) -> list[str]:
         options = self._options
         self.slice_s = options.slice_s
         for operator, (retry_at, waiting_for) in self.blocked.items():
             if retry_at <= now:
-                rejoining = self.find_rejoining()
-                selected = [operator] if set(waiting_for).isdisjoint(rejoining) else [operator, *rejoining]
-                for name in selected:
-                    self.add_request(name, self.requests[name], is_fresh=False)
-                return selected
+                del self.blocked[operator]
+                # Fresh requests come next, even if this one is deferred again and then blocked again.
+                self._deferred_at = max(self._deferred_at, now + YIELD_FACTOR * options.slice_s)
+                needs_rejoining = not set(waiting_for).isdisjoint(self.find_rejoining())
+                return [operator, *self._take_rejoining()] if needs_rejoining else [operator]
         if self.deferred and (now >= self._deferred_at or not self.fresh):
             self.slice_s = self._deferred_slice_s if now >= self._deferred_at else SHORT_SLICE_S
             return list(self.deferred)
