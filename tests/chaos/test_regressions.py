@@ -39,9 +39,8 @@ def test_member_that_votes_before_its_request_is_admitted_keeps_its_channels():
     assignments = get_assignments(run)
     lose_registry(run)
     # With no wait for the requests, neighbours of the first initiators take part at revision 0.
-    run.cluster.leader.leader._wait_for_requests = lambda now: setattr(
-        run.cluster.leader.leader, "_requests_due_at", None
-    )
+    startup = run.cluster.leader.leader._startup
+    startup.wait_for_requests = lambda *arguments: setattr(startup, "requests_due_at", None)
     run.scheduler.run_until(run.scheduler.now + 60)
     first = run.cluster.leader.leader.get_status(run.scheduler.now).history[0]
     assert first.initiator_count < first.voter_count

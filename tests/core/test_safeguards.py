@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from chanmesh.core.agent import Agent, ballot, state_machine
 from chanmesh.core.agent.ballot import Ballot
 from chanmesh.core.agent.committed import CommittedState
+from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.participation import Participation
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.ledger import Ledger
@@ -162,16 +163,18 @@ def voter_loses_power(_):
     assert ("a", 2) in cooperative.history.results, "a lost its vote for epoch 2"
 
 
-def send_each_vote_once(collect_messages, self, now):
+def send_each_vote_once(collect_messages, self, *arguments):
     sent = self.__dict__.setdefault("sent_orders", [])
     messages = [
-        m for m in collect_messages(self, now) if not isinstance(m, Vote) or (m.attempt, m.order) not in sent
+        m
+        for m in collect_messages(self, *arguments)
+        if not isinstance(m, Vote) or (m.attempt, m.order) not in sent
     ]
     sent += [(message.attempt, message.order) for message in messages if isinstance(message, Vote)]
     return messages
 
 
-@register_race(wrap_method(Agent, "_collect_control_messages", send_each_vote_once), "was retried")
+@register_race(wrap_method(LeaderSession, "collect_messages", send_each_vote_once), "was retried")
 def leader_crashes_with_one_of_two_votes(_):
     cooperative = create_pair()
     votes = cooperative.hold_messages("b", LEADER, Vote)

@@ -11,9 +11,10 @@ from typing import TYPE_CHECKING
 
 from chanmesh.core.agent.attempt_rows import AttemptRows, Involvement
 from chanmesh.core.agent.committed import CommittedState
+from chanmesh.core.agent.explanation import add_involved_entries
 from chanmesh.core.io import AgentOutput
 from chanmesh.errors import EpochUnavailableError
-from chanmesh.model.explanation import Explanation, NeighbourConstraint
+from chanmesh.model.explanation import Explanation
 from chanmesh.protocol.control import Audited, RefutationRecord, Revision
 from chanmesh.protocol.peer import (
     Declaration,
@@ -284,27 +285,9 @@ class Auditor:
             raise EpochUnavailableError(
                 f"epoch {header.applied_epoch} is not unsatisfiable, so it has no explanation"
             )
-        involvement = self._involvement or Involvement()
         is_complete = refutation.finding is not None and refutation.finding.failed_at is None
+        explanation = Explanation(self._operator, refutation.attempt.epoch, self._covered.number, is_complete)
         if self._involvement is None or not self._committed.has_document(self._covered):
-            return Explanation(self._operator, refutation.attempt.epoch, self._covered.number, is_complete)
-        document, declarations = (
-            self._committed.get_sharing(self._covered).document,
-            self._get_declarations(),
-        )
-        constraints = sorted(involvement.constraints)
-        return Explanation(
-            operator=self._operator,
-            epoch=refutation.attempt.epoch,
-            revision=self._covered.number,
-            is_complete=is_complete,
-            cells={name: document.cells[name] for name in sorted(involvement.cells)},
-            rules={name: document.rules[name] for name in sorted(involvement.rules)},
-            constraints={name: document.constraints[name] for _, name, is_own in constraints if is_own},
-            neighbour_constraints=tuple(
-                NeighbourConstraint(peer, name, dict(declarations[peer].constraints)[name])
-                for peer, name, is_own in constraints
-                if not is_own
-            ),
-            neighbours=tuple(sorted({peer for peer, _, _ in constraints})),
-        )
+            return explanation
+        document = self._committed.get_sharing(self._covered).document
+        return add_involved_entries(explanation, self._involvement, document, self._get_declarations())

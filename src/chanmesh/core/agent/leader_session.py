@@ -1,7 +1,12 @@
 """An agent's side of its session with the leader: what to send, and when to send it again."""
 
+from msgspec.structs import replace
+
+from chanmesh.core.agent.committed import Header
+from chanmesh.core.agent.participation import Participation
 from chanmesh.core.options import AgentOptions
-from chanmesh.protocol.control import Update
+from chanmesh.protocol.control import AgentMessage, Refuted, Request, Retry, Sync, Update, Vote
+from chanmesh.protocol.peer import AttemptId
 
 
 class LeaderSession:
@@ -13,10 +18,32 @@ class LeaderSession:
         self.sequence = 0
         self.answered_sequence = 0
         self.is_sync_due = False
+        self.is_following = False
+        self.sent_request: Request | None = None
+        self.asked_attempt = 0
+        """The last attempt that a sync was made due for. Each attempt causes one."""
+        self._sent_vote: tuple[Vote, int, int] | None = None
+        self._sent_report: Refuted | Retry | None = None
         self._options = options
         self._version = (0, 0)
         self._retry_at: float | None = None
         self._interval_s = 0.0
+
+    def on_connected(self) -> None:
+        self.is_connected = self.is_sync_due = True
+        self._sent_vote = self._sent_report = None
+
+    def on_lost(self) -> None:
+        self.is_connected = self.is_answered = False
+
+    def set_following(self, is_following: bool) -> None:
+        self.is_sync_due = self.is_sync_due or is_following != self.is_following
+        self.is_following = is_following
+
+    def ask_about(self, attempt: AttemptId) -> None:
+        if attempt.number != self.asked_attempt:
+            self.asked_attempt = attempt.number
+            self.is_sync_due = True
 
     def is_newest(self, update: Update) -> bool:
         if update.boot_id != self.boot_id:
@@ -34,10 +61,55 @@ class LeaderSession:
     def restart_backoff(self) -> None:
         self._retry_at, self._interval_s = None, 0.0
 
-    def is_retry_due(self, now: float) -> bool:
+    def collect_messages(
+        self,
+        request: Request | None,
+        header: Header,
+        update: Update | None,
+        participation: Participation | None,
+        now: float,
+    ) -> list[AgentMessage]:
+        """Return the sync, vote and report that are new or due again. `update` is the newest applied one."""
+        if request is not None and request != self.sent_request:
+            self.is_sync_due = True
+        self.sent_request = request
+        if not self.is_connected:
+            return []
+        if participation is not None and participation.needs_confirmation:
+            self.ask_about(participation.attempt)
+        messages: list[AgentMessage] = []
+        is_retry = self._is_retry_due(now)
+        if self.is_sync_due or is_retry:
+            sync = Sync(
+                self.boot_id,
+                self._take_sequence(is_retry),
+                header.lineage,
+                header.applied_epoch,
+                header.vote_epoch,
+                update.last_attempt if update else 0,
+                request,
+                not header.lost_revision,
+                self.is_following,
+            )
+            messages.append(sync)
+        if participation is None or update is None:
+            return messages
+        vote = participation.vote
+        if vote is not None:
+            stamped = (vote, update.version[0], update.epoch)
+            is_acknowledged = update.vote_order == vote.order and participation.confirmation is not None
+            if not is_acknowledged and (stamped != self._sent_vote or is_retry):
+                self._sent_vote = stamped
+                messages.append(replace(vote, term=update.version[0], applied_epoch=update.epoch))
+        if participation.report is not None and (participation.report != self._sent_report or is_retry):
+            self._sent_report = participation.report
+            messages.append(participation.report)
+        return messages
+
+    def _is_retry_due(self, now: float) -> bool:
         return self._retry_at is not None and now >= self._retry_at
 
-    def take_sequence(self, is_retry: bool) -> int:
+    def _take_sequence(self, is_retry: bool) -> int:
         if not is_retry:
             self._interval_s = 0.0
         self.is_sync_due, self._retry_at = False, None

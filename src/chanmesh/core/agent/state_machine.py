@@ -14,34 +14,28 @@ import os
 from collections import Counter
 from collections.abc import Callable
 
-from msgspec.structs import replace
-
 from chanmesh.core.agent.attempt_rows import AttemptRows
 from chanmesh.core.agent.auditor import Auditor
 from chanmesh.core.agent.committed import CommittedState
 from chanmesh.core.agent.history import History
 from chanmesh.core.agent.leader_session import LeaderSession
-from chanmesh.core.agent.links import find_unbound
 from chanmesh.core.agent.participation import Admission, Participation, Resources
 from chanmesh.core.agent.revisions import RevisionLog
 from chanmesh.core.agent.search_feed import SearchFeed
+from chanmesh.core.agent.status import build_status
 from chanmesh.core.agent.transaction import Transaction
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.errors import ConflictError, EpochUnavailableError, PeerProtocolError, UndecidedError
-from chanmesh.model.document import Document, split_reference
+from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
-from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest, Result
+from chanmesh.model.result import AgentState, AgentStatus, Result
 from chanmesh.protocol.control import (
-    AgentMessage,
     LeaderMessage,
     Presence,
-    Refuted,
     Request,
     Retry,
-    Sync,
     Update,
-    Vote,
 )
 from chanmesh.protocol.peer import AttemptId, Frame, PeerMessage
 from chanmesh.search.engine import SearchEngine
@@ -88,16 +82,11 @@ class Agent:
         self._update: Update | None = None
         """The newest update that was applied."""
         self._is_registry_behind = False
-        self._is_following = False
         self._incarnation = 0
         self._resumable: tuple[int, float] | None = None
         """The attempt that was open when this agent started, and until when it waits for presence."""
         self._participation: Participation | None = None
         self._join_sequence = 0
-        self._sent_request: Request | None = None
-        self._sent_vote: tuple[Vote, int, int] | None = None
-        self._sent_report: Refuted | Retry | None = None
-        self._asked_attempt = 0
         self._watched: set[str] = set()
         self._new_watched: list[str] = []
         self._updates: list[Update] = []
@@ -108,11 +97,10 @@ class Agent:
     # Events
 
     def on_control_connected(self) -> None:
-        self._session.is_connected = self._session.is_sync_due = True
-        self._sent_vote = self._sent_report = None
+        self._session.on_connected()
 
     def on_control_lost(self) -> None:
-        self._session.is_connected = self._session.is_answered = False
+        self._session.on_lost()
 
     def receive_control(self, message: LeaderMessage) -> None:
         self._updates.append(message)
@@ -176,8 +164,7 @@ class Agent:
 
     def set_following(self, is_following: bool) -> None:
         """Ask the leader to push every epoch, not only those that concern this operator."""
-        self._session.is_sync_due = self._session.is_sync_due or is_following != self._is_following
-        self._is_following = is_following
+        self._session.set_following(is_following)
 
     def get_result(self, epoch: int | None = None) -> Result:
         if epoch is not None:
@@ -207,34 +194,13 @@ class Agent:
         )
 
     def get_status(self) -> AgentStatus:
-        committed, update = self._committed, self._update
-        header = committed.header
-        retuned_epoch, retuned = self._history.find_last_retuning()
-        lost = (min(self.saved_revision + 1, header.lost_revision), header.lost_revision)
-        return AgentStatus(
-            operator=self.operator,
+        return build_status(
+            self._resources,
+            self._revisions,
+            self._history,
             state=self._get_state(),
-            epoch=header.applied_epoch,
-            saved_revision=self.saved_revision,
-            covered_revision=header.covered.number,
-            solved_revision=header.solved.number,
             attempt=self._participation.attempt.number if self._participation else None,
-            neighbours={
-                peer: self._presence.get(peer, Presence.ONLINE).value
-                for peer in sorted(
-                    committed.get_sharing(self._revisions.saved).declarations | committed.links
-                )
-            },
-            waiting_for=update.waiting_for if update else (),
-            lost_revisions=lost if header.lost_revision else None,
-            unbound=committed.unbound,
-            consent_requests=tuple(
-                ConsentRequest(peer, name, split_reference(constraint.cells[1])[1], constraint)
-                for peer, link in committed.links.items()
-                for name, constraint in find_unbound(link.peer.declaration, link.own.declaration.cells)
-            ),
-            retuned=retuned,
-            retuned_epoch=retuned_epoch,
+            waiting_for=self._update.waiting_for if self._update else (),
             counters=self.counters,
         )
 
@@ -269,8 +235,12 @@ class Agent:
         audit_at = self._auditor.step(now, output)
         if self._auditor.take_sync_request():
             self._session.is_sync_due = True
-        messages = self._collect_control_messages(now)
-        is_polling = bool(self._participation or self._frames or self._sent_request or self._is_following)
+        messages = self._session.collect_messages(
+            self._get_request(), self._committed.header, self._update, self._participation, now
+        )
+        is_polling = bool(
+            self._participation or self._frames or self._session.sent_request or self._session.is_following
+        )
         is_polling = is_polling or bool(self._committed.candidates) or audit_at is not None
         retry_at = self._session.schedule_retry(now, is_polling)
         output.wake_at = min(
@@ -324,7 +294,7 @@ class Agent:
             self._leave_attempt()
             self._rows.prune(max(self._rows.numbers, default=0), ())
             self._auditor.set_refutation(None, update.record.covered)
-            self._asked_attempt = 0
+            self._session.asked_attempt = 0
             self._session.is_sync_due = self._session.is_sync_due or bool(lineage) or header.is_rejoining
         participation = self._participation
         if participation is not None and (opened is None or opened.attempt != participation.attempt):
@@ -364,8 +334,8 @@ class Agent:
         confirmation = opened if opened is not None and opened.attempt == attempt else None
         admitted = update.initiator if confirmation else None
         if self._participation is None or self._participation.attempt != attempt:
-            if confirmation is None and (self._sent_request or self._has_undecided_vote(attempt)):
-                self._ask_about(attempt)
+            if confirmation is None and (self._session.sent_request or self._has_undecided_vote(attempt)):
+                self._session.ask_about(attempt)
                 return None
             resume_at = (
                 self._resumable[1] if self._resumable and self._resumable[0] == attempt.number else None
@@ -380,7 +350,7 @@ class Agent:
             revision = admitted.revision if admitted else self._committed.header.solved
             if self._revisions.find_document(revision) is None:
                 output.control_messages.append(Retry(attempt.number))
-                self._ask_about(attempt)
+                self._session.ask_about(attempt)
                 return None
             self._leave_attempt()
             participants = {sender for sender, _ in self._frames}
@@ -424,11 +394,6 @@ class Agent:
             return not is_rejoining
         return admitted.is_rejoining == is_rejoining and not self._committed.is_missing_document
 
-    def _ask_about(self, attempt: AttemptId) -> None:
-        if attempt.number != self._asked_attempt:
-            self._asked_attempt = attempt.number
-            self._session.is_sync_due = True
-
     def _deliver_frames(self, participation: Participation, now: float) -> None:
         if not self._frames or self._frames[0][1].attempt != participation.attempt:
             return
@@ -453,43 +418,3 @@ class Agent:
         if any(self._presence.get(peer) is Presence.ONLINE for peer in committed.unlinked):
             return Request(saved)
         return None
-
-    def _collect_control_messages(self, now: float) -> list[AgentMessage]:
-        session, participation, update = self._session, self._participation, self._update
-        request = self._get_request()
-        if request is not None and request != self._sent_request:
-            session.is_sync_due = True
-        self._sent_request = request
-        if not session.is_connected:
-            return []
-        if participation is not None and participation.needs_confirmation:
-            self._ask_about(participation.attempt)
-        messages: list[AgentMessage] = []
-        is_retry = session.is_retry_due(now)
-        if session.is_sync_due or is_retry:
-            header = self._committed.header
-            sync = Sync(
-                session.boot_id,
-                session.take_sequence(is_retry),
-                header.lineage,
-                header.applied_epoch,
-                header.vote_epoch,
-                update.last_attempt if update else 0,
-                request,
-                not header.lost_revision,
-                self._is_following,
-            )
-            messages.append(sync)
-        if participation is None or update is None:
-            return messages
-        vote = participation.vote
-        if vote is not None:
-            stamped = (vote, update.version[0], update.epoch)
-            is_acknowledged = update.vote_order == vote.order and participation.confirmation is not None
-            if not is_acknowledged and (stamped != self._sent_vote or is_retry):
-                self._sent_vote = stamped
-                messages.append(replace(vote, term=update.version[0], applied_epoch=update.epoch))
-        if participation.report is not None and (participation.report != self._sent_report or is_retry):
-            self._sent_report = participation.report
-            messages.append(participation.report)
-        return messages

@@ -13,8 +13,10 @@ from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader.ledger import Ledger
 from chanmesh.core.leader.roster import MemberSession, Roster
 from chanmesh.core.leader.scheduler import Scheduler
+from chanmesh.core.leader.startup import Startup
 from chanmesh.core.leader.status import AttemptKind, AttemptStatus, LeaderStatus
 from chanmesh.core.leader.tally import Tally
+from chanmesh.core.leader.timeouts import AttemptTimeouts
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.errors import ConflictError
 from chanmesh.protocol.control import (
@@ -30,11 +32,6 @@ from chanmesh.protocol.control import (
     Update,
     Vote,
 )
-
-CONFLICT_TIMEOUT_S = 0.5
-"""How long a voter gets to notice that a neighbour which it bypassed is taking part."""
-SECONDS_PER_MEMBER = 0.0005
-"""What each initiator of a nightly run adds to its time slice."""
 
 
 class Leader:
@@ -52,24 +49,19 @@ class Leader:
         self._scheduler = Scheduler(options)
         opened = ledger.open_attempt
         self._tally = Tally(opened, ledger, now, options.max_listed_changes) if opened else None
-        self._slice_s = options.max_slice_s if self._is_large_attempt() else options.slice_s
+        is_large = self._tally is not None and self._tally.description.changed is None
+        self._timeouts = AttemptTimeouts(
+            ledger, options, options.max_slice_s if is_large else options.slice_s
+        )
         self._is_held = options.is_held and ledger.header.last_attempt == ledger.header.base_epoch == 0
         self._has_new_removal = bool(ledger.header.removed)
-        self._is_recovering = ledger.header.base_epoch == ledger.header.epoch > 0
-        self._startup: tuple[float, float] | None = (now, now)
-        """While members reconnect: when that began, and when the last one did."""
-        self._requests_due_at: float | None = None
-        """In a new lineage: until when the first attempt waits for the requests of connected members."""
-        self._abandon_count = 0
-        """Attempts abandoned since the last decision. Timeouts grow with it."""
+        self._startup = Startup(
+            options, now, is_recovering=ledger.header.base_epoch == ledger.header.epoch > 0
+        )
         self._provisional_count = 0
-        self._conflict_at: float | None = None
         self._update_count = 0
         self._events: list[tuple[str, AgentMessage | None]] = []
         self._recipients: dict[str, None] = {}
-
-    def _is_large_attempt(self) -> bool:
-        return self._tally is not None and self._tally.description.changed is None
 
     # Events
 
@@ -142,7 +134,7 @@ class Leader:
             blocked_count=len(scheduler.blocked),
             refuted=tuple(ledger.refuted),
             audit=ledger.get_audit_status(),
-            is_starting=self._startup is not None,
+            is_starting=self._startup.is_waiting,
         )
 
     # Stepping
@@ -161,11 +153,13 @@ class Leader:
                 self._handle_attempt_message(operator, message, now)
         output = LeaderOutput()
         output.wake_at = self._wait_for_members(now)
-        if self._startup is None:
-            self._wait_for_requests(now)
+        if not self._startup.is_waiting:
+            self._startup.wait_for_requests(self._roster, self._ledger.header.lineage, now)
             self._advance_attempt(now)
-            retry_at = self._requests_due_at or self._scheduler.get_next_retry()
-            output.wake_at = self._get_deadline() if self._tally else retry_at
+            retry_at = self._startup.requests_due_at or self._scheduler.get_next_retry()
+            output.wake_at = (
+                self._timeouts.get_deadline(self._tally, self._scheduler) if self._tally else retry_at
+            )
             if output.wake_at is not None and self._tally is None and output.wake_at <= now:
                 output.wake_at = None  # No attempt can open until an event changes that.
             recipients, self._recipients = self._recipients, {}
@@ -181,41 +175,22 @@ class Leader:
         return output
 
     def _wait_for_members(self, now: float) -> float | None:
-        """A new leader first hears from its members: one may prove that the registry is behind."""
-        if self._startup is None:
+        """Return until when the leader waits for members to reconnect, or None once it has started."""
+        if not self._startup.is_waiting:
             return None
-        options, roster = self._options, self._roster
-        started_at, heard_at = self._startup
-        # A replica verifies the keys of co-hosted members one by one, so a large cooperative needs longer.
-        timeout_s = options.startup_timeout_s + SECONDS_PER_MEMBER * len(roster.sessions)
-        ready_at = min(started_at + timeout_s, heard_at + options.startup_quiet_s)
-        if not roster.sessions:
-            ready_at = started_at + options.startup_timeout_s
-        if (roster.unseen or self._is_recovering) and now < ready_at:
+        if (ready_at := self._startup.wait_for_members(self._roster, now)) is not None:
             return ready_at
-        if self._is_recovering:
-            self._requests_due_at = (
-                now + options.startup_timeout_s + SECONDS_PER_MEMBER * len(roster.sessions)
-            )
-        self._startup, self._is_recovering = None, False
-        for operator in list(roster.unseen):
+        for operator in list(self._roster.unseen):
             self._end_session(operator)
         if self._tally is not None:
             self._tally.active_at = now
         return None
 
-    def _wait_for_requests(self, now: float) -> None:
-        """An epoch of only the quickest members would ignore the constraints of all the others."""
-        if self._requests_due_at is not None:
-            lineage, sessions = self._ledger.header.lineage, self._roster.sessions.values()
-            if now >= self._requests_due_at or all(session.sync.lineage == lineage for session in sessions):
-                self._requests_due_at = None
-
     def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
         roster, ledger = self._roster, self._ledger
         was_available = roster.is_available(operator)
-        if self._startup is not None and operator not in roster.sessions:
-            self._startup = (self._startup[0], now)
+        if operator not in roster.sessions:
+            self._startup.on_member_connected(now)
         if not roster.accept_sync(operator, sync):
             return
         self._recipients[operator] = None
@@ -242,7 +217,7 @@ class Leader:
         self._roster.stale.update(dict.fromkeys(self._ledger.records))
         self._ledger.start_lineage(highest_epoch)
         self._tally, self._has_new_removal, self._is_held = None, False, False
-        self._startup, self._is_recovering = (now, now), True
+        self._startup.restart_for_lineage(now)
         self._scheduler = Scheduler(self._options)
         self._recipients.update(dict.fromkeys(self._roster.sessions))
 
@@ -304,7 +279,7 @@ class Leader:
         elif isinstance(message, Progress):
             tally.active_at = now
             tally.progress[operator] = (now, message.cause)
-        elif self._startup is not None:
+        elif self._startup.is_waiting:
             pass  # The agent repeats its report.
         elif not isinstance(message, Refuted):
             self._expire_attempt(tally, now, is_stalled=True)
@@ -354,21 +329,21 @@ class Leader:
     def _advance_attempt(self, now: float) -> None:
         if self._tally is not None:
             self._try_decision(self._tally, now)
-        if self._tally is not None and now >= self._get_deadline():
-            is_stalled = self._conflict_at is not None or now >= self._get_stall_deadline(self._tally)
-            self._expire_attempt(self._tally, now, is_stalled)
-        if self._tally is not None and self._is_split_due(self._tally, now):
+        if self._tally is not None and now >= self._timeouts.get_deadline(self._tally, self._scheduler):
+            self._expire_attempt(self._tally, now, self._timeouts.is_stalled(self._tally, now))
+        if self._tally is not None and self._timeouts.is_split_due(self._tally, self._scheduler, now):
             self._expire_attempt(self._tally, now, is_stalled=False)
-        if self._tally is None and not self._is_held and self._requests_due_at is None:
+        if self._tally is None and not self._is_held and self._startup.requests_due_at is None:
             self._open_attempt(now)
             if self._tally is not None and not self._tally.missing:
                 self._advance_attempt(now)
 
     def _try_decision(self, tally: Tally, now: float) -> None:
         if not tally.is_balanced:
-            self._conflict_at = None
+            self._timeouts.conflict_at = None
         elif tally.has_conflict:
-            self._conflict_at = now if self._conflict_at is None else self._conflict_at
+            if self._timeouts.conflict_at is None:
+                self._timeouts.conflict_at = now
         else:
             self._ledger.decide_solved(tally.votes, now - tally.opened_at)
             for operator, request in tally.record.requests.items():
@@ -386,14 +361,15 @@ class Leader:
 
     def _finish_decision(self, tally: Tally) -> None:
         if tally.record.others or self._ledger.refuted or any(vote.vote_id for vote in tally.votes.values()):
-            self._abandon_count = 0  # An epoch that changed nothing is no sign that the timeouts suffice.
+            # An epoch that changed nothing is no sign that the timeouts suffice.
+            self._timeouts.abandon_count = 0
         self._provisional_count = 0
         self._has_new_removal = False
         self._recipients.update(self._roster.followers)
         self._close_tally(tally)
 
     def _close_tally(self, tally: Tally) -> None:
-        self._tally = self._conflict_at = None
+        self._tally = self._timeouts.conflict_at = None
         self._recipients.update(tally.listeners)
         self._recipients.update(dict.fromkeys(tally.record.others))
         self._roster.stale.update(dict.fromkeys(tally.record.requests))
@@ -405,59 +381,16 @@ class Leader:
         self._ledger.close_attempt()
         self._close_tally(self._tally)
 
-    def _get_stall_deadline(self, tally: Tally) -> float:
-        """The longer an attempt has been active, the more a retry loses, and the longer it may be quiet."""
-        options = self._options
-        timeout_s = options.cold_stall_timeout_s if tally.record.attempt.is_cold else options.stall_timeout_s
-        timeout_s += SECONDS_PER_MEMBER * (len(tally.record.others) + len(tally.record.requests))
-        return tally.active_at + timeout_s * (1 + self._abandon_count) + tally.active_at - tally.opened_at
-
-    def _get_deadline(self) -> float:
-        tally = self._tally
-        assert tally is not None
-        deadline = self._get_stall_deadline(tally)
-        if self._conflict_at is not None:
-            deadline = min(deadline, self._conflict_at + CONFLICT_TIMEOUT_S)
-        is_awaited = self._ledger.header.pending_solve not in (None, tally.record.kind) or any(
-            self._is_change(operator, self._scheduler.requests[operator])
-            for operator in self._scheduler.fresh
-        )
-        if is_awaited and not tally.record.attempt.is_cold:
-            deadline = min(deadline, tally.opened_at + self._slice_s)
-        return deadline
-
-    def _is_split_due(self, tally: Tally, now: float) -> bool:
-        """Whether most changes of a long attempt only wait for the search of the others.
-
-        Progress reports keep such an attempt stepping, so this needs no timer.
-        """
-        elapsed_s, requests = now - tally.opened_at, tally.record.requests
-        if elapsed_s < 2 * self._slice_s or tally.record.kind != "change" or self._ledger.refuted:
-            return False
-        is_deferred = not self._scheduler.deferred.keys().isdisjoint(requests)
-        slow_count = len(tally.find_slow_initiators(tally.opened_at + elapsed_s / 3))
-        return not is_deferred and 0 < 2 * slow_count <= len(requests)
-
-    def _is_change(self, operator: str, request: Request) -> bool:
-        """Any other request only greets a neighbour that has appeared, if only for the open attempt."""
-        return request.is_rejoining or request.revision != self._ledger.get_record(operator).solved
-
     def _expire_attempt(self, tally: Tally, now: float, is_stalled: bool) -> None:
         """Abandon an attempt that is stalled or has used its slice, and defer the likely causes."""
-        scheduler, requests = self._scheduler, list(tally.record.requests)
-        elapsed_s = now - tally.opened_at
-        self._abandon_count += 1
-        slow = [] if is_stalled else tally.find_slow_initiators(tally.opened_at + elapsed_s / 3)
-        if not slow and not tally.record.attempt.is_cold:
-            slow = [operator for operator in requests if operator in scheduler.deferred]
-            had_its_slice = is_stalled or elapsed_s >= self._options.slice_s
-            if had_its_slice and (slow or self._abandon_count > 2):
-                slow = requests[: (len(requests) + 1) // 2]  # Nothing names the cause, so bisect.
+        scheduler, requests = self._scheduler, tally.record.requests
+        self._timeouts.abandon_count += 1
+        slow = self._timeouts.find_causes(tally, scheduler, now, is_stalled)
         for operator in set(requests).difference(slow):
             scheduler.deferred.pop(operator, None)
         if slow:
             self.counters["deferral_count"] += 1
-            scheduler.defer(slow, now, elapsed_s)
+            scheduler.defer(slow, now, now - tally.opened_at)
         self._abandon_attempt("stall" if is_stalled else "slice")
 
     def _open_attempt(self, now: float) -> None:
@@ -481,9 +414,7 @@ class Leader:
         others: Iterable[str] = () if kind == "change" else filter(roster.is_available, roster.sessions)
         record = ledger.start_attempt(kind, requests, tuple(name for name in others if name not in requests))
         self._tally = Tally(record, ledger, now, self._options.max_listed_changes)
-        self._slice_s = scheduler.slice_s + SECONDS_PER_MEMBER * len(record.others)
-        if required:
-            self._slice_s *= 2 ** min(self._abandon_count, 8)
+        self._timeouts.start_slice(scheduler.slice_s, len(record.others), has_refuted_changes=bool(required))
         self._recipients.update(dict.fromkeys((*requests, *record.others)))
         roster.stale.update(dict.fromkeys(requests))
 
