@@ -11,7 +11,7 @@ from chanmesh.checkers.problem import build_problem
 from chanmesh.core.agent.step_review import StepReview
 from chanmesh.model.parsing import apply_patch, parse_document
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
-from chanmesh.search.messages import BridgeRequest, Truths
+from chanmesh.search.messages import Backtrack, BridgeRequest, Subscribe, Truths
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import Peer
 from chanmesh.search.store import Literal
@@ -23,7 +23,7 @@ from tests.search.network import ATTEMPT_TAG, SearchNetwork
 DIFFERENT = {"type": "separation", "distance": 1}
 EQUAL = {"type": "offset", "distance": 0}
 ABSENT_OPERATORS = [f"absent{index}" for index in range(300)]
-EAGER = SearchOptions(wide_term_threshold=0, elimination_threshold=0)
+EAGER = SearchOptions(composition_threshold=0, clique_threshold=0)
 
 
 def build_documents(owners, domains, edges):
@@ -114,7 +114,10 @@ def check_derivations(network):
     ("build_instance", "counter"),
     [(build_near_clique, "clique_nogood_count"), (build_cycle, "composed_nogood_count")],
 )
-@pytest.mark.parametrize("options", [EAGER, replace(EAGER, max_unpinned_nogoods=2)])
+@pytest.mark.parametrize(
+    "options",
+    [EAGER, replace(EAGER, max_unpinned_nogoods=2), replace(EAGER, term_width=16, wide_term_threshold=0)],
+)
 def test_generalized_nogoods_are_implied_and_give_the_central_verdict(build_instance, counter, options):
     totals = Counter()
     for seed in range(40):
@@ -172,6 +175,30 @@ def test_bridges_of_any_rank_are_composed_on_request():
     network = SearchNetwork(documents).start()
     network.on_frame = lambda _, __, items: [item for item in items if not isinstance(item, BridgeRequest)]
     assert network.run(timeout_s=10) == "timeout"
+
+
+@pytest.mark.parametrize(("term_width", "is_revealed"), [(1, False), (16, True)])
+def test_token_beside_a_readable_literal_never_has_a_known_truth(term_width, is_revealed):
+    """The receiver's own literal in a term shows the channel that the term's other tokens stand for."""
+    documents = add_contradiction(generate_workload("medium", 20, 3), "clique", 3, span=12)
+    network = SearchNetwork(documents, replace(EAGER, term_width=term_width, wide_term_threshold=0)).start()
+    labelled, followed = set(), set()
+
+    def record_frame(sender, receiver, items):
+        for item in items:
+            if isinstance(item, Subscribe):
+                followed.update(item.tokens)
+            elif isinstance(item, Backtrack):
+                assert not (item.is_clique_step and item.false_literals)
+                for term in item.nogood.terms:
+                    if any(owner == receiver for owner, _ in term):
+                        labelled.update(token for owner, token in term if owner != receiver)
+        return items
+
+    network.on_frame = record_frame
+    assert network.run() == "unsatisfiable"
+    assert labelled and followed
+    assert bool(labelled & followed) == is_revealed
 
 
 def test_satisfiable_clique_starts_no_elimination():

@@ -7,6 +7,7 @@ the receiver composes in turn. A cycle then costs round trips for its length, an
 """
 
 from collections.abc import Callable, Iterator
+from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -48,16 +49,16 @@ def compose_relations(
     sides = _find_sides(dead_end)
     if len(sides) != 2 or sides[0].owner.rank == TOP_RANK:
         return
-    yield from _compose_sides(sides, dead_end.cell, unary, store, keyring, get_solver)
+    yield from _compose_sides(sides, dead_end.cell, unary, store, partial(Draft, keyring), get_solver)
 
 
 def compose_bridge(
     cell: Cell, store: NogoodStore, keyring: Keyring, get_solver: Callable[[], LocalSolver]
 ) -> Iterator[Draft]:
-    """Yield the composition of a *bridge*: a cell with two arcs, to peers of any rank with current links."""
+    """Yield the clique steps of a *bridge*: a cell with two arcs, to peers of any rank with current links."""
     sides = [_Side(arc.peer, arc.peer_cell) for arc in cell.arcs]
     if sides[0] != sides[1]:
-        yield from _compose_sides(sides, cell, [], store, keyring, get_solver)
+        yield from _compose_sides(sides, cell, [], store, partial(Draft, keyring, True), get_solver)
 
 
 def _compose_sides(
@@ -65,7 +66,7 @@ def _compose_sides(
     cell: Cell | None,
     unary: list[StoredNogood],
     store: NogoodStore,
-    keyring: Keyring,
+    create_draft: Callable[[], Draft],
     get_solver: Callable[[], LocalSolver],
 ) -> Iterator[Draft]:
     """A dead end is the whole domain of `cell` excluded, or without `cell` a proof by the solver."""
@@ -87,7 +88,7 @@ def _compose_sides(
         return not cell.full_mask & ~((excluded | always_excluded) >> cell.offset)
 
     for higher_cases, lower_cases in _find_dead_ends(cases[0], cases[1], is_dead_end):
-        draft = Draft(keyring)
+        draft = create_draft()
         draft.premises.update(dict.fromkeys(unary))
         _add_term(draft, sides[0], higher_cases)
         _add_term(draft, sides[1], lower_cases)

@@ -53,7 +53,7 @@ class Deriver:
         """The requested bridges that wait for current links."""
         self._asking_cells: set[Cell] = set()
         self._eliminator = CliqueEliminator(
-            exchange.store, keyring, layout, context.is_current, get_solver, self._request_bridges
+            keyring, layout, context.is_current, get_solver, self._request_bridges
         )
 
     def derive_nogoods(self, dead_end: DeadEnd, own_rank: int, dead_end_count: int, now: float) -> bool:
@@ -61,16 +61,19 @@ class Deriver:
         options, store = self._options, self._exchange.store
         for stored in dead_end.premises:
             store.mark_used(stored)
-        is_persistent = dead_end_count >= options.elimination_threshold
-        if options.has_composition and is_persistent:
+        if options.has_composition and dead_end_count >= options.composition_threshold:
             self._send_composition(dead_end)
             if dead_end.target is not None:
                 return False  # This agent is now eliminated, and a promotion would undo that.
-        if options.has_clique_elimination and is_persistent and now >= self._next_clique_at:
+        if (
+            options.has_clique_elimination
+            and dead_end_count >= options.clique_threshold
+            and now >= self._next_clique_at
+        ):
             seed = self._eliminator.derive_first_draft(dead_end, own_rank)
             if seed is not None:
                 self._next_clique_at = now + self._clique_interval_s
-                if self._send_channel_set(seed):
+                if self._send_clique_step(seed):
                     self._clique_interval_s *= _CLIQUE_INTERVAL_GROWTH
         draft = Draft(self._keyring)
         resolver = Resolver(draft, own_rank)
@@ -93,13 +96,13 @@ class Deriver:
             del self._bridges[cell]
             for draft in compose_bridge(cell, self._exchange.store, self._keyring, self._get_solver):
                 self._send_composed(draft)
-        arrived = self._exchange.channel_set_nogoods
+        arrived = self._exchange.clique_steps
         if arrived and self._context.may_derive():
             for stored in arrived:
                 self._eliminator.add_premise(stored)
             arrived.clear()
         for draft in self._eliminator.derive_drafts():
-            self._send_channel_set(draft)
+            self._send_clique_step(draft)
         if self._eliminator.has_pending_work:
             self._outbox.output.wake_at = now
 
@@ -122,10 +125,9 @@ class Deriver:
             for peer in dict.fromkeys(arc.peer for arc in cell.arcs if arc.peer.rank != TOP_RANK):
                 self._outbox.send_item(peer, "bridges", BridgeRequest())
 
-    def _send_channel_set(self, draft: Draft) -> bool:
+    def _send_clique_step(self, draft: Draft) -> bool:
         terms = draft.list_terms()
-        owners = draft.list_owners(terms)
-        is_sent = self._send_nogood(draft, terms, owners[:1], is_channel_set=len(owners) > 1)
+        is_sent = self._send_nogood(draft, terms, [draft.receiver or draft.list_owners(terms)[0]])
         self._counters["clique_nogood_count"] += is_sent
         return is_sent
 
@@ -142,16 +144,16 @@ class Deriver:
         self._counters["composed_nogood_count"] += self._send_nogood(draft, terms, draft.list_owners(terms))
         return terms
 
-    def _send_nogood(
-        self, draft: Draft, terms: tuple[SealedTerm, ...], targets: list[Peer], is_channel_set: bool = False
-    ) -> bool:
+    def _send_nogood(self, draft: Draft, terms: tuple[SealedTerm, ...], targets: list[Peer]) -> bool:
         """Return False if all `targets` were already sent these terms."""
-        digest = compute_nogood_id(bytes(is_channel_set), "", terms, ())
+        digest = compute_nogood_id(b"", "", terms, ())
         targets = [target for target in targets if self._exchange.mark_sent(target, digest)]
         if targets:
             nogood, owners = self._log_nogood(draft, terms), draft.list_owners(terms)
+            # With one owner left there is nothing to follow or to resolve further, so it is stored as usual.
+            is_clique_step = draft.is_clique_step and len(owners) > 1
             for target in targets:
-                self._exchange.send_nogood(target, nogood, owners, draft.is_false, is_channel_set)
+                self._exchange.send_nogood(target, nogood, owners, draft.is_false, is_clique_step)
         return bool(targets)
 
     def _log_nogood(self, draft: Draft, terms: tuple[SealedTerm, ...]) -> Nogood:

@@ -13,7 +13,10 @@ _get_rank = attrgetter("rank")
 
 
 class Draft:
-    def __init__(self, keyring: Keyring) -> None:
+    def __init__(self, keyring: Keyring, is_clique_step: bool = False) -> None:
+        self.is_clique_step = is_clique_step
+        self.receiver: Peer | None = None
+        """The owner that a clique step goes to, if not the lowest."""
         self._literals: dict[SealedLiteral, Literal] = {}
         self.premises: dict[StoredNogood, None] = {}
         self.linked_peers: dict[Peer, None] = {}
@@ -28,7 +31,7 @@ class Draft:
         assert peer.view is not None
         channel = peer.view[cell]
         self.linked_peers[peer] = None
-        sealed = self._keyring.seal_literal(peer, cell, channels, channel)
+        sealed = self._keyring.seal_literal(peer, cell, channels, channel, self.is_clique_step)
         return Literal(sealed, peer, has_channel(channels, channel))
 
     def add_term(self, literals: Iterable[Literal]) -> None:

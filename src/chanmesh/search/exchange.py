@@ -75,7 +75,7 @@ class NogoodExchange:
         """The agents that sent a nogood or subscribed. They are told of a restart and of an eviction."""
         self._unopened: dict[bytes, Backtrack] = {}
         """Nogoods with a literal of a link that has not arrived yet."""
-        self.channel_set_nogoods: deque[StoredNogood] = deque(maxlen=_MAX_UNOPENED_COUNT)
+        self.clique_steps: deque[StoredNogood] = deque(maxlen=_MAX_UNOPENED_COUNT)
         """Those that arrived since the clique elimination last took them."""
         self._detached_terms: dict[SealedTerm, Term] = {}
         self._pinned_count = 0
@@ -102,12 +102,12 @@ class NogoodExchange:
 
     def receive_nogood(self, sender: Peer, item: Backtrack) -> None:
         self._add_contact(sender)
-        if item.is_channel_set:
-            self._receive_channel_set(sender, item)
+        if item.is_clique_step:
+            self._receive_clique_step(sender, item)
         elif self._store_nogood(item, sender):
             self._outbox.output.writes[_NOGOOD_PREFIX + item.nogood.id.hex()] = msgspec.msgpack.encode(item)
 
-    def _receive_channel_set(self, sender: Peer, item: Backtrack) -> None:
+    def _receive_clique_step(self, sender: Peer, item: Backtrack) -> None:
         """It is only a premise for the next clique member's nogoods, so it is not stored or followed."""
         for name, priority in item.priorities.items():
             if name != self._operator:
@@ -116,16 +116,16 @@ class NogoodExchange:
             self._detached_terms.clear()
         for sealed in item.nogood.terms:
             if sealed not in self._detached_terms:
-                own_mask, literals = 0, []
+                own_mask, literals = None, []
                 for literal in sealed:
                     if literal[0] == self._operator:
-                        own_mask |= self._keyring.open_token(literal[1], sender) or 0
+                        own_mask = (own_mask or 0) | (self._keyring.open_token(literal[1], sender) or 0)
                     else:
                         literals.append(Literal(literal, self._learn_priority(literal[0], ()), False))
                 self._detached_terms[sealed] = Term(sealed, own_mask, tuple(literals))
         terms = [self._detached_terms[sealed] for sealed in item.nogood.terms]
         if terms:
-            self.channel_set_nogoods.append(StoredNogood(item.nogood, terms))
+            self.clique_steps.append(StoredNogood(item.nogood, terms))
 
     def receive_subscription(self, sender: Peer, item: Subscribe) -> None:
         self._add_contact(sender)
@@ -208,15 +208,16 @@ class NogoodExchange:
         nogood: Nogood,
         owners: Iterable[Peer],
         is_false: Callable[[SealedLiteral], bool],
-        is_channel_set: bool = False,
+        is_clique_step: bool = False,
     ) -> None:
         priorities = {
             peer.name: (peer.priority[0], peer.priority[1]) for peer in owners if peer is not target
         }
-        literals = (literal for term in nogood.terms for literal in term)
+        # The receiver of a clique step can guess its tokens' channels, so their truths would reveal values.
+        literals = (literal for term in (() if is_clique_step else nogood.terms) for literal in term)
         false_literals = sum([1 << index for index, literal in enumerate(literals) if is_false(literal)])
         self._outbox.send_item(
-            target, nogood.id, Backtrack(nogood, priorities, encode_bitmap(false_literals), is_channel_set)
+            target, nogood.id, Backtrack(nogood, priorities, encode_bitmap(false_literals), is_clique_step)
         )
 
     def forward_nogoods(self, state: int) -> None:

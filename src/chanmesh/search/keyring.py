@@ -14,7 +14,7 @@ class Keyring:
         self._problem = problem
         self._attempt_tag = attempt_tag
         self._sealers: dict[Peer, LiteralCipher] = {}
-        self._sealed: dict[tuple[Peer, str, ChannelSet], SealedLiteral] = {}
+        self._sealed: dict[tuple[Peer, str, ChannelSet, bool], SealedLiteral] = {}
         self._openers: dict[bytes, LiteralCipher] = {}
         self._opened: dict[bytes, int] = {}
         self._keys: dict[bytes, bytes] = {}
@@ -22,19 +22,21 @@ class Keyring:
         self._has_all_keys = False
         self._cells: dict[bytes, Cell] = {}
 
-    def seal_literal(self, peer: Peer, cell: str, channels: ChannelSet, channel: int) -> SealedLiteral:
+    def seal_literal(
+        self, peer: Peer, cell: str, channels: ChannelSet, channel: int, is_clique_step: bool
+    ) -> SealedLiteral:
         """Seal a literal about `cell` of `peer`, whose link is current and whose value is `channel`."""
-        literal = self._sealed.get((peer, cell, channels))
+        literal = self._sealed.get((peer, cell, channels, is_clique_step))
         if literal is None:
             cipher = self._sealers.get(peer)
             if cipher is None:
                 assert peer.key is not None
                 cipher = self._sealers[peer] = LiteralCipher(peer.key, self._attempt_tag, peer.name)
-            literal = (peer.name, cipher.seal(cell, channels, channel))
+            literal = (peer.name, cipher.seal(cell, channels, channel, is_clique_step))
             if len(channels) <= 8:  # A larger set may have been cut to the intervals around `channel`.
                 if len(self._sealed) >= _CACHE_LIMIT:
                     self._sealed.clear()
-                self._sealed[peer, cell, channels] = literal
+                self._sealed[peer, cell, channels, is_clique_step] = literal
         return literal
 
     def open_token(self, token: bytes, sender: Peer | None) -> int | None:

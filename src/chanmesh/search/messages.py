@@ -54,8 +54,8 @@ class Backtrack(Struct, frozen=True, array_like=True, tag=1, gc=False):
     """Lower bounds of the owners' priorities."""
     false_literals: Bitmap = b""
     """Over the literals of all terms, in order: those that are false in the sender's view."""
-    is_channel_set: bool = False
-    """It is a step in refuting a clique and need not be violated. The receiver only resolves it further."""
+    is_clique_step: bool = False
+    """It is a step in refuting a clique and need not be violated. It is resolved, but never followed."""
 
 
 class Subscribe(Struct, frozen=True, array_like=True, tag=2, gc=False):

@@ -11,16 +11,23 @@ class SearchOptions:
     """Literals name every channel with the same effect, instead of the current channel alone."""
     max_nogoods_per_dead_end: int = 4
     """How many disjoint nogoods may await an answer."""
-    term_width: int = 16
-    """How many neighbours' cells one term may name as alternative reasons for excluding a channel."""
+    term_width: int = 1
+    """How many neighbours' cells one term may name as alternative reasons for excluding a channel.
+
+    16 saves about half of the round trips of long searches over wide bands, at several times the CPU. It is
+    off because the receiver reads the channel from its own literal, and then learns a non-neighbour's channel
+    from the truth of the others. Raise it only in benchmarks. See "Wide terms" in journal/search-nogoods.md.
+    """
     wide_term_threshold: int = 16
     """The dead ends after which an agent derives terms of more than one literal."""
     has_composition: bool = True
     """A dead end with two culprits gives the nogoods for all values of both."""
+    composition_threshold: int = 2
+    """The dead ends after which an agent composes."""
     has_clique_elimination: bool = True
     """The members of a possible clique resolve nogoods on arrival, for all sets of channels."""
-    elimination_threshold: int = 2
-    """The dead ends after which an agent composes, and starts clique eliminations."""
+    clique_threshold: int = 4
+    """The dead ends after which an agent starts clique eliminations."""
     max_unpinned_nogoods: int = 2_000
     """Above this, half of the nogoods that completeness does not need are evicted."""
     max_disturbance_ratio: float = 8.0

@@ -6,9 +6,12 @@ once the others use S, then "the others use all of S" is a channel-set nogood ov
 clique with too few channels is refuted in one message delay for each member.
 
 The channel of a foreign literal is sealed, and is guessed from the own literal in the same term. The guess
-only selects which resolvents to try, so a wrong one gives a sound nogood that is never violated.
+only selects which resolvents to try, so a wrong one gives a sound nogood that is never violated. A curious
+holder can make the same guess, so these *clique steps* carry no truths, are never followed, and have tokens
+of their own.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import combinations, islice
 from math import comb
@@ -23,12 +26,14 @@ from chanmesh.search.priority import TOP_RANK
 from chanmesh.search.problem import Cell, Peer, iterate_bits
 from chanmesh.search.restrictions import Layout
 from chanmesh.search.solver import LocalSolver
-from chanmesh.search.store import Literal, NogoodStore, StoredNogood, Term
+from chanmesh.search.store import Binary, Literal, StoredNogood, Term, list_binaries
 
-_MAX_GROUP_COUNT = 8
+_MAX_GROUP_COUNT = 32
 _MAX_SUBSET_COUNT = 4_000
 """For each group. It admits a clique of 15 cells."""
 _MAX_SUBSET_PREMISE_COUNT = 128
+_MAX_BRIDGE_NOGOOD_COUNT = 1_000
+_MAX_SPARE_ARC_COUNT = 2
 _STEP_SUBSET_COUNT = 16
 
 Channels = tuple[int, ...]
@@ -65,6 +70,8 @@ class _Elimination:
         """The subsets that gained a premise since they were last tried."""
         self.owners: set[Peer] = set()
         """The adjacent owners with which they were tried."""
+        self.receiver: Peer | None = None
+        """It needs all the resolvents, so it stays the same when priorities change."""
 
 
 def _classify_nogood(stored: StoredNogood, layout: Layout) -> tuple[_Group, _Premise] | None:
@@ -95,20 +102,22 @@ def _has_capacity(subset: Channels, usages: dict[int, list[_Usage]]) -> bool:
 class CliqueEliminator:
     def __init__(
         self,
-        store: NogoodStore,
         keyring: Keyring,
         layout: Layout,
         is_current: Callable[[str], bool],
         get_solver: Callable[[], LocalSolver],
         request_bridges: Callable[[Cell], None],
     ) -> None:
-        self._store = store
         self._keyring = keyring
         self._layout = layout
         self._is_current = is_current
         self._get_solver = get_solver
         self._request_bridges = request_bridges
-        self._binary_count = 0
+        self._bridges: dict[StoredNogood, Binary] = {}
+        """The binary nogoods that bridges sent, which stand in for arcs."""
+        self._has_new_bridges = False
+        self._starts: dict[Cell, int] = {}
+        """The cells that started an elimination, each with the rank above which its neighbours take part."""
         self._eliminations: dict[_Group, _Elimination] = {}
         """The least recently used first."""
 
@@ -117,24 +126,41 @@ class CliqueEliminator:
         return any(elimination.pending for elimination in self._eliminations.values())
 
     def derive_first_draft(self, dead_end: DeadEnd, own_rank: int) -> Draft | None:
-        """Return "the higher neighbours use all channels of the cell", if they may be a clique with it."""
+        """Return "the neighbours use all channels of the cell", if they may be a clique with it."""
         cell = dead_end.cell
-        if cell is None or any(arc.mask.bit_count() > 1 for arc in dead_end.arcs):
+        if cell is None:
             return None
         size = len(cell.channels)
+        # In a clique an arc excludes one channel, or all but one if it leads to a bridge.
+        if any(1 < arc.mask.bit_count() < size - 1 for arc in dead_end.arcs):
+            return None
         if not 3 <= size <= len(cell.arcs) or comb(size, size // 2) > _MAX_SUBSET_COUNT:
             return None
         self._request_bridges(cell)
-        neighbours = {arc.peer for arc in cell.arcs}
-        for _, _, term in self._store.list_binaries(cell):
-            neighbours.update(literal.owner for literal in term.literals)
-        higher = sorted((peer for peer in neighbours if own_rank < peer.rank < TOP_RANK), key=_get_rank)
-        owners = set(higher[: 2 * size])
+        # Among many neighbours, one clique member is enough to start, and the lowest has the dead ends.
+        self._starts[cell] = own_rank if len(cell.arcs) > size + _MAX_SPARE_ARC_COUNT else 0
+        return self._build_first_draft(cell)
+
+    def _build_first_draft(self, cell: Cell) -> Draft | None:
+        arc_counts = Counter(arc.peer for arc in cell.arcs)
+        bridges = list_binaries(self._bridges, cell)
+        authors = {stored.nogood.author for stored, _, _ in bridges}
+        neighbours = {peer for peer, count in arc_counts.items() if count > 1 or peer.name not in authors}
+        neighbours.update(literal.owner for _, _, term in bridges for literal in term.literals)
+        ranked = sorted(
+            (peer for peer in neighbours if self._starts[cell] < peer.rank < TOP_RANK), key=_get_rank
+        )
+        owners = set(ranked[: 2 * len(cell.channels)])
         usages = {channel: [self._build_usage(cell, channel, owners)] for channel in cell.channels}
         channels = tuple(cell.channels)
         return self._build_draft(channels, [], owners, usages) if _has_capacity(channels, usages) else None
 
     def add_premise(self, stored: StoredNogood) -> None:
+        if stored.binary is not None:
+            is_new = all(stored.nogood.id != known.nogood.id for known in self._bridges)
+            if is_new and len(self._bridges) < _MAX_BRIDGE_NOGOOD_COUNT:
+                self._bridges[stored], self._has_new_bridges = stored.binary, True
+            return
         classified = _classify_nogood(stored, self._layout)
         if classified is None:
             return
@@ -156,8 +182,9 @@ class CliqueEliminator:
 
     def derive_drafts(self) -> Iterator[Draft]:
         """Try a bounded number of the pending subsets of the latest group that has any."""
-        if len(self._store.binaries) != self._binary_count:
-            self._binary_count = len(self._store.binaries)
+        if self._has_new_bridges:
+            self._has_new_bridges = False
+            yield from filter(None, map(self._build_first_draft, self._starts))
             for group, elimination in self._eliminations.items():
                 if self._find_adjacent_owners(group) - elimination.owners:
                     elimination.pending = dict.fromkeys(elimination.premises)
@@ -166,6 +193,8 @@ class CliqueEliminator:
             return
         group, elimination = groups[-1], self._eliminations[groups[-1]]
         owners = elimination.owners = self._find_adjacent_owners(group)
+        if elimination.receiver not in owners:
+            elimination.receiver = min(owners, key=_get_rank, default=None)
         usages: dict[int, list[_Usage]] = {}
         for subset in list(islice(elimination.pending, _STEP_SUBSET_COUNT)):
             del elimination.pending[subset]
@@ -178,7 +207,9 @@ class CliqueEliminator:
                 return
             premises = list(elimination.premises[subset].values())
             if self._is_dead_end(group.cells, subset, premises):
-                yield self._build_draft(subset, premises, owners, usages)
+                draft = self._build_draft(subset, premises, owners, usages)
+                draft.receiver = elimination.receiver
+                yield draft
 
     def _remove_own_literals(self, group: _Group, elimination: _Elimination) -> Iterator[Draft]:
         """This agent is outside the clique. Pass the premises on if the other owners may still be one."""
@@ -186,7 +217,7 @@ class CliqueEliminator:
         for stored, premise in premises.items() if len(premises) <= _STEP_SUBSET_COUNT else ():
             terms = [[each for each in term.literals if each.owner in group.owners] for term in stored.terms]
             if min(map(len, terms)) >= len(premise.terms):
-                draft = Draft(self._keyring)
+                draft = Draft(self._keyring, is_clique_step=True)
                 draft.premises[stored] = None
                 for literals in terms:
                     draft.add_term(literals)
@@ -200,13 +231,13 @@ class CliqueEliminator:
                 for owner in sorted(owners, key=_get_rank)
                 if any(arc.cell is cell for arc in owner.arcs) and self._is_current(owner.name)
             }
-            for _, _, term in self._store.list_binaries(cell):
+            for _, _, term in list_binaries(self._bridges, cell):
                 adjacent.update(literal.owner for literal in term.literals)
             owners &= adjacent
         return owners
 
     def _build_usage(self, cell: Cell, channel: int, owners: set[Peer]) -> _Usage:
-        support, value = Draft(self._keyring), cell.find_value(channel)
+        support, value = Draft(self._keyring, is_clique_step=True), cell.find_value(channel)
         literals = [
             support.seal_literal(owner, arc.peer_cell, conflicts)
             for owner in sorted(owners, key=_get_rank)
@@ -214,7 +245,7 @@ class CliqueEliminator:
             if arc.cell is cell and arc.peer_channel is not None and self._is_current(owner.name)
             if (conflicts := arc.get_peer_conflicts(channel))
         ]
-        for stored, mask, term in self._store.list_binaries(cell):
+        for stored, mask, term in list_binaries(self._bridges, cell):
             if mask & value and (found := [each for each in term.literals if each.owner in owners]):
                 support.premises[stored] = None
                 literals += found
@@ -237,7 +268,7 @@ class CliqueEliminator:
     def _build_draft(
         self, subset: Channels, premises: list[_Premise], owners: set[Peer], usages: dict[int, list[_Usage]]
     ) -> Draft:
-        draft = Draft(self._keyring)
+        draft = Draft(self._keyring, is_clique_step=True)
         draft.premises.update((premise.stored, None) for premise in premises)
         for channel in subset:
             for term in {term: None for premise in premises for term in premise.terms[channel]}:

@@ -2,7 +2,8 @@
 
 A *narrow* resolvent names the culprits of this dead end. A *wide* one also names their alternatives: each
 term lists every higher agent that could exclude one channel, so one nogood covers all permutations of the
-culprits, and more of the receiver's values. It is several times larger, so only long searches use it.
+culprits, and more of the receiver's values. It is several times larger, so only long searches use it,
+and only if `SearchOptions.term_width` is raised.
 """
 
 from collections.abc import Callable
@@ -14,7 +15,7 @@ from chanmesh.search.draft import Draft
 from chanmesh.search.priority import TOP_RANK
 from chanmesh.search.problem import Arc, Cell, Peer, iterate_bits
 from chanmesh.search.restrictions import Reason
-from chanmesh.search.store import Literal, NogoodStore, StoredNogood, Term
+from chanmesh.search.store import Literal, NogoodStore, StoredNogood, Term, list_binaries
 
 _MAX_CHANNEL_TERM_COUNT = 16
 """Above this many excluded channels, a wide resolvent has one term for each culprit, not for each channel."""
@@ -110,7 +111,7 @@ class Resolver:
             [arc for arc in arcs[:width] if is_current(arc.peer.name)],
             [
                 (stored, mask, literals)
-                for stored, mask, term in store.list_binaries(cell)
+                for stored, mask, term in list_binaries(store.binaries, cell)
                 if (literals := self._list_higher_literals(term))
             ],
         )

@@ -8,7 +8,7 @@ may be evicted. Once the higher agents stop moving no clause changes, so the pin
 each excludes values that the earlier ones allowed, and the search stays complete.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -109,6 +109,17 @@ class StoredNogood:
         self.last_used = 0
 
 
+def list_binaries(
+    binaries: Mapping[StoredNogood, Binary], cell: Cell
+) -> list[tuple[StoredNogood, int, Term]]:
+    """Return (nogood, mask, term) for each of `binaries` whose term excludes channels of `cell`."""
+    return [
+        (stored, mask, term)
+        for stored, (own_mask, term) in binaries.items()
+        if (mask := own_mask >> cell.offset & cell.full_mask)
+    ]
+
+
 class NogoodStore:
     def __init__(self, on_new_literal: Callable[[Literal], None]) -> None:
         self.nogoods: dict[bytes, StoredNogood] = {}
@@ -156,14 +167,6 @@ class NogoodStore:
             self.binaries[stored] = stored.binary
         self._changed_nogoods[stored] = None
         return True
-
-    def list_binaries(self, cell: Cell) -> list[tuple[StoredNogood, int, Term]]:
-        """Return (nogood, mask, term) for each binary nogood whose term excludes channels of `cell`."""
-        return [
-            (stored, mask, term)
-            for stored, (own_mask, term) in self.binaries.items()
-            if (mask := own_mask >> cell.offset & cell.full_mask)
-        ]
 
     def set_truth(self, literal: Literal, is_true: bool) -> None:
         literal.is_true = is_true

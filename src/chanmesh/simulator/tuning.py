@@ -18,7 +18,9 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "alternatives_weight_ratio": [1.0],
         "max_nogoods_per_dead_end": [1, 2],
         "wide_term_threshold": [0],
-        "elimination_threshold": [0],
+        "term_width": [16],
+        "composition_threshold": [0],
+        "clique_threshold": [0],
         "max_unpinned_nogoods": [2, 6],
     },
     AgentOptions: {
