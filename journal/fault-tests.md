@@ -81,3 +81,9 @@ A one-off script cut 10 of 1,000 operators off for 35 s, and timed the 287 addit
 
 The last row is the weak one. The leader still sees the operators as online, so each neighbour has to find out through its
 own heartbeat and dial timeouts, and the attempts that reach them stall meanwhile.
+
+## Review of the relaxed revision check
+
+`_has_lost_both` was reviewed by a reader who did not write it, and kept. It excuses a lower revision number only for an
+operator whose own store and the registry were both lost between the two reads. Those are the only two copies of that
+number, so no system could keep it. The loss of either one alone is still a violation, and the excused cases are counted.
