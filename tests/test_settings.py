@@ -7,15 +7,15 @@ import click
 import pytest
 from click.testing import CliRunner
 
-from chanmesh.errors import InputError
-from chanmesh.logs import StructuredFormatter
-from chanmesh.settings import (
+from chanmesh.cli.settings import (
     ADDRESS,
     add_conditions_options,
     add_config_option,
     add_data_directory_option,
     add_setting,
 )
+from chanmesh.errors import InputError
+from chanmesh.logs import StructuredFormatter
 
 
 @click.command()

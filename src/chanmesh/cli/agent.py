@@ -14,11 +14,7 @@ from pysat._utils import MainThread
 from chanmesh.agent.backup import create_backup, restore_backup
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.host import Host, HostSettings
-from chanmesh.core.options import AgentOptions
-from chanmesh.net.conditions import NetworkConditions
-from chanmesh.net.descriptors import raise_open_file_limit
-from chanmesh.search.options import SearchOptions
-from chanmesh.settings import (
+from chanmesh.cli.settings import (
     ADDRESS,
     add_api_options,
     add_conditions_options,
@@ -27,6 +23,10 @@ from chanmesh.settings import (
     add_logging_options,
     add_setting,
 )
+from chanmesh.core.options import AgentOptions
+from chanmesh.net.conditions import NetworkConditions
+from chanmesh.net.descriptors import raise_open_file_limit
+from chanmesh.search.options import SearchOptions
 
 logger = logging.getLogger(__name__)
 

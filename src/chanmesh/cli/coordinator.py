@@ -9,13 +9,19 @@ import click
 import uvloop
 
 from chanmesh.cli.cooperative.connection import add_directory_option, add_etcd_options
+from chanmesh.cli.settings import (
+    ADDRESS,
+    add_api_options,
+    add_config_option,
+    add_logging_options,
+    add_setting,
+)
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.registry.selection import open_registry
 from chanmesh.coordinator.replica import ReplicaOptions
 from chanmesh.coordinator.service import serve_coordinator
 from chanmesh.core.options import LeaderOptions
 from chanmesh.net.descriptors import raise_open_file_limit
-from chanmesh.settings import ADDRESS, add_api_options, add_config_option, add_logging_options, add_setting
 
 
 @click.command()

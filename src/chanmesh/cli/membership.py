@@ -6,10 +6,10 @@ from pathlib import Path
 
 import click
 
+from chanmesh.cli.settings import add_data_directory_option
 from chanmesh.coordinator.enrolment import Token, join_cooperative, leave_cooperative
 from chanmesh.errors import ChanmeshError
 from chanmesh.net.pki import Credentials
-from chanmesh.settings import add_data_directory_option
 
 add_timeout_option = click.option(
     "--timeout",

@@ -16,6 +16,7 @@ import msgspec
 import psutil
 import uvloop
 
+from chanmesh.cli.settings import Command, add_conditions_options
 from chanmesh.errors import InputError, UndecidedError
 from chanmesh.launcher.layout import ClusterOptions
 from chanmesh.launcher.local import LocalCluster
@@ -25,7 +26,6 @@ from chanmesh.launcher.report import Report, get_verdict, run_workload
 from chanmesh.model.result import Result
 from chanmesh.net.conditions import NetworkConditions
 from chanmesh.net.descriptors import raise_open_file_limit
-from chanmesh.settings import Command, add_conditions_options
 from chanmesh.workloads.files import Change, read_changes, read_scenario, write_results
 
 T = TypeVar("T")

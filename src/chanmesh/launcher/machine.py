@@ -26,8 +26,7 @@ from chanmesh.launcher.manifests import (
 from chanmesh.launcher.processes import ProcessTable, ResourceUsage
 from chanmesh.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.launcher.provisioning import convert_to_etcd_member
-from chanmesh.net.connection import format_address
-from chanmesh.settings import is_loopback_host
+from chanmesh.net.connection import format_address, is_loopback_host
 from chanmesh.workloads.files import read_scenario
 
 T = TypeVar("T")

@@ -11,6 +11,7 @@ import ssl
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from ipaddress import ip_address
 from typing import cast
 
 from chanmesh.errors import InputError, PeerProtocolError
@@ -34,6 +35,13 @@ def parse_address(address: str) -> tuple[str, int]:
     if not host or not (port.isascii() and port.isdigit()) or len(port) > 5 or int(port) > 65535:
         raise InputError(f"address {address!r} is not HOST:PORT with a port from 0 to 65535")
     return host, int(port)
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def format_address(host: str, port: int) -> str:

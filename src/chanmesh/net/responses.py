@@ -70,4 +70,4 @@ async def translate_errors(request: web.Request, handler: Handler) -> web.Stream
         return response
     except OSError as error:
         logger.warning("%s request failed: %s", request.method, error)
-        return create_error_response(503, f"the agent had an I/O error: {error}")
+        return create_error_response(503, f"the server had an I/O error: {error}")

@@ -9,9 +9,9 @@ from typing import Any
 
 import click
 
+from chanmesh.cli.settings import Command, add_setting
 from chanmesh.coordinator.api_client import CooperativeClient
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
-from chanmesh.settings import Command, add_setting
 
 add_directory_option = add_setting(
     "--data-dir",

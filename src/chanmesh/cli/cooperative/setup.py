@@ -13,6 +13,7 @@ from chanmesh.cli.cooperative.connection import (
     pass_client,
 )
 from chanmesh.cli.operator.output import print_json, print_line
+from chanmesh.cli.settings import ADDRESS
 from chanmesh.coordinator.api_client import CooperativeClient
 from chanmesh.coordinator.backup import read_backup, restore_backup
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
@@ -21,7 +22,6 @@ from chanmesh.coordinator.registry.selection import open_registry
 from chanmesh.coordinator.wire import validate_addresses
 from chanmesh.errors import InputError
 from chanmesh.net.pki import write_private_file
-from chanmesh.settings import ADDRESS
 
 _DIRECTORY = click.Path(file_okay=False, path_type=Path)
 

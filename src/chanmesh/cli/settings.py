@@ -7,7 +7,6 @@ import difflib
 import functools
 import tomllib
 from collections.abc import Callable
-from ipaddress import ip_address
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +16,7 @@ from chanmesh.cli.defaults import DEFAULT_DATA_DIRECTORY
 from chanmesh.errors import InputError
 from chanmesh.logs import LOG_FORMATS, LOG_LEVELS, configure_logging
 from chanmesh.net.conditions import NetworkConditions
-from chanmesh.net.connection import parse_address
+from chanmesh.net.connection import is_loopback_host, parse_address
 
 Command = Callable[..., Any]
 
@@ -95,13 +94,6 @@ add_data_directory_option = add_setting(
     default=DEFAULT_DATA_DIRECTORY,
     help="The operator's key, API token and store.",
 )
-
-
-def is_loopback_host(host: str) -> bool:
-    try:
-        return ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def add_api_options(default_address: str) -> Callable[[Command], Command]:

@@ -1,0 +1,82 @@
+"""The import rules of docs/architecture.md. Deferred and type-only imports count too."""
+
+import ast
+from pathlib import Path
+
+import pytest
+
+SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "chanmesh"
+
+FOUNDATION = {"errors", "limits", "model"}
+CORE = FOUNDATION | {"protocol", "core.io", "core.options"}
+ALLOWED_IMPORTS = {
+    "errors": set(),
+    "limits": set(),
+    "logs": set(),
+    "model": {"errors", "limits"},
+    "checkers": {"errors"},
+    "search": FOUNDATION,
+    "protocol": FOUNDATION | {"search.messages"},
+    "core.io": {"protocol"},
+    "core.options": {"search.options"},
+    "core.agent": CORE | {"search", "checkers.derivation_step"},
+    "core.leader": {"errors", "protocol.control", "protocol.peer", "core.io", "core.options"},
+    "net": FOUNDATION | {"protocol"},
+    "client": FOUNDATION,
+    "workloads": FOUNDATION | {"checkers"},
+    "coordinator": CORE | {"core.leader", "net"},
+    "agent": CORE | {"core.agent", "net", "coordinator.client", "coordinator.wire"},
+    "simulator": CORE | {"core", "search", "checkers", "workloads", "net.conditions"},
+    "launcher": FOUNDATION
+    | {"agent.directory", "checkers", "client", "coordinator", "core.leader.status", "net", "workloads"},
+}
+"""For each package or module, what it may import besides itself. `cli` may import anything."""
+UNRESTRICTED = {"cli", "__main__", "__init__", "core.__init__"}
+SANS_IO_PACKAGES = ("search", "protocol", "core")
+IO_MODULES = {"aiohttp", "asyncio", "pathlib", "socket", "sqlite3", "ssl", "subprocess", "threading", "time"}
+
+
+def is_within(module, packages):
+    return any(f"{module}.".startswith(f"{package}.") for package in packages)
+
+
+def list_imports():
+    """Return (module without the `chanmesh.` prefix, absolute imported name) for every import."""
+    imports = []
+    for path in sorted(SOURCE_DIRECTORY.rglob("*.py")):
+        module = ".".join(path.relative_to(SOURCE_DIRECTORY).with_suffix("").parts)
+        for node in ast.walk(ast.parse(path.read_text(encoding="utf-8"))):
+            if isinstance(node, ast.Import):
+                imports += [(module, alias.name) for alias in node.names]
+            elif isinstance(node, ast.ImportFrom):
+                assert node.level == 0, f"{module} has a relative import"
+                imports += [(module, f"{node.module}.{alias.name}") for alias in node.names]
+    return imports
+
+
+@pytest.fixture(scope="module")
+def imports():
+    return list_imports()
+
+
+def test_every_module_has_an_import_rule(imports):
+    assert {
+        module for module, _ in imports if not is_within(module, {*ALLOWED_IMPORTS, *UNRESTRICTED})
+    } == set()
+
+
+@pytest.mark.parametrize("package", ALLOWED_IMPORTS)
+def test_package_imports_only_lower_layers(package, imports):
+    allowed = {f"chanmesh.{name}" for name in (package, *ALLOWED_IMPORTS[package])}
+    violations = [
+        (module, name)
+        for module, name in imports
+        if is_within(module, [package]) and is_within(name, ["chanmesh"]) and not is_within(name, allowed)
+    ]
+    assert violations == []
+
+
+def test_sans_io_packages_import_no_clock_file_or_socket_module(imports):
+    imported = {(module, name) for module, name in imports if is_within(module, SANS_IO_PACKAGES)}
+    assert imported
+    assert {(module, name) for module, name in imported if is_within(name, IO_MODULES)} == set()
