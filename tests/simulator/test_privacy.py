@@ -42,8 +42,10 @@ def select_options(seed):
         max_disturbance_ratio=0.005,
         first_breakout_s=0.1,
         alternatives_weight_ratio=1.0,
+        term_width=16,
         wide_term_threshold=0,
-        elimination_threshold=0,
+        composition_threshold=0,
+        clique_threshold=0,
     )
     return AgentOptions(search=eager) if seed % 2 else DEFAULT_AGENT_OPTIONS
 
