@@ -1,4 +1,4 @@
-"""Search engines joined by reliable FIFO links with the reference WAN's delays, without the epoch protocol."""
+"""Search engines on reliable FIFO links with the reference WAN's delays, without the epoch protocol."""
 
 import heapq
 from collections import Counter

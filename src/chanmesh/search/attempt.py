@@ -73,10 +73,12 @@ class AttemptSearch:
         self._counters = counters
         self._weight = weight
         self._seed = seed
-        self._schedule = PhaseSchedule(options, weight, len(problem.peers))
+        self._schedule = PhaseSchedule(
+            options, weight, len(problem.peers), context.is_cold or not context.preferred
+        )
         self._phase = 0
         self._breakout: Breakout | None = None
-        self._is_in_breakout = False
+        self._is_in_breakout = self._awaits_tick = False
         self._truths_due_at = 0.0
         self._has_unsent_truths = False
         self._outbox = Outbox()
@@ -253,10 +255,14 @@ class AttemptSearch:
             self._exchange.forget_sent()  # A nogood that is sent again tells its holder of the phase.
         # An agent that has no values yet keeps solving its own rules.
         has_values = all(cell.value for cell in problem.cells.values())
+        self._awaits_tick = False
         self._is_in_breakout = self._schedule.is_breakout and has_values
         if self._is_in_breakout:
             self._counters["breakout_phase_count"] += 1
             self._get_breakout().begin_phase(self._schedule.strategy, self._list_exclusions())
+            if self._schedule.is_random_restart:
+                self._get_breakout().randomize_values()
+                self.has_moved = self._has_unsent_truths = True
 
     def _list_exclusions(self) -> dict[Cell, int]:
         """Return the channels that nogoods exclude whatever the other agents do."""
@@ -271,16 +277,17 @@ class AttemptSearch:
     def _run_breakout(self, breakout: Breakout, now: float) -> None:
         problem = self._problem
         if now >= breakout.next_tick_at and breakout.has_work:
+            self._schedule.record_tick(now - breakout.next_tick_at if self._awaits_tick else 0.0)
             move_count = breakout.run_tick(now)
             self._counters["move_count"] += move_count
-            self.has_moved = move_count > 0
+            self.has_moved |= move_count > 0
             self._has_unsent_truths |= self.has_moved
-            self._schedule.record_tick()
         changed, problem.changed_arcs = problem.changed_arcs, {}
         for arc in changed:
             if arc.peer.rank != TOP_RANK:
                 self._outbox.tell_priority(arc.peer)
-        wake_at = breakout.next_tick_at if breakout.has_work else self._schedule.breakout_deadline
+        self._awaits_tick = breakout.has_work
+        wake_at = breakout.next_tick_at if self._awaits_tick else self._schedule.breakout_deadline
         # Nobody acts on truths during breakout, so they only need to be recent when it ends.
         if self._exchange is not None:
             if now >= self._truths_due_at:

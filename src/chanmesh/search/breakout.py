@@ -78,6 +78,12 @@ class Breakout:
         self._strategy, self._excluded = strategy, excluded
         self._problem.touched_cells = dict.fromkeys(self._problem.cells.values())
 
+    def randomize_values(self) -> None:
+        for cell in self._problem.cells.values():
+            if indices := list(iterate_bits(cell.full_mask & ~self._excluded.get(cell, 0))):
+                self._problem.assign_value(cell, 1 << self._random.choice(indices))
+                self._problem.unchecked_cells[cell] = None
+
     def run_tick(self, now: float) -> int:
         """Visit the cells that are in conflict or whose costs changed. Return how many moves they made."""
         problem = self._problem

@@ -35,7 +35,7 @@ class SearchOptions:
     alternatives_weight_ratio: float = 1.5
     """During breakout, a neighbour this many times larger is sent alternative values. `inf` sends none."""
     max_breakout_phases: int = 12
-    """How often breakout may take over where backtracking thrashes. 0 is pure ABT."""
+    """How often, at most, breakout takes over where backtracking thrashes. 0 is pure ABT."""
     first_breakout_s: float = 20.0
     """The length of the first breakout phase. Each later one is 1.5 times as long."""
 
