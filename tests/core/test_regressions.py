@@ -191,10 +191,10 @@ def test_deferred_rejoining_operator_is_not_separated_from_the_others():
     scheduler = Scheduler(LeaderOptions())
     for operator in "ab":
         scheduler.add_request(operator, Request(Revision(1), is_rejoining=True), is_fresh=True)
-    assert scheduler.select(0.0) == ["a", "b"]
+    assert scheduler.select_initiators(0.0) == ["a", "b"]
     scheduler.defer("a", 1.0, elapsed_s=1.0)
     scheduler.requeue("ab")
-    assert (scheduler.select(1.0), scheduler.fresh) == (["a", "b"], {})
+    assert (scheduler.select_initiators(1.0), scheduler.fresh) == (["a", "b"], {})
 
 
 def test_request_that_alternates_between_blocked_and_deferred_does_not_starve_a_fresh_one():
@@ -202,6 +202,6 @@ def test_request_that_alternates_between_blocked_and_deferred_does_not_starve_a_
     scheduler.add_request("a", Request(Revision(1)), is_fresh=False)
     scheduler.add_request("b", Request(Revision(1)), is_fresh=True)
     scheduler.block("a", ("c",), retry_at=0.0)
-    assert scheduler.select(0.0) == ["a"]
+    assert scheduler.select_initiators(0.0) == ["a"]
     scheduler.defer("a", 1.0, elapsed_s=1.0)
-    assert scheduler.select(1.0) == ["b"]
+    assert scheduler.select_initiators(1.0) == ["b"]

@@ -141,21 +141,21 @@ class HostSession:
         host = self.host
         match decode_host_frame(data):
             case wire.Send(messages):
-                self._charge(len(messages))
+                self._enforce_rate_limit(len(messages))
                 self._router.relay_messages(host, messages)
             case wire.Watch(names):
-                self._charge(len(names) * _WATCH_COST)
+                self._enforce_rate_limit(len(names) * _WATCH_COST)
                 self._router.add_watches(host, names)
                 if len(host.watched) > limits.MAX_WATCH_COUNT:
                     raise PeerProtocolError(f"the limit is {limits.MAX_WATCH_COUNT} watched operators")
             case wire.Register() as registration:
                 self._queue_registration(registration)
             case wire.Load(extra_timeout_s):
-                self._charge(1)
+                self._enforce_rate_limit(1)
                 timeout_s = HOST_OPTIONS.heartbeat_timeout_s + extra_timeout_s
                 host.connection.set_options(replace(HOST_OPTIONS, heartbeat_timeout_s=timeout_s))
             case wire.Renew(operator):
-                self._charge(_CERTIFICATE_COST)
+                self._enforce_rate_limit(_CERTIFICATE_COST)
                 if operator in host.sessions:
                     claim = host.claims[operator]
                     certificate = self._server.authority.issue_certificate(
@@ -163,7 +163,7 @@ class HostSession:
                     )
                     host.send(wire.Renewed(operator, certificate))
             case wire.Leave():
-                self._charge(_CERTIFICATE_COST)
+                self._enforce_rate_limit(_CERTIFICATE_COST)
                 # The revocation would otherwise close this connection before the answer is sent.
                 self._router.hosts.discard(host)
                 if host.claims or self._unverified_count:
@@ -185,7 +185,7 @@ class HostSession:
         self._limit.rate = limits.MAX_CONTROL_MESSAGE_RATE * max(len(host.claims), 1)
 
     def _queue_registration(self, registration: wire.Register) -> None:
-        self._charge(len(registration.claims) * _WATCH_COST)
+        self._enforce_rate_limit(len(registration.claims) * _WATCH_COST)
         self._unverified_count += len(registration.claims)
         if self._unverified_count + len(self.host.claims) > limits.MAX_HOST_OPERATOR_COUNT:
             raise PeerProtocolError(f"the limit is {limits.MAX_HOST_OPERATOR_COUNT} operators per host")
@@ -218,7 +218,7 @@ class HostSession:
         await self._router.call_leader(admin.Depart(identity.name, identity.generation), NoneType)
         return b""
 
-    def _charge(self, cost: float) -> None:
+    def _enforce_rate_limit(self, cost: float) -> None:
         if not self._limit.try_acquire(time.monotonic(), max(cost, 1)):
             self._server.counters["rate_limited_hosts"] += 1
             raise PeerProtocolError(f"the limit is {self._limit.rate:g} control messages a second")

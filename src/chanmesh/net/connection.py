@@ -388,11 +388,13 @@ class Listener:
         if len(self.connections) >= self._max_connections:
             self.refused_count += 1
             return _RefusedProtocol()
-        connection = Connection(self.context, self._options, self._on_connection, self._forget, True)
+        connection = Connection(
+            self.context, self._options, self._on_connection, self._remove_connection, True
+        )
         self.connections.add(connection)
         return connection
 
-    def _forget(self, connection: Connection) -> None:
+    def _remove_connection(self, connection: Connection) -> None:
         self.connections.discard(connection)
         if not connection.is_established:
             self.refused_count += 1

@@ -74,16 +74,16 @@ class SeedRun:
         for driver in self.cluster.agents.values():
             driver.fails_next_write = False
         self.cluster.leader.fails_next_write = False
-        snapshot = self._settle()
+        snapshot = self._wait_for_quiescence()
         if snapshot is not None:
             self._probe("nightly", None, snapshot, partial(self._request_solve, False), may_retune=False)
-            snapshot = self._settle()
+            snapshot = self._wait_for_quiescence()
         is_lossy = self.network.loss_probability or self.network.late_probability
         if not (self._faults or is_lossy or self.cluster.removed_operators):
             self.history.unexplained_stall_count = self.cluster.leader.leader.counters["stall_abandon_count"]
         if snapshot is not None and all(r.status != "unsatisfiable" for r in snapshot.results.values()):
             self._probe_offline_operator(snapshot)
-            self._settle()
+            self._wait_for_quiescence()
         for driver in self.cluster.agents.values():
             self.recorder.read_past_epochs(driver)
         counters = self.collect_counters()
@@ -201,7 +201,7 @@ class SeedRun:
                 return snapshot, is_final
             interval_s = min(2 * interval_s, QUIET_PERIOD_S)
 
-    def _settle(self) -> Snapshot | None:
+    def _wait_for_quiescence(self) -> Snapshot | None:
         """Wait for the right verdict and then for a quiet period. Return None on a timeout."""
         snapshot, is_settled = self._wait_for_snapshot(self._find_unsettled)
         self.history.settled.append(snapshot)

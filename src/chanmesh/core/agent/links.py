@@ -9,9 +9,9 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from msgspec import Struct
 from msgspec.msgpack import encode
 
-from chanmesh.errors import PeerProtocolError
+from chanmesh.errors import InputError, PeerProtocolError
 from chanmesh.model.document import split_reference
-from chanmesh.model.rules import Allowed, Constraint, Forbidden
+from chanmesh.model.rules import Constraint
 from chanmesh.protocol.peer import Declaration
 from chanmesh.search.interface import BoundConstraint
 
@@ -41,13 +41,12 @@ def validate_declaration(declaration: Declaration, receiver: str) -> None:
     if len(cells) != len(declaration.cells):
         raise PeerProtocolError("declaration repeats a cell")
     for name, constraint in declaration.constraints:
-        if isinstance(constraint, Allowed | Forbidden):
-            is_valid = all(len(row) == 2 and 0 <= min(row) <= max(row) < 2**31 for row in constraint.tuples)
-        else:
-            is_valid = 0 <= constraint.distance < 2**31
+        try:
+            constraint.validate()
+        except InputError as error:
+            raise PeerProtocolError(f"constraint {name!r}: {error}") from error
         if not (
-            is_valid
-            and len(constraint.cells) == 2
+            len(constraint.cells) == 2
             and constraint.cells[0] in cells
             and split_reference(constraint.cells[1])[0] == receiver
         ):

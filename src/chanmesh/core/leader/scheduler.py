@@ -85,7 +85,7 @@ class Scheduler:
     def get_next_retry(self) -> float | None:
         return min((retry_at for retry_at, _ in self.blocked.values()), default=None)
 
-    def select(self, now: float) -> list[str]:
+    def select_initiators(self, now: float) -> list[str]:
         """Take the operators whose requests form the next attempt."""
         selected = self._select_queue(now)
         if any(self.requests[operator].is_rejoining for operator in selected):

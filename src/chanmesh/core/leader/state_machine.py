@@ -238,7 +238,7 @@ class Leader:
         ):
             self._abandon_attempt("rejoin")
         elif self._tally is not None and not self._roster.is_available(operator):
-            self._tally.excuse(operator)
+            self._tally.remove_optional_voter(operator)
         if request is None:
             scheduler.remove_request(operator)
         elif request != scheduler.requests.get(operator):
@@ -250,7 +250,7 @@ class Leader:
         self._roster.remove_session(operator)
         self._scheduler.remove_request(operator)
         if self._tally is not None:
-            self._tally.excuse(operator)
+            self._tally.remove_optional_voter(operator)
 
     def _set_removed(self, removed: tuple[str, ...]) -> None:
         self._ledger.header.removed = removed
@@ -403,7 +403,7 @@ class Leader:
             return  # A solution without a refuted change would merely omit it.
         is_blocked = any(operator in scheduler.blocked for operator in required)
         kind: AttemptKind = "change" if is_blocked else header.pending_solve or "change"
-        selected = scheduler.select(now) if kind == "change" else scheduler.take_fresh()
+        selected = scheduler.select_initiators(now) if kind == "change" else scheduler.take_fresh()
         if not (selected or kind != "change" or (self._has_new_removal and not is_blocked)):
             return
         if kind == "cold" or required:

@@ -30,7 +30,7 @@ class Tally:
             return Request(self._ledger.get_record(operator).solved)
         return self.record.requests.get(operator)
 
-    def excuse(self, operator: str) -> None:
+    def remove_optional_voter(self, operator: str) -> None:
         """An initiator without a change has gone offline. The decision does not need its vote."""
         if operator in self._others:
             self.missing.discard(operator)
