@@ -7,6 +7,7 @@ all have stopped, no constraint or nogood is violated, because its lowest agent 
 """
 
 from collections.abc import Sequence
+from math import inf
 from random import Random
 
 import msgspec
@@ -14,6 +15,7 @@ import msgspec
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.analysis import DeadEnd
 from chanmesh.search.breakout import Breakout
+from chanmesh.search.breakout_phase import BreakoutPhase, list_exclusions
 from chanmesh.search.deriver import Deriver
 from chanmesh.search.exchange import NogoodExchange, has_exchange_rows
 from chanmesh.search.interface import AttemptContext, Priority, SearchOutput
@@ -44,10 +46,10 @@ from chanmesh.search.solver import Core, LocalSolver
 from chanmesh.search.store import is_clause_violated
 
 _PROGRESS_KEY = "progress"
-_BREAKOUT_TRUTHS_INTERVAL_S = 1.5
 _MAX_STEP_SOLVER_CALL_COUNT = 2
 _DURABLE_VALUES_WEIGHT = 64
 """From this weight on, every move is written: losing it in a restart would disturb too many neighbours."""
+_BREAKOUT_SAVE_INTERVAL_S = 1.0
 
 
 class _Progress(msgspec.Struct, array_like=True):
@@ -78,9 +80,8 @@ class AttemptSearch:
         )
         self._phase = 0
         self._breakout: Breakout | None = None
-        self._is_in_breakout = self._awaits_tick = False
-        self._truths_due_at = 0.0
-        self._has_unsent_truths = False
+        self._breakout_phase: BreakoutPhase | None = None
+        self._saved_at = -inf
         self._outbox = Outbox()
         self._keyring = Keyring(operator, problem, context.tag)
         self._exchange: NogoodExchange | None = None
@@ -204,7 +205,8 @@ class AttemptSearch:
             self._schedule.adopt_phase(priority[2])
         elif priority[2] < self._phase and items:
             self._outbox.tell_priority(peer)
-        self._has_unsent_truths |= self._is_in_breakout and any(isinstance(item, Subscribe) for item in items)
+        if items and self._breakout_phase is not None:
+            self._breakout_phase.has_unsent_truths = True
         for item in items:
             if isinstance(item, Truths):
                 self._get_exchange().receive_truths(peer, item)
@@ -234,13 +236,16 @@ class AttemptSearch:
             self._schedule.advance_phase(now)
             if self._schedule.phase != self._phase:
                 self._enter_phase()
-            if self._is_in_breakout:
-                self._run_breakout(self._get_breakout(), now)
-            else:
+            if self._breakout_phase is None:
                 self._run_backtracking(now)
+            elif move_count := self._breakout_phase.step(now, self._exchange):
+                self._counters["move_count"] += move_count
+                self.has_moved = True
         self._is_first_step = False
         output = self._outbox.take_output()
-        if output.writes or (self.has_moved and self._weight >= _DURABLE_VALUES_WEIGHT):
+        may_save = self._breakout_phase is None or now >= self._saved_at + _BREAKOUT_SAVE_INTERVAL_S
+        if output.writes or (self.has_moved and self._weight >= _DURABLE_VALUES_WEIGHT and may_save):
+            self._saved_at = now
             output.writes[_PROGRESS_KEY] = msgspec.msgpack.encode(
                 _Progress(self._dead_end_count, self._problem.get_channels())
             )
@@ -253,49 +258,19 @@ class AttemptSearch:
         self._dead_ends = []
         if self._exchange is not None:
             self._exchange.forget_sent()  # A nogood that is sent again tells its holder of the phase.
+        self._breakout_phase = None
         # An agent that has no values yet keeps solving its own rules.
-        has_values = all(cell.value for cell in problem.cells.values())
-        self._awaits_tick = False
-        self._is_in_breakout = self._schedule.is_breakout and has_values
-        if self._is_in_breakout:
+        if self._schedule.is_breakout and all(cell.value for cell in problem.cells.values()):
             self._counters["breakout_phase_count"] += 1
-            self._get_breakout().begin_phase(self._schedule.strategy, self._list_exclusions())
+            breakout, excluded = self._get_breakout(), {}
+            if self._exchange is not None:
+                self._exchange.store.refresh(self._rank, problem.compute_state())
+                excluded = list_exclusions(problem, self._get_layout(), self._exchange.store)
+            breakout.begin_phase(self._schedule.strategy, excluded)
             if self._schedule.is_random_restart:
-                self._get_breakout().randomize_values()
-                self.has_moved = self._has_unsent_truths = True
-
-    def _list_exclusions(self) -> dict[Cell, int]:
-        """Return the channels that nogoods exclude whatever the other agents do."""
-        if self._exchange is None:
-            return {}
-        store = self._exchange.store
-        store.refresh(self._rank, self._problem.compute_state())
-        nogoods = [stored for stored in store.live if stored.is_binding and stored.rank == TOP_RANK]
-        restrictions = Restrictions(self._get_layout(), nogoods, TOP_RANK, set())
-        return {cell: restrictions.get_cell(cell).blocked for cell in self._problem.cells.values()}
-
-    def _run_breakout(self, breakout: Breakout, now: float) -> None:
-        problem = self._problem
-        if now >= breakout.next_tick_at and breakout.has_work:
-            self._schedule.record_tick(now - breakout.next_tick_at if self._awaits_tick else 0.0)
-            move_count = breakout.run_tick(now)
-            self._counters["move_count"] += move_count
-            self.has_moved |= move_count > 0
-            self._has_unsent_truths |= self.has_moved
-        changed, problem.changed_arcs = problem.changed_arcs, {}
-        for arc in changed:
-            if arc.peer.rank != TOP_RANK:
-                self._outbox.tell_priority(arc.peer)
-        self._awaits_tick = breakout.has_work
-        wake_at = breakout.next_tick_at if self._awaits_tick else self._schedule.breakout_deadline
-        # Nobody acts on truths during breakout, so they only need to be recent when it ends.
-        if self._exchange is not None:
-            if now >= self._truths_due_at:
-                self._has_unsent_truths, self._truths_due_at = False, now + _BREAKOUT_TRUTHS_INTERVAL_S
-                self._exchange.send_subscriptions(problem.compute_state())
-            elif self._has_unsent_truths:
-                wake_at = min(wake_at, self._truths_due_at)
-        self._outbox.output.wake_at = wake_at
+                breakout.randomize_values()
+                self.has_moved = True
+            self._breakout_phase = BreakoutPhase(problem, self._outbox, self._schedule, breakout)
 
     def _run_backtracking(self, now: float) -> None:
         self._decide(now)
