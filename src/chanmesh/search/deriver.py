@@ -1,6 +1,7 @@
 """Chooses how to derive nogoods, logs their derivations and sends them."""
 
 from collections.abc import Callable
+from math import inf
 
 import msgspec
 
@@ -24,6 +25,8 @@ from chanmesh.search.solver import LocalSolver
 _FIRST_CLIQUE_INTERVAL_S = 0.25
 _CLIQUE_INTERVAL_GROWTH = 1.25
 """An agent starts clique eliminations ever less often: in a satisfiable network all of them fail."""
+_MAX_CLIQUE_TOKEN_COUNT = 250_000
+"""An agent sends no more clique steps in an attempt once they have filled about 25 MiB of its log."""
 
 
 class Deriver:
@@ -47,6 +50,7 @@ class Deriver:
         self._outbox = outbox
         self._exchange = exchange
         self._get_solver = get_solver
+        self._clique_token_count = 0
         self._next_clique_at = 0.0
         self._clique_interval_s = _FIRST_CLIQUE_INTERVAL_S
         self._bridges: dict[Cell, None] = {}
@@ -97,6 +101,9 @@ class Deriver:
             for draft in compose_bridge(cell, self._exchange.store, self._keyring, self._get_solver):
                 self._send_composed(draft)
         arrived = self._exchange.clique_steps
+        if self._clique_token_count > _MAX_CLIQUE_TOKEN_COUNT:
+            arrived.clear()
+            return
         if arrived and self._context.may_derive():
             for stored in arrived:
                 self._eliminator.add_premise(stored)
@@ -129,6 +136,9 @@ class Deriver:
         terms = draft.list_terms()
         is_sent = self._send_nogood(draft, terms, [draft.receiver or draft.list_owners(terms)[0]])
         self._counters["clique_nogood_count"] += is_sent
+        self._clique_token_count += is_sent * sum(map(len, terms))
+        if self._clique_token_count > _MAX_CLIQUE_TOKEN_COUNT:
+            self._next_clique_at = inf
         return is_sent
 
     def _send_composition(self, dead_end: DeadEnd) -> None:

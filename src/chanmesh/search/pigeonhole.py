@@ -29,8 +29,8 @@ from chanmesh.search.solver import LocalSolver
 from chanmesh.search.store import Binary, Literal, StoredNogood, Term, list_binaries
 
 _MAX_GROUP_COUNT = 32
-_MAX_SUBSET_COUNT = 4_000
-"""For each group. It admits a clique of 15 cells."""
+_MAX_SUBSET_COUNT = 1_000
+"""For each group. It admits a clique of 13 cells."""
 _MAX_SUBSET_PREMISE_COUNT = 128
 _MAX_BRIDGE_NOGOOD_COUNT = 1_000
 _MAX_SPARE_ARC_COUNT = 2
