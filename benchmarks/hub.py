@@ -95,6 +95,7 @@ async def measure_restart(cluster: HubCluster) -> Report:
         "epoch_s": round(time.monotonic() - started_at, 2),
         "cpu_until_vote_s": metrics["process_cpu_seconds_total"],
         "handshake_count": metrics["peer_handshake_total"],
+        "abandoned_handshake_count": metrics["peer_refused_connection_total"],
         "bypassed_neighbour_count": metrics.get("bypass_total", 0),
     }
 
@@ -136,6 +137,7 @@ async def observe_stage(cluster: HubCluster, stage: Stage) -> Report:
         "max_inbox_messages": max(metrics["inbox_messages"] for _, metrics in samples),
         "max_rss_mib": round(max(metrics["process_resident_memory_bytes"] for _, metrics in samples) / 2**20),
         "connection_count": last["peer_connections"],
+        "handshake_count": last["peer_handshake_total"] - first["peer_handshake_total"],
         "refused_message_count": sum(
             last.get(f"{name}_message_total", 0) for name in ("inbox_dropped", "malformed", "bad")
         ),

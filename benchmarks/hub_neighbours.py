@@ -115,6 +115,12 @@ class Neighbour(Host):
                 result.staleness_s.append(now - offered_at)
             self.send_frame()
 
+    def on_peer_reconnected(self, operator, peer):
+        super().on_peer_reconnected(operator, peer)
+        if self.attempt is not None:
+            self.channel.retransmit()
+            self.send_frame()
+
     def report_progress(self):
         super().send_control(self.name, Progress(self.attempt.number, None))
 

@@ -25,6 +25,8 @@ PREFACE = b"chanmesh/%d" % PROTOCOL_VERSION
 
 _TLS_RECORD_BYTES = 16384
 _MAX_UNREAD_FRAMES = 65536
+_TCP_CONNECT_TIMEOUT_S = 10
+"""The kernel doubles its interval between attempts, so a longer wait would delay recovery."""
 _UNCONNECTED = asyncio.Transport()
 
 
@@ -327,7 +329,7 @@ async def connect(
         context, options, lambda _: settled.set(), lambda _: settled.set(), False, server_hostname
     )
     try:
-        async with asyncio.timeout(options.handshake_timeout_s):
+        async with asyncio.timeout(min(options.handshake_timeout_s, _TCP_CONNECT_TIMEOUT_S)):
             await loop.create_connection(lambda: connection, *parse_address(address))
     except BaseException:
         # A cancelled `create_connection` can close the transport after `connection_made` without notice.

@@ -18,6 +18,7 @@ from chanmesh.errors import ChanmeshError
 from chanmesh.net import pki
 from chanmesh.net.conditions import NetworkConditions
 from chanmesh.net.connection import Connection, ConnectionOptions, connect
+from chanmesh.net.monitor import ConnectionMonitor
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +32,10 @@ _QUEUE_ENTRY_OVERHEAD_BYTES = 64
 class MeshOptions:
     connection: ConnectionOptions = field(
         default_factory=lambda: ConnectionOptions(
-            limits.MAX_PEER_FRAME_BYTES, limits.MAX_PEER_BUFFER_BYTES, heartbeat_interval_s=20
+            limits.MAX_PEER_FRAME_BYTES,
+            limits.MAX_PEER_BUFFER_BYTES,
+            heartbeat_interval_s=20,
+            handshake_timeout_s=60,  # A restarted hub can take half of this to accept all its neighbours.
         )
     )
     max_connections: int = limits.MAX_PEER_CONNECTION_COUNT
@@ -239,12 +243,13 @@ class PeerHost:
         loop = asyncio.get_running_loop()
         timeout_s = environment.options.unreachable_timeout_s
         with contextlib.ExitStack() as slot:
-            # The bound lets most of a restarted hub's neighbours connect before it dials them too.
+            # A restarted hub accepts its waiting neighbours first, instead of dialling them too.
             # A dial that hangs gives its slot up, so that dead peers do not hold up the others.
             slots = environment.dial_slots if self._queue else environment.background_dial_slots
             await slots.acquire()
             slot.callback(slots.release)
             self._is_dial_deferred = False
+            await ConnectionMonitor.get_instance(loop).wait_for_handshake_backlog()
             slot.callback(loop.call_later(timeout_s, slot.close).cancel)
             if self._unreachable_timer is None:
                 self._unreachable_timer = loop.call_later(timeout_s, self._mark_unreachable)
