@@ -177,7 +177,7 @@ def test_bridges_of_any_rank_are_composed_on_request():
     assert network.run(timeout_s=10) == "timeout"
 
 
-@pytest.mark.parametrize(("term_width", "is_revealed"), [(1, False), (16, True)])
+@pytest.mark.parametrize(("term_width", "is_revealed"), [(SearchOptions().term_width, False), (16, True)])
 def test_token_beside_a_readable_literal_never_has_a_known_truth(term_width, is_revealed):
     """The receiver's own literal in a term shows the channel that the term's other tokens stand for."""
     documents = add_contradiction(generate_workload("medium", 20, 3), "clique", 3, span=12)
