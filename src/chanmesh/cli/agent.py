@@ -82,7 +82,7 @@ def _tune_interpreter() -> None:
     # A commit thread waits this long for the GIL while the event loop is busy. The default is 5 ms.
     sys.setswitchinterval(0.001)
     # Most objects are long-lived link state, which the default threshold of 700 would scan again and again.
-    gc.set_threshold(3_000, 5, 70)
+    gc.set_threshold(10_000, 10, 10)
 
 
 def disable_solver_signal_handler() -> None:

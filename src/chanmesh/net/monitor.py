@@ -15,7 +15,8 @@ from typing import ClassVar, Protocol
 
 logger = logging.getLogger(__name__)
 
-_TIME_SLICE_S = 0.003
+_FLUSH_SLICE_S = 0.003
+_HANDSHAKE_SLICE_S = 0.02
 _BACKLOG_HANDSHAKE_COUNT = 128
 _MAX_BACKLOG_WAIT_S = 15.0
 
@@ -75,8 +76,11 @@ class ConnectionMonitor:
             self._loop.call_soon(self._run_slice)
 
     def _run_slice(self) -> None:
-        for queue, method in ((self._flushes, _flush), (self._handshakes, _resume_handshake)):
-            deadline = time.monotonic() + _TIME_SLICE_S
+        for queue, method, slice_s in (
+            (self._flushes, _flush, _FLUSH_SLICE_S),
+            (self._handshakes, _resume_handshake, _HANDSHAKE_SLICE_S),
+        ):
+            deadline = time.monotonic() + slice_s
             while queue and time.monotonic() < deadline:
                 self._run_guarded(queue.popleft(), method)
         self._is_slice_scheduled = False
