@@ -19,7 +19,7 @@ counts at 20,000 operators without 20,000 processes.
 | Thresholds | Half of the seeds lower them. | With the defaults, no seed of the first 18,000 evicted a nogood, and none could exceed the list of 64 changed operators, as every large cold solve does. |
 | Garbage collection | Off during a scenario, with a collection and a freeze every 2 million objects. | With raised thresholds only, one pause of about 8 s was charged to an agent that had received 27 messages, and it was reported as the busiest. |
 
-The simulator's own code took 16% of the samples in a profile of the tight workload at 2,000 operators, so it was not optimized
+The simulator's own code took about 20% of the samples in a profile of the tight workload at 2,000 operators, so it was not optimized
 further.
 
 ## Bugs found
@@ -47,7 +47,7 @@ checked to fail on the code before its fix.
 | 14 | the privacy test | Search: under an `offset` or a table, a literal's set has a hole for every channel of the author's cell, even one that its own rules exclude. The neighbour could read a channel that was never proposed. | Make domains arc consistent on the rules first. At 2,000 operators, one run each: agent CPU 7.88 to 7.92 s (tight), 5.36 to 5.70 s (medium), 8.45 to 8.06 s (duplex); tight needs 1,666 nogoods instead of 1,766. |
 | 15 | 1 of 8,000 | Search: the generation of a subscription list came from a stored counter, which repeats on an old disk. An answer for the previous list was applied to the new one. | Draw it at each start. |
 
-Seven of these are in rejoining after a lost disk. A rejoining operator is the only one whose presence depends on whether an
+Six of these are in rejoining after a lost disk. A rejoining operator is the only one whose presence depends on whether an
 attempt has admitted it, which couples the scheduler to the directory. A design in which it is always online, and answers "not
 in this attempt", would probably remove 4, 9, 11 and 12 together.
 

@@ -266,6 +266,10 @@ class AttemptSearch:
             if self._exchange is not None:
                 self._exchange.store.refresh(self._rank, problem.compute_state())
                 excluded = list_exclusions(problem, self._get_layout(), self._exchange.store)
+                # Breakout answers no nogood, so an author that waits for an answer must hear of the phase.
+                for stored in self._exchange.store.violated:
+                    if stored.nogood.author != self._operator:
+                        self._outbox.tell_priority(self._learn_priority(stored.nogood.author, ()))
             breakout.begin_phase(self._schedule.strategy, excluded)
             if self._schedule.is_random_restart:
                 breakout.randomize_values()
