@@ -48,8 +48,8 @@ A full cost for each channel (min-sum) was faster still, v = 72 after 306 rounds
 domain and the weights. The chosen form is two more *values* of a shared cell, which P5 allows and which breakout would soon
 propose anyway. It adds about half as many frames again, yet fewer in total, because fewer moves are needed.
 
-Between equals, both ends expect the other to yield: geographic-20000 stayed at v = 500 and le450_5a at v = 1,000. So only a cell with
-at most 14 constraints offers alternatives, and only to an operator 1.5 times larger.
+Between equals, both ends expect the other to yield: geographic-20000 was at v = 550 after 190 rounds (191 after 100
+without alternatives), and le450_5a stayed near v = 1,000. So only a cell with at most 14 constraints offers alternatives, and only to an operator 1.5 times larger.
 
 Privacy: breakout proposes more of a shared cell's channels than backtracking does. The phase number tells neighbours that the
 search is hard.

@@ -66,7 +66,7 @@ Privacy: the level tells neighbours the logarithm of an operator's dead ends, an
 
 Each gains less than the starting study found, and most differences are within the noise. The limit is 4 because it throttles
 a diverging search: with 16, very-tight-20000 sent 2.1 to 2.6 million frames in its first simulated second and a half, and
-with 4 it sends 0.7 million.
+with 4 it sends 0.7 million. The level function and the seed also differ between those runs.
 
 ## Tried and dropped
 

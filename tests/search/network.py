@@ -59,10 +59,6 @@ class SearchNetwork:
         self._inconsistent = set(self.sharings)
         self._value_frame_count = 0
 
-    def get_link_key(self, operator, peer):
-        own, other = self.sharings[operator], self.sharings[peer]
-        return derive_literal_key(own.get_declaration(peer), other.get_declaration(operator))
-
     def get_total(self, counter):
         return sum(engine.counters[counter] for engine in self.engines.values())
 

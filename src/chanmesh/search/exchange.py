@@ -32,6 +32,7 @@ from chanmesh.search.subscriptions import Publisher, Subscriber
 _NOGOOD_PREFIX = "nogood/"
 _CONTACT_PREFIX = "contact/"
 _MAX_UNOPENED_COUNT = 10_000
+_CONTACTS_PER_QUOTA = 256
 _MAX_SENT_COUNT = 4_096
 
 
@@ -250,6 +251,8 @@ class NogoodExchange:
                     self._outbox.tell_priority(literal.owner)
 
     def evict_nogoods(self, max_unpinned_count: int) -> None:
+        # An eviction costs a frame for each contact, so a hub evicts less often.
+        max_unpinned_count *= 1 + len(self._contacts) // _CONTACTS_PER_QUOTA
         if len(self.store.nogoods) <= self._pinned_count + max_unpinned_count:
             return
         evicted = self.store.evict_nogoods(max_unpinned_count // 2)
