@@ -78,6 +78,15 @@ def test_a_refutation_completes_across_breakout_phases(seed):
     assert network.get_total("breakout_phase_count") > 0
 
 
+@pytest.mark.parametrize("seed", range(2_091, 2_101))
+def test_no_agent_waits_for_the_deadline_of_an_idle_breakout_phase(seed, monkeypatch):
+    """With seed 2,097, a nogood becomes violated at its holder only after the holder has entered breakout."""
+    monkeypatch.setattr("chanmesh.search.phases._MAX_SLOWDOWN", 1e5)
+    options = replace(SHORT_PHASES, first_breakout_s=0.2, max_breakout_phases=6)
+    network = SearchNetwork(build_odd_wheel(5 + 2 * (seed % 3)), options, seed).start()
+    assert network.run(2_000) == "unsatisfiable"
+
+
 def test_the_last_phase_backtracks_for_ever():
     network = SearchNetwork(build_odd_wheel(9), replace(SHORT_PHASES, max_breakout_phases=1)).start()
     assert network.run() == "unsatisfiable"

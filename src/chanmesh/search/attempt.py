@@ -241,6 +241,8 @@ class AttemptSearch:
             elif move_count := self._breakout_phase.step(now, self._exchange):
                 self._counters["move_count"] += move_count
                 self.has_moved = True
+            elif self._exchange is not None and not self._get_breakout().has_work:
+                self._tell_waiting_authors(self._exchange)
         self._is_first_step = False
         output = self._outbox.take_output()
         may_save = self._breakout_phase is None or now >= self._saved_at + _BREAKOUT_SAVE_INTERVAL_S
@@ -264,17 +266,22 @@ class AttemptSearch:
             self._counters["breakout_phase_count"] += 1
             breakout, excluded = self._get_breakout(), {}
             if self._exchange is not None:
-                self._exchange.store.refresh(self._rank, problem.compute_state())
+                self._tell_waiting_authors(self._exchange)
                 excluded = list_exclusions(problem, self._get_layout(), self._exchange.store)
-                # Breakout answers no nogood, so an author that waits for an answer must hear of the phase.
-                for stored in self._exchange.store.violated:
-                    if stored.nogood.author != self._operator:
-                        self._outbox.tell_priority(self._learn_priority(stored.nogood.author, ()))
             breakout.begin_phase(self._schedule.strategy, excluded)
             if self._schedule.is_random_restart:
                 breakout.randomize_values()
                 self.has_moved = True
             self._breakout_phase = BreakoutPhase(problem, self._outbox, self._schedule, breakout)
+
+    def _tell_waiting_authors(self, exchange: NogoodExchange) -> None:
+        """Breakout answers no nogood, so an author that waits for an answer must hear of the phase."""
+        exchange.store.refresh(self._rank, self._problem.compute_state())
+        for stored in exchange.store.violated:
+            if stored.nogood.author != self._operator:
+                author = self._learn_priority(stored.nogood.author, ())
+                if author.rank != TOP_RANK:
+                    self._outbox.tell_priority(author)
 
     def _run_backtracking(self, now: float) -> None:
         self._decide(now)
