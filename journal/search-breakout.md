@@ -66,3 +66,27 @@ gives up on backtracking in a cold solve.
 
 A refutation that outlasts the first backtracking phase spends about half of its time in breakout. A change that reaches breakout
 can retune many more cells than the minimum. On very-tight-20000, 2 to 3 s of diverging backtracking precede the first phase.
+
+## Results at 20,000 operators
+
+Engine runs of `chanmesh generate KIND --seed S`, in simulated seconds, at commit cf4bab8 (very-tight seed 11 at a71edf2). They
+check each agent's consistency, not `chanmesh verify`. Seed 11 was used while tuning, and 12 and 13 were not.
+
+| Kind | 11 | 12 | 13 | Textbook, seed 11 |
+| --- | ---: | ---: | ---: | ---: |
+| tight | 2.6 | 2.6 | 3.4 | 16.2 |
+| duplex | > 24.6 | 3.9 | 3.9 | 31.4 |
+| geographic | 47.0 | 68.8 | 34.5 | |
+| very-tight | > 55 | 41.6 | 47.2 | |
+| small-operators | 86.5 | 43.8 | 407.9 | |
+
+- **very-tight, seed 11, is an open failure.** It stayed at v = 1,000 through the random restart and the next phase, until the CPU
+  limit. The restart therefore does not always avoid that state, and nothing restarts a second time. The same scenario on real
+  processes got down to v = 11 after 88 s, and was undecided when its timeout ended the run about 115 s into the solve.
+- **duplex, seed 11,** reached its CPU limit after 2.3 million frames, which suggests that it entered breakout. An earlier run of
+  the same scenario took 3.2 s without breakout. The thresholds that end the first phase have little margin on this kind.
+- **small-operators, seed 13,** had one conflict left at 60 s and then went silent until a phase's deadline. A holder had entered
+  breakout without telling the author of a nogood. That is fixed, and has a test.
+
+On real processes these workloads are bound by CPU: very-tight kept over 20 cores busy for its first minute, and the search's own
+steps were 25 to 30% of that.
