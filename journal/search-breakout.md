@@ -86,7 +86,7 @@ check each agent's consistency, not `chanmesh verify`. Seed 11 was used while tu
 - **duplex, seed 11,** reached its CPU limit after 2.3 million frames, which suggests that it entered breakout. An earlier run of
   the same scenario took 3.2 s without breakout. The thresholds that end the first phase have little margin on this kind.
 - **small-operators, seed 13,** had one conflict left at 60 s and then went silent until a phase's deadline. A holder had entered
-  breakout without telling the author of a nogood. That is fixed, and has a test.
+  breakout without telling the author of a nogood. That is fixed and has a test, and the same seed now takes 90.1 s.
 
 On real processes these workloads are bound by CPU: very-tight kept over 20 cores busy for its first minute, and the search's own
 steps were 25 to 30% of that.
