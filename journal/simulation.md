@@ -47,6 +47,7 @@ checked to fail on the code before its fix.
 | 14 | the privacy test | Search: under an `offset` or a table, a literal's set has a hole for every channel of the author's cell, even one that its own rules exclude. The neighbour could read a channel that was never proposed. | Make domains arc consistent on the rules first. At 2,000 operators, one run each: agent CPU 7.88 to 7.92 s (tight), 5.36 to 5.70 s (medium), 8.45 to 8.06 s (duplex); tight needs 1,666 nogoods instead of 1,766. |
 | 15 | 1 of 8,000 | Search: the generation of a subscription list came from a stored counter, which repeats on an old disk. An answer for the previous list was applied to the new one. | Draw it at each start. |
 | 16 | 1 of 10,000 | Search: an agent received a nogood and entered breakout before answering. It had no conflict, so it never told the author of the phase, and all agents idled until the stall timeout. | On entering breakout, notify the authors of violated nogoods. It has no scripted test. |
+| 17 | 12 of 10,000 plain seeds | Breakout in a local minimum neither moves nor sends, so its agents reported no progress. The leader restarted the attempt up to 12 times, until its stall timeout outgrew the phase. | An inconsistent search with a running timer reports progress. |
 
 Six of these are in rejoining after a lost disk. A rejoining operator is the only one whose presence depends on whether an
 attempt has admitted it, which couples the scheduler to the directory. A design in which it is always online, and answers "not

@@ -1,10 +1,13 @@
 """Bugs that the simulator's seeds found, each reduced to a script."""
 
+from functools import partial
+
+from chanmesh.core.agent import state_machine
 from chanmesh.core.leader.scheduler import Scheduler
 from chanmesh.core.options import LeaderOptions
 from chanmesh.protocol.control import Presence, Request, Revision, Vote
 from chanmesh.protocol.peer import TraceReply
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair
+from tests.core.cooperative import LEADER, Cooperative, ScriptedSearch, create_document, create_pair
 
 
 def test_rejected_votes_do_not_postpone_the_stall_timeout():
@@ -205,3 +208,13 @@ def test_request_that_alternates_between_blocked_and_deferred_does_not_starve_a_
     assert scheduler.select_initiators(0.0) == ["a"]
     scheduler.defer("a", 1.0, elapsed_s=1.0)
     assert scheduler.select_initiators(1.0) == ["b"]
+
+
+def test_search_that_works_silently_on_a_conflict_is_not_taken_for_stalled(monkeypatch):
+    monkeypatch.setattr(state_machine, "SearchEngine", partial(ScriptedSearch, {"a": 1, "b": 2}))
+    cooperative = create_pair()
+    monkeypatch.setattr(ScriptedSearch, "is_consistent", False)
+    cooperative.patch_document("a", {})
+    cooperative.run_for(30)
+    assert cooperative.cluster.leader.leader.counters["stall_abandon_count"] == 0
+    assert cooperative.agents["a"].agent.get_status().state == "searching"

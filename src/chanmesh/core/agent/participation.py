@@ -259,7 +259,9 @@ class Participation:
         if result.refutation is not None and not isinstance(self.report, Refuted):
             nogood_id, offline, provisional = result.refutation
             self.report = Refuted(self.attempt, nogood_id, self._cause, offline, provisional)
-        if now >= self._progress_at and (has_moved or result.items or result.wake_at == now):
+        # In a local minimum, breakout only raises weights on its timer. The leader must not see a stall.
+        is_working = result.wake_at == now or (result.wake_at is not None and not self._search.is_consistent)
+        if now >= self._progress_at and (has_moved or result.items or is_working):
             self._progress_at = now + min(max(FIRST_PROGRESS_S, (now - self._started_at) / 3), 10.0)
             output.control_messages.append(Progress(self.attempt.number, self._cause))
         return bool(result.writes)
