@@ -391,7 +391,8 @@ class Leader:
         if slow:
             self.counters["deferral_count"] += 1
             scheduler.defer(slow, now, now - tally.opened_at)
-        self._abandon_attempt("stall" if is_stalled else "slice")
+        is_conflict = self._conflict_at is not None
+        self._abandon_attempt("conflict" if is_conflict else "stall" if is_stalled else "slice")
 
     def _open_attempt(self, now: float) -> None:
         ledger, scheduler, roster = self._ledger, self._scheduler, self._roster
