@@ -391,7 +391,7 @@ class Leader:
         if slow:
             self.counters["deferral_count"] += 1
             scheduler.defer(slow, now, now - tally.opened_at)
-        is_conflict = self._conflict_at is not None
+        is_conflict = self._timeouts.conflict_at is not None
         self._abandon_attempt("conflict" if is_conflict else "stall" if is_stalled else "slice")
 
     def _open_attempt(self, now: float) -> None:
