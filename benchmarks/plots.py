@@ -42,6 +42,7 @@ def draw_solve_times(axes: Axes, records: list[Report]) -> None:
         axes.bar_label(bars, fmt="%.1f", padding=6)
         axes.plot(durations_s, [label] * len(durations_s), "k.")
     axes.invert_yaxis()
+    axes.margins(x=0.12)
     axes.set(title="Cold solve: worst run (bar) and each run (dot)", xlabel="seconds")
 
 

@@ -1,0 +1,96 @@
+# From one machine to many
+
+Every run on separate machines, in order, with the failures. Raw figures are in `benchmarks/results/machines.jsonl`.
+
+## Set-up
+
+The machines are one-core AMD EPYC virtual machines with 4 GiB. The reference WAN (100 ms round trip, 20 ms jitter, 1% loss,
+1% reordering) was injected below TCP, between operator machines and between them and the coordinators. Coordinators and
+three etcd members each had a machine, with no delay among them; from 200 machines up those had two cores. The driver had a
+larger machine with no delay to anyone. These machines also hosted their share of agents, which therefore saw less delay.
+Traffic crossed tunnels that use the machines' own cores, and processors differ by up to a factor of two.
+
+Each machine fetched only its own bundle from `chanmesh cluster prepare` and ran `chanmesh cluster up`. The driver ran
+`python -m benchmarks.machines` or `chanmesh chaos record`. The workload is `medium`. Every solve, and the last epoch of
+every stream, was read from all agents and verified. Each row is one run.
+
+## Runs without faults
+
+Start-up times count from the start of the first agent process. "Connected" is when every process has a connection to each
+neighbour's process, and the time in brackets is how long that took after the last document was saved. The total includes
+the driver's own preparation of one long poll per agent.
+
+| Commit | Machines x agents | Agent processes | Connected s | First solve s | Total s | Second cold s | Nightly s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 974ab46 | 32 x 20 | 32 | 5.1 (0.5) | 1.3 | 7.2 | 1.2 | 0.9 |
+| 974ab46 | 32 x 20 | 640 | **never** | | | | |
+| 56c5666 | 200 x 20 | 4,000 | 37.5 (3.2) | 3.7 | 48.0 | 2.6 | 2.0 |
+| 56c5666 | 200 x 100 | 200 | 18.8 (3.9) | 6.3 | 28.8 | 5.1 | 2.2 |
+| b2a5e35 | 500 x 40 | 500 | 16.2 (6.4) | 6.4 | 27.4 | 5.0 | 2.2 |
+| b2a5e35 | 500 x 40 | 20,000 | 147.2 (30.9) | 9.3 | 196.1 | not run | 3.8 |
+
+With 20,000 processes, 40 interpreters start on one core, and all had a session after 116 s. One pass of the driver over
+20,000 processes takes tens of seconds, so that row's connection time is an upper bound, and about 40 s of its total is
+measurement. The largest hub held 3,202 connections.
+
+| Machines x agents, processes | Additions at 10/s: count, p50, p99 s | Burst s | Refutation s | Agent CPU s per machine, median and worst | Agent MiB per machine, median and worst | Busiest coordinator |
+| --- | --- | --- | --- | --- | --- | --- |
+| 32 x 20, 32 | 200, 0.58, 1.37 | 3.2 | 3.5 | 1.9, 2.2 | 69, 70 | 3.6 s, 63 MiB |
+| 200 x 20, 4,000 | 200, 0.54, 1.15 | 3.0 | 4.3 | 20.6, 32.7 | 1,252, 1,282 | 15.4 s, 90 MiB |
+| 200 x 100, 200 | not run | | | 4.7, 7.2 | 96, 117 | 13.6 s, 147 MiB |
+| 500 x 40, 500 | not run | | | 4.0, 9.0 | 77, 113 | 14.9 s, 163 MiB |
+| 500 x 40, 20,000 | 1,000, 0.71, 1.92 | 5.1 | 3.8 | 47.7, 87.4 | 2,336, 2,447 | 90.6 s, 201 MiB |
+
+CPU time includes start-up, and in the last row stops before the nightly run and the burst. Memory is the sum of the processes' resident sizes, which counts shared
+libraries once per process.
+
+## Runs with faults
+
+`chanmesh chaos record` at 10 changes and 200 reads a second. A power loss kills the processes without closing their
+connections and drops unsynced writes. The machines were restarted 4 s later.
+
+| Commit | Machines, agents | Faults | Acknowledged writes | Assignments read | Violations | Change latency p50, p99, worst s |
+| --- | --- | --- | --- | --- | --- | --- |
+| fd7390d | 32, 3,200 | Power loss of the hub, of all coordinators with etcd, and of all 25 operator machines; a two-way and a one-way partition | 1,584 | 67,104 | 0 | 1.2, 17.1, 20.3 |
+| 56c5666 | 200, 20,000 | Power loss of three hubs, of all coordinators with etcd, and of 20 machines; 43 machines partitioned for 20 s | 1,729 | 120,271 | 0 | 2.6, 23.4, 58.1 |
+| b2a5e35 | 500, 20,000 | Power loss of three hubs, of all coordinators with etcd, and of 50 machines; 100 machines partitioned for 20 to 30 s | 1,823 | 121,375 | 0 | 1.4, 24.7, 28.2 |
+
+The worst latencies include changes whose owners were down or partitioned. No agent or coordinator logged an error in these
+runs. Faults were not injected with a process per agent.
+
+## What failed
+
+**Two of 640 processes stopped completing TLS handshakes for good.** With a process per agent, neighbours dial each other
+at once, and the loser's dial is cancelled. uvloop then closes a connected socket without calling `connection_lost`. The
+handshake queue raised on that socket and was never scheduled again. The first guess was the network, because TCP connected
+and only some pairs failed; a dial with twenty other identities showed that it was the process. Co-hosted agents had hidden
+the race, with 31 connections per process. Fixed in f51e0df.
+
+**The first fault run refused to start**, because the recorder compared documents before the machines had saved them. It now
+waits until every agent has asked for an epoch.
+
+**1,000 machines could not be had.** The request failed after ten minutes with "no nodes could be started right now".
+Ten minutes later a request for 500 succeeded, so the largest runs have 40 agents per machine, not 20. Sizes between 500
+and 1,000 were not tried.
+
+## What one machine showed
+
+`benchmarks/results/suite.jsonl` has every final run with its commit and the cores that other jobs kept busy: 10 to 32 of
+32. Most 20,000-operator benchmarks ran once, not three times, and the central solvers ran at other moments than the cluster.
+
+- **On `tight`, a cold solve is not twice as fast as CaDiCaL**: 13.6 s against 16.2 s for the same seed. The solve costs 240
+  CPU seconds, which is 8 s on each of 30 processes. On `medium` it is 9.5 s against 72.7 s, but central min-conflicts needs
+  only 2.1 s.
+- **Retuning** over three streams of 60 changes was 39, 21 and 20 cells, against minima of 22, 20 and 9: 1.6 times in sum,
+  and 2.2 times in the worst stream.
+- **Over 10,000 epochs** the registry stayed at 4.0 MiB, and the busiest store stopped at 1.0 MiB once it held its 1,000
+  results. The quieter stores had not reached that bound, so their sum was still growing, and the processes' peak memory
+  rose from 304 to 321 MiB.
+- **One addition in 300 retuned 17,254 cells** and took 22 s at the baseline, and a burst took 55 s. At 2,000 operators one
+  change in 60 retuned 136 cells where 6 sufficed. The median hid both. After the search's fixes the same burst benchmark
+  took 5.5 s, and the same addition benchmark had a p99 of 1.07 s, though on the recalibrated generator.
+- **Two cores, 20,000 agents** (seven processes pinned to two cores that other jobs also used). At df46d04 the coordinator
+  timed hosts out 12 times in four minutes, each time dropping 2,857 sessions, and the run was stopped undecided. The likely
+  cause, not measured, is full garbage collections of 800 MiB heaps on a fifth of a core. A busy host now asks for a
+  heartbeat timeout that grows with its agents, up to the existing limit of 12 s more. At 209c874 there were 3 timeouts,
+  start-up took 186 s, the solve 310 s, and the result was verified: 813 CPU seconds and 5.9 GiB in all.
