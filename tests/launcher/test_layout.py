@@ -100,7 +100,7 @@ def test_percentiles_use_the_nearest_rank():
     assert summarize_distribution([]) == {"p50": None, "p99": None, "max": None}
 
 
-@pytest.mark.parametrize(("host", "is_insecure"), [("node0", True), ("127.0.0.2", False)])
+@pytest.mark.parametrize(("host", "is_insecure"), [("host.example", True), ("127.0.0.2", False)])
 def test_only_a_cluster_beyond_loopback_passes_insecure_api(tmp_path, host, is_insecure):
     prepare_bundles(generate_scenario("loose", 10, 1), [host], ClusterOptions(), 7400, tmp_path)
     with tarfile.open(tmp_path / f"{host}.tar.gz") as archive:
