@@ -98,3 +98,44 @@ Seven of 18 survive 500 seeds, so the quick subset in the tests cannot protect t
 `tests/core/test_safeguards.py` instead, and all of those run in about a second. The guard cannot fail while the search is right.
 Without the wait for an undecided vote, no race that was tried broke a promise, because the leader rejects the stale vote. Its
 test asserts the behaviour itself.
+
+## Final runs
+
+Seeds from 200,001 on had not been run before. The code was still changing, so the fault seeds ran in ten batches, each on the
+newest commit, from 68785ee to 22927fe.
+
+| Run | Result | Checked |
+| --- | --- | --- |
+| `--seeds 200001..300000 --faults` | One failure, bug 16, in the first batch. That seed passes after the fix. | 673,377 solved and 160,281 unsatisfiable epochs, 2.66 million logged nogoods, 4.27 million reads |
+| `--seeds 200001..210000` at e06fb32 | 12 failures. Bug 17 explains 11. In the other, an attempt that ended on conflicting votes was counted as stalled; it now has its own counter. | |
+| The same at 847c76c | No failure. 4,415 instances started unsatisfiable. | 81,155 epochs, 277,724 logged nogoods |
+
+The fault seeds predate the fix for bug 17. The counter change was first committed with a wrong attribute name, which crashed
+the leader from 0fa74e6 until 847c76c.
+
+Of the 100,000 fault seeds, this many reached each path:
+
+| Path | Seeds | Path | Seeds |
+| --- | --- | --- | --- |
+| Unsynced write lost | 54,532 | Clique nogood | 14,842 |
+| Bypass | 29,819 | Attempt resumed after a restart | 13,592 |
+| Attempt blocked | 27,061 | Link resynchronized | 10,205 |
+| Stale vote rejected | 23,236 | Nogood evicted | 4,915 |
+| Mail applied | 22,970 | New lineage | 4,047 |
+| Deposed leader fenced | 20,416 | Invalid vote rejected | 2,743 |
+| Rejoin | 20,007 | Provisional refutation retried | 1,525 |
+| Lost revision detected | 16,567 | Undetectable registry loss, so no P1 to P3 check of past epochs | 1,038 |
+| Breakout | 16,164 | Agent ahead of the registry | 7 |
+
+## 200,000 operators: not finished
+
+`chanmesh generate medium --operators N --seed 7`, then `chanmesh simulate --step-ms 5` at c5a62d7, on a busy machine.
+
+| Operators | Cold solve | Messages per agent | CPU per agent | Process |
+| --- | --- | --- | --- | --- |
+| 20,000 | 2.7 simulated seconds | 22.8 | 3.1 ms | 95 CPU seconds, 1.5 GiB |
+| 200,000 | Undecided at 16.7 s on the simulated clock, which includes about 4.5 s of start-up | | | Stopped after 32 CPU minutes, 15.5 GiB |
+
+A run at d9c9029, before breakout, was stopped undecided after 61 CPU minutes. Both had passed twenty times the cost of the
+smaller run, so CPU per agent is probably not within 1.5 times. The cause was not found. The generator's largest hub has 20,422
+neighbours at this size, against 3,179. With `--cpu-limit`, a stopped run would still have printed its counters.
