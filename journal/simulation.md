@@ -70,7 +70,9 @@ no stall without losses or faults, and no store behind without a replaced disk.
 - Evidence of a lost registry was credited to a leader that crashed before using it. It now counts per leader.
 - A nogood marked offline was checked against the offline operator's committed channels. That is wrong if the operator took part
   before it went offline, because the nogood's premises then name its tentative channels. Those nogoods are now skipped. They can
-  block a change but cannot decide an epoch. This is the one check that was narrowed.
+  block a change but cannot decide an epoch. A reader who did not write it reviewed this narrowing, and a second one (an
+  attempt that ends on conflicting votes is not counted as a silent stall), and kept both: every verdict is still compared with
+  a central solver's, and a deadlocked search still counts as a stall.
 - An unsatisfiable epoch was recorded as not covering a member whose removal was pending, although the registry still covered it.
 - Link keys were taken from the wire only, but an agent can seal a literal before its own nonce is sent.
 
