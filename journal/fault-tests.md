@@ -87,3 +87,67 @@ own heartbeat and dial timeouts, and the attempts that reach them stall meanwhil
 `_has_lost_both` was reviewed by a reader who did not write it, and kept. It excuses a lower revision number only for an
 operator whose own store and the registry were both lost between the two reads. Those are the only two copies of that
 number, so no system could keep it. The loss of either one alone is still a violation, and the excused cases are counted.
+
+## The repeat on the final code
+
+Run on one machine, shared with other load, by a reader who did not write the code. Every seed is new and ran once. Of 44
+runs, none has a violation or a traceback, and one exited with 4. Nothing was fixed. `src/` is the same from 97c8d70 to
+2aec70e. The two earlier commits lack up to four changes to breakout and to the leader's abandon counters.
+
+### Small runs
+
+`chanmesh chaos run --seed S --operators N --coordinators C --processes 4 --duration 45`, with all fault kinds. N is 50, 100,
+200, 300 or 120 for S mod 5 from 0 to 4. Even seeds use the reference WAN.
+
+| Commit | Seeds with one coordinator | Seeds with three |
+| --- | --- | --- |
+| 0dfc7b1 | 9100 to 9108 | 9200 to 9208 |
+| e06fb32 | 9109 to 9112 | 9209 to 9212 |
+| 97c8d70, 4254853 | 9113 to 9120 | 9213 to 9219 |
+
+These 41 runs had 568 faults: 150 `kill`, 138 `partition`, 112 `pause`, 53 `old-disk`, 53 `empty-disk`, 20 `stop`, 16
+`old-registry`, 15 `empty-registry` and 11 `kill-all`. They checked 22,395 acknowledged writes, 3,931 solved epochs and 606
+confirmed refutations. The slowest convergence took 13.7 s. `forgotten_revision_count` was 3 in all.
+
+Seed 9111 exited with 4, because the refutation of epoch 47 could not be checked. The other 99 operators reported it, and the
+contradiction's trigger, op86, lost its disk 7 s later. Its neighbouring epochs cover revisions 35 and 45. With the other 99
+documents, CaDiCaL finds its revisions 35 to 38 unsatisfiable and 39 to 45 satisfiable. Revision 39 was written at 31.5 s, while
+the only coordinator was paused (30.0 s to 34.4 s), and epoch 47 was first read 17 ms after the pause ended. The verdict is
+therefore very likely right, but the history does not prove it.
+
+### At 20,000 agents
+
+`chanmesh chaos run --operators 20000 --coordinators 3`, with the reference WAN. Both seeds were selected before the run, by
+their planned faults, to include a registry loss and `kill-all`.
+
+| Options | Commit | Faults | Writes | Epochs read | Change latency p50, max | Convergence |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--seed 9008 --duration 45 --fault-interval 15 --fault kill-all --fault old-registry --fault empty-registry` | 0dfc7b1 | `kill-all`, `empty-registry` | 555 | 45 solved, 2 refuted | 2.0 s, 19 s | 22 s |
+| `--seed 9019 --duration 35 --fault-interval 4` | 97c8d70 | `old-registry`, `kill-all`, 3 `kill`, `pause`, `stop`, `old-disk` | 439 | 22 solved | 11 s, 32 s | 12 s |
+
+Seed 9008's stream ends with the contradiction added, so no solved epoch was read at every agent and P9 had nothing to compare.
+Seed 9019 was also selected to end with it retracted, and two solved epochs were read at all 20,000 agents. Neither run has a
+partition.
+
+Each run had about 19,000 refused reads, and neither history was kept. One more run looked for the cause (4254853, `--seed 9300
+--operators 2000 --processes 4 --duration 25 --fault empty-registry --fault-interval 15`). All its 3,386 refusals were 404s for
+epochs of the lost lineage, at agents that had not reported that epoch or a later one of that lineage. An agent that is behind
+when the registry is lost cannot learn those verdicts, so it stops answering for the old lineage by number.
+
+### Coverage of the promises
+
+| Promise | Covered by |
+| --- | --- |
+| P1 to P4, P6, P9, old or empty disks | The history checker, and the simulator's checkers |
+| P5, P7 | `tests/simulator/test_privacy.py` |
+| P8 | The simulator's `availability` checker, and `benchmarks.outage` |
+| P10 | `tests/audit/`, `tests/chaos/test_refutation.py`, and the simulator's `audit` checker |
+| Malformed messages, TLS, revocation, backups, a full disk, the nightly schedule | `tests/net/`, `tests/agent/`, `tests/coordinator/` |
+
+The rows after the first were matched by test name and documentation, and were not run again here. Gaps:
+
+- No test was found for three statements of the docs: the last 1,000 idempotency keys are remembered, the history holds 1,000
+  results, and a cold solve is never preempted. A one-off simulator script confirmed all three at 0dfc7b1, the first two across
+  a restart.
+- The history checker never reports a refused read by number, so it does not check that past epochs stay available.
+- SIGKILL keeps the page cache, so these runs do not test power loss.
