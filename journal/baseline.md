@@ -38,3 +38,12 @@ and `chanmesh run SCENARIO --output RESULT --report REPORT` with the four WAN op
 
 The generator was recalibrated after this commit (cell counts now follow the degree). To compare a later commit with this
 one, generate the scenario with the later commit and pass the same file to both commits' `chanmesh run`.
+
+## Compared with later commits
+
+Alternating runs on an idle machine, on the recalibrated generator's files. There the baseline solved medium in 7.4 to 8.3 s, so
+the 27.7 s above came from the load and the older generator. Later commits gained clearly on tight (16.0 to 21.8 s before, 10.8 to
+12.5 s at 0dfc7b1) and not reliably on medium (6.2, 6.9 and 14.5 s at a2056b6) or on additions.
+
+Four hub-kill runs at 97c8d70 were started two at a time on one machine with a 200 s limit. The first two timed out at a load
+average of 200, and the others were stopped. The figures come from running the same seeds one at a time with the usual 400 s.

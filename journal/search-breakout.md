@@ -90,3 +90,14 @@ check each agent's consistency, not `chanmesh verify`. Seed 11 was used while tu
 
 On real processes these workloads are bound by CPU: very-tight kept over 20 cores busy for its first minute, and the search's own
 steps were 25 to 30% of that.
+
+## Above 20,000 operators: open
+
+Medium, generator seed 8, `chanmesh simulate --step-ms 10` at 97c8d70. At 20,000 operators it solved in 2.8 simulated seconds with
+23 messages an agent and no breakout. At 60,000 (largest hub 7,619) it was undecided after about 8 CPU minutes, and a profile showed
+that it had entered breakout. The guess: a hub's limit of 64 dead ends is absolute, while an easy network's dead ends grow with the
+hub's degree.
+
+Two runs tested that: one with a limit of one dead end for each 50 neighbours, one with breakout off. Both hit their limit of 330 CPU
+seconds early in the solve, at 29 and 30 messages an agent and with no breakout, so they show nothing either way. The change was not
+kept. The next try needs at least 20 CPU minutes a run.
