@@ -31,7 +31,8 @@ class Startup:
         # A replica verifies the keys of co-hosted members one by one, so a large cooperative needs longer.
         timeout_s = options.startup_timeout_s + SECONDS_PER_MEMBER * len(roster.sessions)
         ready_at = self._started_at + timeout_s
-        if roster.sessions:
+        # A new lineage does not know its members, and a host may wait seconds between connection attempts.
+        if roster.sessions and not self._is_recovering:
             ready_at = min(ready_at, self._connected_at + options.startup_quiet_s)
         if (roster.unseen or self._is_recovering) and now < ready_at:
             return ready_at
