@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from chanmesh import limits
+from chanmesh.checkers.problem import merge_patch
 from chanmesh.errors import InputError
 from chanmesh.model.editing import create_patch
 from chanmesh.model.parsing import apply_patch, decode_json, decode_toml, load_document, parse_document
@@ -65,19 +66,6 @@ FUZZ_KEYS = [
     "",
 ]
 FUZZ_FIELDS = ["type", "cells", "distance", "channels", "shared_with", "tuples", "count", "\ud800"]
-
-
-def merge_json(target, patch):
-    """RFC 7396 on builtins, as the oracle of `apply_patch`."""
-    if not isinstance(patch, dict):
-        return patch
-    merged = dict(target) if isinstance(target, dict) else {}
-    for key, value in patch.items():
-        if value is None:
-            merged.pop(key, None)
-        else:
-            merged[key] = merge_json(merged.get(key), value)
-    return merged
 
 
 def try_parse(parse, *arguments):
@@ -141,7 +129,7 @@ def test_json_and_toml_files_with_byte_order_mark_are_equal(tmp_path):
 def test_error_names_the_entry_and_value(patch, expected):
     document = parse_document(DOCUMENT)
     with pytest.raises(InputError) as in_document:
-        parse_document(merge_json(DOCUMENT, patch), "plan.json")
+        parse_document(merge_patch(DOCUMENT, patch), "plan.json")
     with pytest.raises(InputError) as in_patch:
         apply_patch(document, patch)
     assert str(in_document.value).startswith("plan.json: ")
@@ -225,7 +213,7 @@ def test_fuzzed_patches_agree_with_the_oracle():
             target[key] = copy.deepcopy(generator.choice(FUZZ_VALUES))
         patched, expected = (
             try_parse(apply_patch, document, patch),
-            try_parse(parse_document, merge_json(DOCUMENT, patch)),
+            try_parse(parse_document, merge_patch(DOCUMENT, patch)),
         )
         if patched is None and expected is not None:
             # A patch is stricter in two ways: it cannot rename the operator or delete an unknown field.

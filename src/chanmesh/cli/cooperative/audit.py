@@ -5,21 +5,13 @@ import asyncio
 import click
 import msgspec
 
-from chanmesh.cli.cooperative.connection import add_json_option, pass_client
+from chanmesh.cli.cooperative.connection import add_json_option, add_timeout_option, pass_client
 from chanmesh.coordinator.api_client import CooperativeClient
 from chanmesh.errors import ExitCode, UndecidedError
 
 
 @click.command("audit")
-@click.option(
-    "--timeout",
-    "timeout_s",
-    type=click.FloatRange(0, 1e6, min_open=True),
-    default=600.0,
-    show_default=True,
-    metavar="SECONDS",
-    help="The audit continues after a timeout.",
-)
+@add_timeout_option("The audit continues after a timeout.")
 @add_json_option
 @pass_client
 async def audit_command(client: CooperativeClient, timeout_s: float, is_json: bool) -> None:

@@ -24,6 +24,18 @@ add_directory_option = add_setting(
 add_json_option = click.option("--json", "is_json", is_flag=True, help="Print JSON for scripts.")
 
 
+def add_timeout_option(help_text: str) -> Callable[[Command], Command]:
+    return click.option(
+        "--timeout",
+        "timeout_s",
+        type=click.FloatRange(0, 1e6, min_open=True),
+        default=600.0,
+        show_default=True,
+        metavar="SECONDS",
+        help=help_text,
+    )
+
+
 def add_etcd_options(command: Command) -> Command:
     command = add_setting(
         "--etcd-tls-dir",
