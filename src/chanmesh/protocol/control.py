@@ -154,7 +154,7 @@ class OpenAttempt(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
-    """The registry's state as it concerns one agent, for the epochs after `from_epoch`."""
+    """The registry's state as it concerns one agent, for the epochs after its last `Sync.applied_epoch`."""
 
     lineage: int
     version: tuple[int, int]
@@ -162,7 +162,6 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     boot_id: int
     sequence: int
     incarnation: int
-    from_epoch: int
     epoch: int
     first_epoch: int
     """Verdicts before this epoch are not on record."""

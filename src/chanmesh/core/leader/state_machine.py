@@ -440,7 +440,6 @@ class Leader:
             sync.boot_id,
             sync.sequence,
             session.incarnation,
-            sync.applied_epoch,
             header.epoch,
             header.first_epoch,
             ledger.get_ranges_after(sync.applied_epoch),
