@@ -9,13 +9,13 @@ from pathlib import Path
 from benchmarks.central import SOLVERS, measure_solver
 from benchmarks.roofline import compute_roofline, simulate_network_floor_s
 from benchmarks.session import LocalSession, open_local_session, summarize_changes
-from chanmesh.launcher.layout import ClusterOptions, count_cores
-from chanmesh.launcher.report import Report, sum_counters
 from chanmesh.model.document import split_reference
 from chanmesh.net.conditions import NetworkConditions
-from chanmesh.workloads.central import flatten_documents
-from chanmesh.workloads.files import Change
-from chanmesh.workloads.generate import generate_scenario
+from chanmesh.testing.launcher.layout import ClusterOptions, count_cores
+from chanmesh.testing.launcher.report import Report, sum_counters
+from chanmesh.testing.workloads.central import flatten_documents
+from chanmesh.testing.workloads.files import Change
+from chanmesh.testing.workloads.generate import generate_scenario
 
 REFERENCE_WAN = NetworkConditions(rtt_ms=100, jitter_ms=20, loss_percent=1, reorder_percent=1)
 DOWNTIME_S = 2.0
@@ -189,7 +189,7 @@ async def measure_hub_kill(parameters: Parameters) -> Report:
 
 async def measure_retuning(parameters: Parameters) -> Report:
     """Changes one at a time: the cells retuned, beside CP-SAT's minimum from the same previous epoch."""
-    from chanmesh.workloads.central.cp_sat import compute_minimum_retuning
+    from chanmesh.testing.workloads.central.cp_sat import compute_minimum_retuning
 
     retuned_counts, minimum_counts, inexact_count = [], [], 0
     async with parameters.open_session() as (session, cluster, *_):

@@ -10,9 +10,9 @@ from chanmesh.checkers.central_sat import solve_with_cadical
 from chanmesh.checkers.problem import Problem
 from chanmesh.checkers.verify import check_relations
 from chanmesh.errors import ChanmeshError
-from chanmesh.workloads.central import flatten_documents
-from chanmesh.workloads.central.min_conflicts import count_greedy_failures, solve_with_min_conflicts
-from chanmesh.workloads.files import read_scenario
+from chanmesh.testing.workloads.central import flatten_documents
+from chanmesh.testing.workloads.central.min_conflicts import count_greedy_failures, solve_with_min_conflicts
+from chanmesh.testing.workloads.files import read_scenario
 
 SOLVERS = ("cadical", "cp-sat", "min-conflicts")
 
@@ -23,7 +23,7 @@ def measure_solver(problem: Problem, solver: str, timeout_s: float, worker_count
     if solver == "cadical":
         result = solve_with_cadical(problem, timeout_s)
     elif solver == "cp-sat":
-        from chanmesh.workloads.central.cp_sat import solve_with_cp_sat
+        from chanmesh.testing.workloads.central.cp_sat import solve_with_cp_sat
 
         result = solve_with_cp_sat(problem, timeout_s, worker_count)
         report["core_count"] = worker_count

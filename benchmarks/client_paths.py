@@ -20,12 +20,12 @@ from pathlib import Path
 import msgspec
 
 from chanmesh.client import AgentClient
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.local import LocalCluster
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.parsing import apply_patch, decode_json, parse_document
 from chanmesh.model.rules import Separation
 from chanmesh.model.tables import format_csv, merge_tables, parse_table
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.local import LocalCluster
 
 HUB = "hub"
 CHANNELS = tuple(range(30))

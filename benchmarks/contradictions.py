@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from benchmarks.search_measurement import SearchMeasurement, add_search_option
 from chanmesh.errors import ChanmeshError
-from chanmesh.workloads.contradictions import (
+from chanmesh.testing.workloads.contradictions import (
     CONTRADICTION_KINDS,
     add_contradiction,
     generate_contradiction_changes,
 )
-from chanmesh.workloads.generate import generate_workload
-from chanmesh.workloads.network import Workload
+from chanmesh.testing.workloads.generate import generate_workload
+from chanmesh.testing.workloads.network import Workload
 
 CPU_LIMIT_S = 900.0
 

@@ -30,13 +30,13 @@ from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.wire import DirectoryEntry
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError
-from chanmesh.launcher.etcd import LocalEtcdCluster, reserve_loopback_port
-from chanmesh.launcher.layout import count_cores
 from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
 from chanmesh.net.descriptors import raise_open_file_limit
 from chanmesh.protocol.control import LeaderMessage
-from chanmesh.simulator.store import SimulatedStore
+from chanmesh.testing.launcher.etcd import LocalEtcdCluster, reserve_loopback_port
+from chanmesh.testing.launcher.layout import count_cores
+from chanmesh.testing.simulator.store import SimulatedStore
 
 WATCH_COUNT = 15
 """The reference network's mean number of neighbours."""

@@ -15,10 +15,10 @@ import uvloop
 
 from benchmarks.session import CHANGE_RATE, open_local_session
 from chanmesh.coordinator.registry.etcd_gateway import EtcdGateway
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.local import LocalCluster
 from chanmesh.net.conditions import NetworkConditions
-from chanmesh.workloads.files import Change
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.workloads.files import Change
 
 FAULTS = (
     "none",

@@ -12,9 +12,9 @@ import uvloop
 
 from benchmarks.cases import REFERENCE_WAN
 from benchmarks.session import Session, open_local_session
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.report import Report
-from chanmesh.workloads.files import Change
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.report import Report
+from chanmesh.testing.workloads.files import Change
 
 SEED = 1
 SHARE_INTERVAL_S = 0.5

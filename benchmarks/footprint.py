@@ -15,11 +15,11 @@ import click
 import uvloop
 
 from chanmesh.errors import ChanmeshError
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.local import LocalCluster
-from chanmesh.launcher.report import Report
 from chanmesh.model.document import Document, split_reference
-from chanmesh.workloads.generate import generate_scenario
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.launcher.report import Report
+from chanmesh.testing.workloads.generate import generate_scenario
 
 NEIGHBOUR_COUNT = 4
 SETTLING_S = 10.0

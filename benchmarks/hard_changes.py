@@ -12,10 +12,10 @@ from msgspec.structs import replace
 from benchmarks.search_measurement import TIMEOUT_S, SearchMeasurement
 from chanmesh.core.leader.status import LeaderStatus
 from chanmesh.errors import ChanmeshError
-from chanmesh.simulator.scenario import ScenarioRun, summarize_latencies
-from chanmesh.workloads.changes import generate_changes
-from chanmesh.workloads.contradictions import CONTRADICTION_KINDS, generate_contradiction_changes
-from chanmesh.workloads.generate import generate_workload
+from chanmesh.testing.simulator.scenario import ScenarioRun, summarize_latencies
+from chanmesh.testing.workloads.changes import generate_changes
+from chanmesh.testing.workloads.contradictions import CONTRADICTION_KINDS, generate_contradiction_changes
+from chanmesh.testing.workloads.generate import generate_workload
 
 CPU_LIMIT_S = 900.0
 WARM_UP_S = 10.0

@@ -22,11 +22,11 @@ from OpenSSL import SSL
 from benchmarks.hub_neighbours import CHANNEL_COUNT, HUB, PLAN_FILE, RESULT_FILE, Plan, Stage, StageResult
 from chanmesh.checkers.verify import verify_results
 from chanmesh.errors import ChanmeshError
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.local import LocalCluster
-from chanmesh.launcher.report import Report, summarize_distribution
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Separation
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.launcher.report import Report, summarize_distribution
 
 HUB_CELL_COUNT = 50
 API_PROBE_INTERVAL_S = 0.025

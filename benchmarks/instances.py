@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 from chanmesh.model.document import Document
-from chanmesh.workloads.importers import import_scenario
+from chanmesh.testing.workloads.importers import import_scenario
 
 DATA_DIRECTORY = Path(__file__).resolve().parents[2] / "shared" / "data"
 

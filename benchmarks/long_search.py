@@ -9,11 +9,11 @@ from pathlib import Path
 import click
 
 from benchmarks.instances import INSTANCES
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.local import LocalCluster
-from chanmesh.launcher.report import summarize_distribution
 from chanmesh.model.document import Document
-from chanmesh.simulator.network import REFERENCE_WAN
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.launcher.report import summarize_distribution
+from chanmesh.testing.simulator.network import REFERENCE_WAN
 
 SAMPLED_OPERATOR_COUNT = 3
 REQUEST_INTERVAL_S = 0.1

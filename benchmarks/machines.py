@@ -15,11 +15,11 @@ import click
 import uvloop
 
 from benchmarks.session import Session
-from chanmesh.launcher.driver import ClusterDriver
-from chanmesh.launcher.manifests import ACCESS_FILE, Access, read_manifest
-from chanmesh.launcher.report import Report, summarize_distribution
 from chanmesh.net.descriptors import raise_open_file_limit
-from chanmesh.workloads.generate import generate_workload
+from chanmesh.testing.launcher.driver import ClusterDriver
+from chanmesh.testing.launcher.manifests import ACCESS_FILE, Access, read_manifest
+from chanmesh.testing.launcher.report import Report, summarize_distribution
+from chanmesh.testing.workloads.generate import generate_workload
 
 PHASES = ("start", "cold", "nightly", "additions", "burst", "refutation", "usage")
 

@@ -13,9 +13,9 @@ import uvloop
 
 from benchmarks.cases import _remove_constraints
 from benchmarks.session import open_local_session
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.report import summarize_distribution
 from chanmesh.net.conditions import NetworkConditions
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.report import summarize_distribution
 
 TAIL_S = 5.0
 

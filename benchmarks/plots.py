@@ -9,7 +9,7 @@ from pathlib import Path
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from chanmesh.launcher.report import Report
+from chanmesh.testing.launcher.report import Report
 
 STREAM_LABELS = {
     "changes": "no fault",

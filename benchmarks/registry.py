@@ -18,7 +18,7 @@ import uvloop
 from chanmesh.coordinator.registry.etcd import EtcdRegistry
 from chanmesh.coordinator.registry.interface import Lease, Registry
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
-from chanmesh.launcher.etcd import LocalEtcdCluster
+from chanmesh.testing.launcher.etcd import LocalEtcdCluster
 
 ROW_COUNT = 20_000
 SIZE_SAMPLE_COUNT = 5

@@ -9,7 +9,7 @@ from random import Random
 
 from chanmesh.model.document import Document
 from chanmesh.net.conditions import NetworkConditions
-from chanmesh.workloads.network import list_neighbours
+from chanmesh.testing.workloads.network import list_neighbours
 
 
 def measure_fsync_s() -> float:

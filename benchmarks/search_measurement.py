@@ -19,10 +19,10 @@ from chanmesh.model.document import Document
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.search.nogood_rows import decode_nogood_row
 from chanmesh.search.options import SearchOptions
-from chanmesh.simulator.agent_driver import AgentDriver
-from chanmesh.simulator.cluster import Timing
-from chanmesh.simulator.observer import Observer
-from chanmesh.simulator.scenario import ScenarioOptions, ScenarioRun
+from chanmesh.testing.simulator.agent_driver import AgentDriver
+from chanmesh.testing.simulator.cluster import Timing
+from chanmesh.testing.simulator.observer import Observer
+from chanmesh.testing.simulator.scenario import ScenarioOptions, ScenarioRun
 
 TIMEOUT_S = 600.0
 AUDIT_CPU_LIMIT_S = 60.0

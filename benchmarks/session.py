@@ -16,18 +16,18 @@ import msgspec
 
 from chanmesh.checkers.verify import verify_results
 from chanmesh.errors import ChanmeshError
-from chanmesh.launcher.driver import ChangeOutcome, ClusterDriver
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.local import LocalCluster
-from chanmesh.launcher.report import Report, sum_counters, summarize_distribution
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.result import Result
-from chanmesh.workloads.central import solve_centrally
-from chanmesh.workloads.changes import ChangeStream
-from chanmesh.workloads.contradictions import generate_contradiction_changes
-from chanmesh.workloads.files import Change
-from chanmesh.workloads.generate import generate_workload
-from chanmesh.workloads.network import Workload
+from chanmesh.testing.launcher.driver import ChangeOutcome, ClusterDriver
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.launcher.report import Report, sum_counters, summarize_distribution
+from chanmesh.testing.workloads.central import solve_centrally
+from chanmesh.testing.workloads.changes import ChangeStream
+from chanmesh.testing.workloads.contradictions import generate_contradiction_changes
+from chanmesh.testing.workloads.files import Change
+from chanmesh.testing.workloads.generate import generate_workload
+from chanmesh.testing.workloads.network import Workload
 
 CHANGE_RATE = 10.0
 OFFLINE_FRACTION = 0.01

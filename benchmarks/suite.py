@@ -19,8 +19,8 @@ import uvloop
 from benchmarks import cases
 from benchmarks.cases import Parameters
 from chanmesh.errors import ChanmeshError
-from chanmesh.launcher.layout import count_cores
-from chanmesh.launcher.report import Report
+from chanmesh.testing.launcher.layout import count_cores
+from chanmesh.testing.launcher.report import Report
 
 REFERENCE_OPERATOR_COUNT = 20_000
 MIN_OPERATOR_COUNT = 20

@@ -20,10 +20,10 @@ import psutil
 import uvloop
 
 from benchmarks.cases import REFERENCE_WAN
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.local import LocalCluster
-from chanmesh.launcher.report import get_verdict, sum_counters
-from chanmesh.workloads.files import read_scenario
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.launcher.report import get_verdict, sum_counters
+from chanmesh.testing.workloads.files import read_scenario
 
 SAMPLE_INTERVAL_S = 0.05
 SATURATED_FRACTION = 0.75

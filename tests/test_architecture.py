@@ -16,6 +16,7 @@ ALLOWED_IMPORTS = {
     "collector": set(),
     "model": {"errors", "limits"},
     "checkers": {"errors"},
+    "testing.history": {"errors", "checkers"},
     "search": FOUNDATION,
     "protocol": FOUNDATION | {"search.messages"},
     "core.io": {"protocol"},
@@ -24,15 +25,24 @@ ALLOWED_IMPORTS = {
     "core.leader": {"errors", "protocol.control", "protocol.peer", "core.io", "core.options"},
     "net": FOUNDATION | {"protocol"},
     "client": FOUNDATION,
-    "workloads": FOUNDATION | {"checkers"},
+    "testing.workloads": FOUNDATION | {"checkers"},
     "coordinator": CORE | {"core.leader", "net"},
     "agent": CORE | {"core.agent", "net", "coordinator.client", "coordinator.wire"},
-    "simulator": CORE | {"core", "search", "checkers", "workloads", "net.conditions"},
-    "launcher": FOUNDATION
-    | {"agent.directory", "checkers", "client", "coordinator", "core.leader.status", "net", "workloads"},
+    "testing.simulator": CORE | {"core", "search", "checkers", "testing.workloads", "net.conditions"},
+    "testing.launcher": FOUNDATION
+    | {
+        "agent.directory",
+        "checkers",
+        "client",
+        "coordinator",
+        "core.leader.status",
+        "net",
+        "testing.history",
+        "testing.workloads",
+    },
 }
 """For each package or module, what it may import besides itself. `cli` may import anything."""
-UNRESTRICTED = {"cli", "__main__", "__init__", "core.__init__"}
+UNRESTRICTED = {"cli", "__main__", "__init__", "core.__init__", "testing.__init__"}
 SANS_IO_PACKAGES = ("search", "protocol", "core")
 IO_MODULES = {
     "aiohttp",

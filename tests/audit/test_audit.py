@@ -11,9 +11,9 @@ from chanmesh.errors import ConflictError, EpochUnavailableError
 from chanmesh.model.document import split_reference
 from chanmesh.model.parsing import apply_patch, parse_document
 from chanmesh.search.derivation import Derivation
-from chanmesh.simulator.scenario import ScenarioOptions, ScenarioRun
-from chanmesh.workloads.contradictions import CONTRADICTION_KINDS, add_contradiction
-from chanmesh.workloads.generate import generate_workload
+from chanmesh.testing.simulator.scenario import ScenarioOptions, ScenarioRun
+from chanmesh.testing.workloads.contradictions import CONTRADICTION_KINDS, add_contradiction
+from chanmesh.testing.workloads.generate import generate_workload
 
 
 def start_run(documents, seed=1):

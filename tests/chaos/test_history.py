@@ -6,8 +6,10 @@ import msgspec
 import pytest
 from click.testing import CliRunner
 
-from chanmesh.checkers.history.check import check_history
-from chanmesh.checkers.history.format import (
+from chanmesh.checkers.problem import merge_patch
+from chanmesh.cli.main import main
+from chanmesh.testing.history.check import check_history
+from chanmesh.testing.history.format import (
     AssignmentRead,
     DocumentRead,
     Fault,
@@ -16,8 +18,6 @@ from chanmesh.checkers.history.format import (
     QuietNightly,
     Write,
 )
-from chanmesh.checkers.problem import merge_patch
-from chanmesh.cli.main import main
 
 DIFFERENT = {"type": "separation", "distance": 1}
 DOCUMENT_A = {

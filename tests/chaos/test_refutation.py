@@ -6,12 +6,12 @@ import msgspec
 import uvloop
 
 from chanmesh.checkers.verify import verify_results
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.local import LocalCluster
 from chanmesh.net.conditions import NetworkConditions
-from chanmesh.workloads.contradictions import generate_contradiction_changes
-from chanmesh.workloads.files import Change
-from chanmesh.workloads.generate import generate_workload
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.workloads.contradictions import generate_contradiction_changes
+from chanmesh.testing.workloads.files import Change
+from chanmesh.testing.workloads.generate import generate_workload
 
 KILL_INTERVAL_S = 0.3
 

@@ -2,8 +2,8 @@
 
 from chanmesh.model.parsing import apply_patch, parse_document
 from chanmesh.protocol.control import Presence, Progress, Vote
-from chanmesh.simulator.scenario import ScenarioOptions, ScenarioRun
-from chanmesh.workloads.generate import generate_scenario
+from chanmesh.testing.simulator.scenario import ScenarioOptions, ScenarioRun
+from chanmesh.testing.workloads.generate import generate_scenario
 
 
 def solve_scenario(documents):

@@ -7,7 +7,7 @@ import socket
 
 import pytest
 
-from chanmesh.launcher.chaos.relays import Partition, RelayProcess, Route
+from chanmesh.testing.launcher.chaos.relays import Partition, RelayProcess, Route
 
 HOST = "127.0.0.1"
 HOLD_S = 0.15

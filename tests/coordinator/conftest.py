@@ -1,7 +1,7 @@
 import pytest
 import uvloop
 
-from chanmesh.launcher.etcd import LocalEtcdCluster
+from chanmesh.testing.launcher.etcd import LocalEtcdCluster
 
 
 def run_etcd(directory):

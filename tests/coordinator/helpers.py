@@ -15,11 +15,11 @@ from chanmesh.coordinator.replica import ReplicaOptions
 from chanmesh.coordinator.service import serve_coordinator
 from chanmesh.core.options import LeaderOptions
 from chanmesh.errors import UndecidedError
-from chanmesh.launcher.etcd import reserve_loopback_port
 from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
 from chanmesh.net.connection import connect
 from chanmesh.protocol.control import Sync
+from chanmesh.testing.launcher.etcd import reserve_loopback_port
 
 LEADER_OPTIONS = LeaderOptions(startup_quiet_s=0.2)
 

@@ -6,13 +6,13 @@ from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, LeaderOptions
 from chanmesh.protocol.control import Presence
 from chanmesh.search.interface import SearchOutput
-from chanmesh.simulator.checkers import check_history
-from chanmesh.simulator.clients import Clients
-from chanmesh.simulator.cluster import Cluster, Timing
-from chanmesh.simulator.network import COORDINATOR
-from chanmesh.simulator.recorder import Recorder, decode_message
-from chanmesh.simulator.scheduler import Scheduler
-from chanmesh.simulator.store import SimulatedStore
+from chanmesh.testing.simulator.checkers import check_history
+from chanmesh.testing.simulator.clients import Clients
+from chanmesh.testing.simulator.cluster import Cluster, Timing
+from chanmesh.testing.simulator.network import COORDINATOR
+from chanmesh.testing.simulator.recorder import Recorder, decode_message
+from chanmesh.testing.simulator.scheduler import Scheduler
+from chanmesh.testing.simulator.store import SimulatedStore
 
 LEADER = COORDINATOR
 DELAY_S = 0.01

@@ -2,7 +2,7 @@ from chanmesh.core.agent.channel import PACE_BURST_FRAMES, Channel
 from chanmesh.core.agent.pacing import LoadMeter
 from chanmesh.core.options import AgentOptions
 from chanmesh.protocol.peer import AttemptId, Frame
-from chanmesh.simulator.recorder import decode_message
+from chanmesh.testing.simulator.recorder import decode_message
 from tests.core.cooperative import Cooperative, create_document
 
 

@@ -8,7 +8,7 @@ from chanmesh.core.leader.scheduler import Scheduler
 from chanmesh.core.options import LeaderOptions
 from chanmesh.protocol.control import Audited, Presence, Refuted, Request, Revision, Vote
 from chanmesh.protocol.peer import TraceReply
-from chanmesh.simulator.store import SimulatedStore
+from chanmesh.testing.simulator.store import SimulatedStore
 from tests.core.cooperative import LEADER, Cooperative, ScriptedSearch, create_document, create_pair
 
 

@@ -10,7 +10,7 @@ from chanmesh.core.options import AgentOptions
 from chanmesh.protocol.control import Sync, Vote
 from chanmesh.protocol.peer import Frame
 from chanmesh.search.messages import Backtrack
-from chanmesh.simulator.recorder import decode_message
+from chanmesh.testing.simulator.recorder import decode_message
 from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair
 
 

@@ -7,7 +7,7 @@ import pytest
 from chanmesh.core.agent import Agent
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.parsing import parse_document
-from chanmesh.simulator.store import SimulatedStore
+from chanmesh.testing.simulator.store import SimulatedStore
 from tests.core.cooperative import Cooperative, create_document
 
 

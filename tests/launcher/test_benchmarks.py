@@ -4,7 +4,7 @@ import sys
 
 from benchmarks.roofline import simulate_network_floor_s
 from chanmesh.net.conditions import NetworkConditions
-from chanmesh.workloads.generate import generate_scenario
+from chanmesh.testing.workloads.generate import generate_scenario
 from tests.launcher.commands import REPOSITORY
 
 

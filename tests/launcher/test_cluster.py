@@ -12,10 +12,10 @@ import uvloop
 
 from benchmarks.session import Session
 from chanmesh.errors import InputError
-from chanmesh.launcher import keys, polling
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.local import LocalCluster
-from chanmesh.workloads.generate import generate_workload
+from chanmesh.testing.launcher import keys, polling
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.workloads.generate import generate_workload
 from tests.launcher.commands import REPOSITORY, VALLEY, list_processes, run_chanmesh
 
 SCRIPTS_ENVIRONMENT = {"PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"}
@@ -56,7 +56,7 @@ def test_addition_refutation_and_retraction(tmp_path, monkeypatch):
 
         nightly = await cluster.driver.solve("nightly")
         assert all(result.assignment == results[result.operator].assignment for result in nightly.results)
-        monkeypatch.setattr("chanmesh.workloads.contradictions.PHASE_GAP_S", 0.1)
+        monkeypatch.setattr("chanmesh.testing.workloads.contradictions.PHASE_GAP_S", 0.1)
         await session.measure_refutation("odd-cycle", span=5)
 
     run_on_cluster(tmp_path, ClusterOptions(process_count=2), check_cluster)

@@ -5,17 +5,17 @@ import tarfile
 import pytest
 
 from chanmesh.errors import InputError
-from chanmesh.launcher.layout import (
+from chanmesh.testing.launcher.layout import (
     ClusterOptions,
     choose_process_count,
     estimate_loads,
     partition_operators,
     plan_processes,
 )
-from chanmesh.launcher.machine import Machine
-from chanmesh.launcher.provisioning import prepare_bundles, read_hosts
-from chanmesh.launcher.report import summarize_distribution
-from chanmesh.workloads.generate import generate_scenario
+from chanmesh.testing.launcher.machine import Machine
+from chanmesh.testing.launcher.provisioning import prepare_bundles, read_hosts
+from chanmesh.testing.launcher.report import summarize_distribution
+from chanmesh.testing.workloads.generate import generate_scenario
 
 
 @pytest.mark.parametrize(

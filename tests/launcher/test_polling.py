@@ -5,8 +5,8 @@ import aiohttp
 import uvloop
 from aiohttp.abc import AbstractResolver
 
-from chanmesh.launcher.polling import create_session
 from chanmesh.net.descriptors import raise_open_file_limit
+from chanmesh.testing.launcher.polling import create_session
 
 HOST_COUNT = 1100
 """More than aiohttp's DNS cache holds."""

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from benchmarks.instances import DATA_DIRECTORY, INSTANCES
-from chanmesh.workloads.files import write_scenario
+from chanmesh.testing.workloads.files import write_scenario
 from tests.launcher.commands import (
     CHANMESH,
     VALLEY,

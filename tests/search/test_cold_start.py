@@ -1,7 +1,7 @@
 """The random delay before an agent's first values in a cold attempt."""
 
 from chanmesh.search.options import SearchOptions
-from chanmesh.workloads.generate import generate_scenario
+from chanmesh.testing.workloads.generate import generate_scenario
 from tests.search.network import SearchNetwork
 from tests.search.scenarios import assert_solution, build_documents
 

@@ -8,7 +8,7 @@ import pytest
 from chanmesh.search.messages import Proposals
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.phases import Stage
-from chanmesh.workloads.generate import generate_scenario
+from chanmesh.testing.workloads.generate import generate_scenario
 from tests.search.network import SearchNetwork
 from tests.search.scenarios import assert_solution, build_documents, build_planted_colouring
 

@@ -17,8 +17,8 @@ from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import Peer
 from chanmesh.search.store import Literal
 from chanmesh.search.subscriptions import Subscriber
-from chanmesh.workloads.contradictions import CONTRADICTION_KINDS, add_contradiction
-from chanmesh.workloads.generate import generate_workload
+from chanmesh.testing.workloads.contradictions import CONTRADICTION_KINDS, add_contradiction
+from chanmesh.testing.workloads.generate import generate_workload
 from tests.search.network import ATTEMPT_TAG, SearchNetwork
 
 DIFFERENT = {"type": "separation", "distance": 1}

@@ -7,7 +7,7 @@ from chanmesh.model.rules import Offset, Separation
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.pairs import find_pair
 from chanmesh.search.problem import LocalProblem
-from chanmesh.workloads.generate import generate_scenario
+from chanmesh.testing.workloads.generate import generate_scenario
 from tests.search.network import SearchNetwork
 from tests.search.scenarios import assert_solution
 

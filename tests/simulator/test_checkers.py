@@ -15,7 +15,7 @@ from chanmesh.core.agent.step_review import StepReview
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.tally import Tally
 from chanmesh.protocol.control import Refuted
-from chanmesh.simulator.seeds import run_seed
+from chanmesh.testing.simulator.seeds import run_seed
 
 
 def ignore_digests(monkeypatch):

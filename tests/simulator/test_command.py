@@ -6,8 +6,8 @@ import pytest
 from click.testing import CliRunner
 
 from chanmesh.cli.main import main
-from chanmesh.workloads.files import Change, read_results, write_changes, write_scenario
-from chanmesh.workloads.generate import generate_scenario
+from chanmesh.testing.workloads.files import Change, read_results, write_changes, write_scenario
+from chanmesh.testing.workloads.generate import generate_scenario
 
 DOCUMENTS = generate_scenario("tight", 60, 1)
 OPERATOR = DOCUMENTS[0].operator

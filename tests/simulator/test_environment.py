@@ -3,9 +3,9 @@
 from random import Random
 
 from chanmesh.net.conditions import NetworkConditions
-from chanmesh.simulator.network import LossyNetwork, TcpNetwork
-from chanmesh.simulator.scheduler import Scheduler
-from chanmesh.simulator.store import SimulatedStore
+from chanmesh.testing.simulator.network import LossyNetwork, TcpNetwork
+from chanmesh.testing.simulator.scheduler import Scheduler
+from chanmesh.testing.simulator.store import SimulatedStore
 
 
 def test_scheduler_runs_events_by_time_then_by_order_and_stops_at_the_deadline():

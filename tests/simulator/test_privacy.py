@@ -12,16 +12,16 @@ import uvloop
 from chanmesh.checkers.problem import is_satisfied
 from chanmesh.core.agent import Agent
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.local import LocalCluster
 from chanmesh.model.parsing import parse_document
 from chanmesh.protocol.peer import Frame
 from chanmesh.search.messages import Backtrack
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.sealing import LiteralCipher
-from chanmesh.simulator.instances import InstanceGenerator
-from chanmesh.simulator.recorder import decode_message
-from chanmesh.workloads.files import Change
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.simulator.instances import InstanceGenerator
+from chanmesh.testing.simulator.recorder import decode_message
+from chanmesh.testing.workloads.files import Change
 from tests.core.cooperative import LEADER, Cooperative
 
 SEEDS = range(1, 31)

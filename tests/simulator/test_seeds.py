@@ -8,7 +8,7 @@ import pytest
 
 from chanmesh.core.options import AgentOptions
 from chanmesh.search.options import SearchOptions
-from chanmesh.simulator.seeds import run_seeds
+from chanmesh.testing.simulator.seeds import run_seeds
 
 
 def test_verdicts_and_nogoods_agree_with_a_central_solver():

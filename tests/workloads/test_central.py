@@ -9,8 +9,8 @@ from chanmesh.checkers.central_sat import solve_with_cadical
 from chanmesh.checkers.problem import is_satisfied
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Allowed, Forbidden, Intermodulation, MaxDistinct, Offset, Separation
-from chanmesh.workloads.central import flatten_documents
-from chanmesh.workloads.central.min_conflicts import solve_with_min_conflicts
+from chanmesh.testing.workloads.central import flatten_documents
+from chanmesh.testing.workloads.central.min_conflicts import solve_with_min_conflicts
 
 NAMES = "abcde"
 
@@ -55,7 +55,7 @@ def cases():
 @pytest.fixture
 def cp_sat():
     pytest.importorskip("ortools")
-    from chanmesh.workloads.central import cp_sat
+    from chanmesh.testing.workloads.central import cp_sat
 
     return cp_sat
 

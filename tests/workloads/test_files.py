@@ -5,9 +5,9 @@ import pytest
 
 from chanmesh.errors import InputError
 from chanmesh.model.result import Result
-from chanmesh.workloads import files
-from chanmesh.workloads.changes import generate_changes
-from chanmesh.workloads.generate import generate_workload
+from chanmesh.testing.workloads import files
+from chanmesh.testing.workloads.changes import generate_changes
+from chanmesh.testing.workloads.generate import generate_workload
 
 DOCUMENT = '{"operator": "a", "cells": {"x": {"channels": [1, 2]}}}'
 CHANGE = '{"at_s": 2, "operator": "a", "patch": {}}'

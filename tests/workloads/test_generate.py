@@ -13,16 +13,16 @@ from chanmesh.checkers.central_sat import solve_with_cadical
 from chanmesh.checkers.verify import check_relations
 from chanmesh.cli.main import main
 from chanmesh.model.parsing import apply_patch, parse_document
-from chanmesh.workloads.central import flatten_documents, solve_centrally
-from chanmesh.workloads.central.min_conflicts import count_greedy_failures
-from chanmesh.workloads.changes import CHANGE_KINDS, generate_changes
-from chanmesh.workloads.contradictions import (
+from chanmesh.testing.workloads.central import flatten_documents, solve_centrally
+from chanmesh.testing.workloads.central.min_conflicts import count_greedy_failures
+from chanmesh.testing.workloads.changes import CHANGE_KINDS, generate_changes
+from chanmesh.testing.workloads.contradictions import (
     CONTRADICTION_KINDS,
     add_contradiction,
     generate_contradiction_changes,
 )
-from chanmesh.workloads.generate import SCENARIO_KINDS, generate_workload
-from chanmesh.workloads.network import list_neighbours
+from chanmesh.testing.workloads.generate import SCENARIO_KINDS, generate_workload
+from chanmesh.testing.workloads.network import list_neighbours
 
 
 def iterate_states(workload, changes):

@@ -6,9 +6,9 @@ from chanmesh.checkers.central_sat import solve_with_cadical
 from chanmesh.cli.main import main
 from chanmesh.errors import InputError
 from chanmesh.model.rules import Forbidden, Offset, Separation
-from chanmesh.workloads.central import flatten_documents
-from chanmesh.workloads.files import read_scenario
-from chanmesh.workloads.importers import import_scenario, read_instance
+from chanmesh.testing.workloads.central import flatten_documents
+from chanmesh.testing.workloads.files import read_scenario
+from chanmesh.testing.workloads.importers import import_scenario, read_instance
 
 PUBLIC_NAMES = """celar-scen04 celar-graph05 rlfap-2-f24 rlfap-2-f25 rlfap-7-w1-f5 dimacs-homer-k13
 dimacs-queen5_5-k5 dimacs-queen5_5-k4 geom-GEOM30a-k27 geom-GEOM30a-k26 cost259-Tiny cost259-Swisscom

@@ -11,25 +11,25 @@ from typing import Any
 import click
 import msgspec
 
-from chanmesh.checkers.history.check import check_history
-from chanmesh.checkers.history.format import read_history
 from chanmesh.cli.parameters import DEFAULT_TIMEOUT_S, DIRECTORY, EXISTING_FILE, FILE, NumberRange
 from chanmesh.cli.run import add_cluster_options, check_output_paths, run_with_timeout
 from chanmesh.errors import ExitCode, InputError
-from chanmesh.launcher.chaos.clients import ChangeTiming
-from chanmesh.launcher.chaos.faults import FAULT_WEIGHTS
-from chanmesh.launcher.chaos.run import FaultOptions, LoadOptions, record_history, run_chaos
-from chanmesh.launcher.chaos.workload import MIN_OPERATOR_COUNT, generate_chaos_changes
-from chanmesh.launcher.driver import ClusterDriver
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.manifests import Access, read_manifest
-from chanmesh.launcher.progress import ProgressCallback
-from chanmesh.launcher.provisioning import create_empty_directory
-from chanmesh.launcher.report import summarize_distribution
 from chanmesh.model.document import Document
-from chanmesh.workloads.files import Change
-from chanmesh.workloads.generate import SCENARIO_KINDS, generate_workload
-from chanmesh.workloads.network import Workload
+from chanmesh.testing.history.check import check_history
+from chanmesh.testing.history.format import read_history
+from chanmesh.testing.launcher.chaos.clients import ChangeTiming
+from chanmesh.testing.launcher.chaos.faults import FAULT_WEIGHTS
+from chanmesh.testing.launcher.chaos.run import FaultOptions, LoadOptions, record_history, run_chaos
+from chanmesh.testing.launcher.chaos.workload import MIN_OPERATOR_COUNT, generate_chaos_changes
+from chanmesh.testing.launcher.driver import ClusterDriver
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.manifests import Access, read_manifest
+from chanmesh.testing.launcher.progress import ProgressCallback
+from chanmesh.testing.launcher.provisioning import create_empty_directory
+from chanmesh.testing.launcher.report import summarize_distribution
+from chanmesh.testing.workloads.files import Change
+from chanmesh.testing.workloads.generate import SCENARIO_KINDS, generate_workload
+from chanmesh.testing.workloads.network import Workload
 
 MAX_PRINTED_VIOLATION_COUNT = 20
 _POSITIVE = NumberRange(0, 1e6, min_open=True)

@@ -22,16 +22,16 @@ from chanmesh.cli.run import (
     run_with_timeout,
 )
 from chanmesh.errors import ExitCode, InputError
-from chanmesh.launcher.driver import ClusterDriver, SolveOutcome
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.local import LocalCluster
-from chanmesh.launcher.machine import Machine
-from chanmesh.launcher.manifests import ACCESS_FILE, BUNDLE_FILE, Access, read_manifest
-from chanmesh.launcher.progress import ProgressCallback, display_progress
-from chanmesh.launcher.provisioning import prepare_bundles, read_hosts
-from chanmesh.launcher.report import Report, get_verdict, run_workload
 from chanmesh.model.result import Result
-from chanmesh.workloads.files import read_changes, read_scenario
+from chanmesh.testing.launcher.driver import ClusterDriver, SolveOutcome
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.launcher.machine import Machine
+from chanmesh.testing.launcher.manifests import ACCESS_FILE, BUNDLE_FILE, Access, read_manifest
+from chanmesh.testing.launcher.progress import ProgressCallback, display_progress
+from chanmesh.testing.launcher.provisioning import prepare_bundles, read_hosts
+from chanmesh.testing.launcher.report import Report, get_verdict, run_workload
+from chanmesh.testing.workloads.files import read_changes, read_scenario
 
 STATUS_TIMEOUT_S = 5.0
 

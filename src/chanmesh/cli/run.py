@@ -26,15 +26,15 @@ from chanmesh.cli.parameters import (
 )
 from chanmesh.cli.settings import SEARCH_PRESETS, add_conditions_options
 from chanmesh.errors import InputError, UndecidedError
-from chanmesh.launcher.layout import ClusterOptions
-from chanmesh.launcher.local import LocalCluster
-from chanmesh.launcher.processes import measure_usage
-from chanmesh.launcher.progress import ProgressCallback, display_progress
-from chanmesh.launcher.report import Report, get_verdict, run_workload
 from chanmesh.model.result import Result
 from chanmesh.net.conditions import NetworkConditions
 from chanmesh.net.descriptors import raise_open_file_limit
-from chanmesh.workloads.files import Change, read_changes, read_scenario, write_results
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.launcher.processes import measure_usage
+from chanmesh.testing.launcher.progress import ProgressCallback, display_progress
+from chanmesh.testing.launcher.report import Report, get_verdict, run_workload
+from chanmesh.testing.workloads.files import Change, read_changes, read_scenario, write_results
 
 T = TypeVar("T")
 

@@ -16,8 +16,8 @@ from chanmesh.cli.parameters import FILE, NumberRange
 from chanmesh.errors import ExitCode
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
-from chanmesh.workloads import changes, contradictions, files, generate, importers
-from chanmesh.workloads.network import MAX_CELL_COUNT, list_neighbours
+from chanmesh.testing.workloads import changes, contradictions, files, generate, importers
+from chanmesh.testing.workloads.network import MAX_CELL_COUNT, list_neighbours
 
 MAX_PRINTED_VIOLATION_COUNT = 20
 PROGRESS_DOCUMENT_INTERVAL = 500

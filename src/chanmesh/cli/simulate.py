@@ -18,10 +18,10 @@ from chanmesh.errors import ChanmeshError, ExitCode, InputError, UndecidedError
 from chanmesh.model.diagnostics import suggest_name
 from chanmesh.net.conditions import NetworkConditions
 from chanmesh.search.options import SearchOptions
-from chanmesh.simulator.cluster import Timing
-from chanmesh.simulator.network import REFERENCE_WAN
-from chanmesh.simulator.scenario import ScenarioOptions, ScenarioRun, simulate_scenario
-from chanmesh.workloads.files import read_changes, read_scenario, write_results
+from chanmesh.testing.simulator.cluster import Timing
+from chanmesh.testing.simulator.network import REFERENCE_WAN
+from chanmesh.testing.simulator.scenario import ScenarioOptions, ScenarioRun, simulate_scenario
+from chanmesh.testing.workloads.files import read_changes, read_scenario, write_results
 
 _OUTPUT_FILE = click.Path(dir_okay=False, writable=True, path_type=Path)
 _POSITIVE = NumberRange(0, 1e9, min_open=True)
@@ -146,7 +146,7 @@ def _run_scenario(path: Path, agent_options: AgentOptions, flags: dict[str, Any]
 
 
 def _run_seeds(seeds: range, agent_options: AgentOptions, flags: dict[str, Any]) -> None:
-    from chanmesh.simulator.seeds import run_seeds
+    from chanmesh.testing.simulator.seeds import run_seeds
 
     process_count = 1 if flags["trace"] else flags["processes"] or os.cpu_count() or 1
     trace = click.echo if flags["trace"] else None

@@ -1,0 +1,252 @@
+"""The clients of a fault test: a change stream, concurrent reads, and the final reads after the repair.
+
+They need only the agents' HTTP APIs, so the faults can come from anywhere.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+from random import Random
+from typing import TypeVar
+
+import msgspec
+
+from chanmesh.checkers.problem import JsonObject, merge_patch
+from chanmesh.errors import ChanmeshError
+from chanmesh.model.document import Document
+from chanmesh.model.result import Result
+from chanmesh.testing.launcher.chaos.recorder import RETRY_INTERVAL_S, Recorder
+from chanmesh.testing.launcher.polling import join_tasks
+from chanmesh.testing.workloads.files import Change
+from chanmesh.testing.workloads.network import list_neighbours
+
+T = TypeVar("T")
+
+MAX_CONCURRENT_READ_COUNT = 500
+NEIGHBOUR_READ_COUNT = 8
+"""How many neighbours are asked for the epoch that covered a change, so that its links can be checked."""
+FINAL_READ_BUDGET = 20_000
+"""Reads by number after the repair: this many for whole solved epochs, and as many for refuted ones."""
+
+
+class ChangeTiming(msgspec.Struct):
+    operator: str
+    due_at: float
+    covered_at: float | None = None
+
+
+@dataclass(slots=True)
+class _Writer:
+    document: JsonObject
+    """The operator's own copy, with every change that was due."""
+    revision: int = 1
+    backlog: deque[tuple[JsonObject, ChangeTiming]] = field(default_factory=deque)
+    needs_replacement: bool = False
+    is_suspended: bool = False
+    """While its disk is replaced, so that no second task starts."""
+    task: asyncio.Task[None] | None = None
+
+
+class ClientLoad:
+    def __init__(self, recorder: Recorder, documents: Sequence[Document], seed: int) -> None:
+        self.timings: list[ChangeTiming] = []
+        self.verdicts: dict[int, bool] = {}
+        """Each observed epoch, and whether it is unsatisfiable."""
+        self._recorder = recorder
+        self._random = Random(seed)
+        self._documents = {document.operator: document for document in documents}
+        self._operators = list(self._documents)
+        self._writers: dict[str, _Writer] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._failure: BaseException | None = None
+
+    async def run_changes(self, changes: Sequence[Change], read_rate: float, duration_s: float = 0.0) -> None:
+        """Submit `changes` at their times, with `read_rate` reads a second, for at least `duration_s`."""
+        started_at = self._recorder.get_time()
+        reader = self._start_task(self._generate_reads(read_rate))
+        try:
+            for change in changes:
+                await asyncio.sleep(started_at + change.at_s - self._recorder.get_time())
+                self._submit_change(change, started_at + change.at_s)
+            await asyncio.sleep(started_at + duration_s - self._recorder.get_time())
+        finally:
+            reader.cancel()
+
+    async def handle_disk_loss(self, operators: Sequence[str]) -> None:
+        """Call while `operators` are stopped. Each then restores its document from its own copy."""
+        writers = [self._get_writer(operator) for operator in operators]
+        tasks = [writer.task for writer in writers if writer.task is not None]
+        for writer in writers:
+            writer.needs_replacement = writer.is_suspended = True
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        self._recorder.record_fault("disk_loss", lost_disks=operators)
+        for operator, writer in zip(operators, writers, strict=True):
+            writer.is_suspended = False
+            writer.task = self._start_task(self._write_backlog(operator, writer))
+
+    async def finish(
+        self,
+        timeout_s: float,
+        request_nightly: Callable[[], Awaitable[object]] | None = None,
+        wait_for_solves: Callable[[], Awaitable[object]] | None = None,
+    ) -> None:
+        """Call once every fault is repaired. A missed `timeout_s` is for the checker to report."""
+        self._recorder.record_healing(timeout_s)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await join_tasks([writer.task for writer in self._writers.values() if writer.task])
+                await _map_concurrently(self._wait_for_coverage, self._operators)
+            if wait_for_solves is not None:
+                await wait_for_solves()
+            await _map_concurrently(self._recorder.read_document, self._writers)
+            await self._read_past_epochs()
+            if request_nightly is not None:
+                async with asyncio.timeout(timeout_s):
+                    await self._run_quiet_nightly(request_nightly)
+        await self.close()
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        if self._failure is not None:
+            raise self._failure
+
+    def _start_task(self, awaitable: Awaitable[object]) -> asyncio.Task[None]:
+        task: asyncio.Task[None] = asyncio.ensure_future(awaitable)  # type: ignore[arg-type]
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+        return task
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled():
+            self._failure = self._failure or task.exception()
+
+    def _get_writer(self, operator: str) -> _Writer:
+        if operator not in self._writers:
+            self._writers[operator] = _Writer(msgspec.to_builtins(self._documents[operator]))
+        return self._writers[operator]
+
+    def _submit_change(self, change: Change, due_at: float) -> None:
+        writer, timing = self._get_writer(change.operator), ChangeTiming(change.operator, due_at)
+        writer.document = merge_patch(writer.document, change.patch)
+        writer.backlog.append((change.patch, timing))
+        self.timings.append(timing)
+        if not writer.is_suspended and (writer.task is None or writer.task.done()):
+            writer.task = self._start_task(self._write_backlog(change.operator, writer))
+
+    async def _write_backlog(self, operator: str, writer: _Writer) -> None:
+        while writer.needs_replacement or writer.backlog:
+            if writer.needs_replacement:
+                await self._wait_for_session(operator)
+                change_count = len(writer.backlog)
+                write = await self._recorder.write_document(operator, "PUT", writer.document)
+            else:
+                change_count = 1
+                write = await self._recorder.write_document(operator, "PATCH", writer.backlog[0][0])
+            if write.revision is None:
+                writer.needs_replacement = True  # The checker reports the refusal.
+                await asyncio.sleep(RETRY_INTERVAL_S)
+                continue
+            writer.revision, writer.needs_replacement = write.revision, False
+            timings = [writer.backlog.popleft()[1] for _ in range(change_count)]
+            self._start_task(self._follow_change(operator, write.revision, timings))
+
+    async def _wait_for_session(self, operator: str) -> None:
+        """An agent accepts a replacement for lost revisions only after the leader has named them."""
+        while True:
+            with contextlib.suppress(ChanmeshError):
+                if (await self._recorder.clients[operator].get_status()).state != "connecting":
+                    return
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _read_assignment(self, operator: str, **query: int) -> Result | None:
+        result = await self._recorder.read_assignment(operator, **query)
+        if result is not None and result.status != "pending":
+            self.verdicts[result.epoch] = result.status == "unsatisfiable"
+        return result
+
+    async def _wait_for_result(self, operator: str, get_revision: Callable[[], int], **query: int) -> Result:
+        while True:
+            revision = get_revision()
+            result = await self._read_assignment(operator, revision=revision, **query)
+            is_decided = result is not None and result.status != "pending"
+            if result and is_decided and result.revision >= revision and result.epoch > query.get("after", 0):
+                return result
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _wait_for_coverage(self, operator: str) -> Result:
+        return await self._wait_for_result(
+            operator, lambda: self._writers[operator].revision if operator in self._writers else 1
+        )
+
+    async def _follow_change(self, operator: str, revision: int, timings: list[ChangeTiming]) -> None:
+        writer = self._writers[operator]
+        result = await self._wait_for_result(operator, lambda: min(revision, writer.revision))
+        for timing in timings:
+            timing.covered_at = self._recorder.get_time()
+        # The newest constraints are the likeliest to be violated, and they come last.
+        references = [entry["cells"][1] for entry in writer.document.get("constraints", {}).values()]
+        neighbours = [reference.split("/")[0] for reference in references[-NEIGHBOUR_READ_COUNT // 2 :]]
+        neighbours += self._sample_neighbours(operator, NEIGHBOUR_READ_COUNT // 2)
+        for neighbour in dict.fromkeys(neighbours):
+            if neighbour in self._documents:
+                self._start_task(self._read_assignment(neighbour, epoch=result.epoch))
+
+    def _sample_neighbours(self, operator: str, count: int) -> list[str]:
+        neighbours = list(list_neighbours(self._documents[operator]))
+        return self._random.sample(neighbours, min(count, len(neighbours)))
+
+    async def _generate_reads(self, rate: float) -> None:
+        """Open loop, so that a paused agent does not slow the reads of the others."""
+        random, due_at = self._random, self._recorder.get_time()
+        while rate > 0:
+            due_at += random.expovariate(rate)
+            await asyncio.sleep(due_at - self._recorder.get_time())
+            is_writer = bool(self._writers) and random.random() < 0.5
+            operator = random.choice(list(self._writers) if is_writer else self._operators)
+            draw = random.random()
+            if draw < 0.1:
+                self._start_task(self._recorder.read_document(operator))
+            elif draw < 0.2 and self.verdicts:
+                self._start_task(self._read_assignment(operator, after=max(self.verdicts)))
+            elif draw < 0.4 and self.verdicts:
+                self._start_task(self._read_assignment(operator, epoch=random.choice(list(self.verdicts))))
+            else:
+                self._start_task(self._read_assignment(operator))
+
+    async def _read_epoch(self, epoch: int, operators: Iterable[str]) -> None:
+        await _map_concurrently(lambda operator: self._read_assignment(operator, epoch=epoch), operators)
+
+    async def _read_past_epochs(self) -> None:
+        """Read sampled solved epochs at every agent, and refuted ones at every agent that made a change."""
+        for is_refuted, operators in ((False, self._operators), (True, list(self._writers))):
+            epochs = sorted(epoch for epoch, verdict in self.verdicts.items() if verdict == is_refuted)
+            count = min(len(epochs), math.ceil(FINAL_READ_BUDGET / max(len(operators), 1)))
+            for epoch in self._random.sample(epochs, count):
+                await self._read_epoch(epoch, operators)
+
+    async def _run_quiet_nightly(self, request_nightly: Callable[[], Awaitable[object]]) -> None:
+        epoch = (await self._wait_for_coverage(self._operators[0])).epoch
+        await self._read_epoch(epoch, self._operators)
+        self._recorder.record_quiet_nightly(epoch)
+        await request_nightly()
+        result = await self._wait_for_result(self._operators[0], lambda: 1, after=epoch)
+        await self._read_epoch(result.epoch, self._operators)
+
+
+async def _map_concurrently(function: Callable[[T], Awaitable[object]], items: Iterable[T]) -> None:
+    remaining = deque(items)
+
+    async def run_worker() -> None:
+        while remaining:
+            await function(remaining.popleft())
+
+    worker_count = min(len(remaining), MAX_CONCURRENT_READ_COUNT)
+    await join_tasks([asyncio.create_task(run_worker()) for _ in range(worker_count)])

@@ -1,0 +1,94 @@
+"""A local cluster whose processes can be partitioned, and whose disks can be replaced."""
+
+import shutil
+from collections.abc import Sequence
+from functools import cached_property
+from pathlib import Path
+from typing import Self
+
+from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.testing.launcher.chaos.relays import RelayProcess, Route
+from chanmesh.testing.launcher.local import LocalCluster
+
+
+class ChaosCluster(LocalCluster):
+    """A relay listens on each advertised port. Only the HTTP APIs, which the clients use, are direct."""
+
+    @cached_property
+    def relays(self) -> RelayProcess:
+        return RelayProcess()
+
+    @cached_property
+    def routes(self) -> list[Route]:
+        return [
+            Route(name, process.host, port, self._reserve_port(process.host))
+            for name, process in self.processes.items()
+            for port in ((process.port, process.api_port) if process.role == "etcd" else (process.port,))
+        ]
+
+    async def __aenter__(self) -> Self:
+        await self.relays.start(self.routes)
+        return await super().__aenter__()
+
+    async def __aexit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        try:
+            await super().__aexit__(exception_type, *details)
+        finally:
+            await self.relays.stop()
+
+    def build_command(self, name: str) -> list[str]:
+        ports = {
+            str(route.advertised_port): route.listen_port for route in self.routes if route.process == name
+        }
+        command = []
+        for argument in super().build_command(name):
+            if argument.startswith("--listen"):
+                prefix, _, port = argument.rpartition(":")
+                argument = f"{prefix}:{ports[port]}"
+            command.append(argument)
+        return command
+
+    def list_registry_processes(self) -> list[str]:
+        return self.list_names("etcd") or self.list_names("coordinator")
+
+    def list_registry_paths(self) -> list[Path]:
+        if members := self.list_names("etcd"):
+            return [self.directory / name / "data" for name in members]
+        directory = CooperativeDirectory(self.directory / self.list_names("coordinator")[0])
+        return _list_sqlite_paths(directory.registry_path)
+
+    def list_store_paths(self, operator: str) -> list[Path]:
+        return _list_sqlite_paths(OperatorDirectory(self.get_operator_directory(operator)).store_path)
+
+    def list_exceptions(self) -> list[str]:
+        """Return the logs that hold a traceback. No fault excuses one."""
+        paths = (self.table.get_log_path(name) for name in self.processes)
+        return [str(path) for path in paths if path.exists() and b"Traceback" in path.read_bytes()]
+
+
+def _list_sqlite_paths(path: Path) -> list[Path]:
+    return [path, Path(f"{path}-wal"), Path(f"{path}-shm")]
+
+
+def _get_snapshot_path(path: Path) -> Path:
+    return path.with_name(f"{path.name}.snapshot")
+
+
+def take_snapshot(paths: Sequence[Path]) -> None:
+    for path in paths:
+        if path.is_dir():
+            # etcd preallocates its next log file, and creates it again at start-up.
+            shutil.copytree(path, _get_snapshot_path(path), ignore=shutil.ignore_patterns("*.tmp"))
+        elif path.exists():
+            shutil.copy(path, _get_snapshot_path(path))
+
+
+def restore_snapshot(paths: Sequence[Path]) -> None:
+    """Without a snapshot, this leaves an empty disk."""
+    for path in paths:
+        if path.is_dir():
+            shutil.rmtree(path)
+        path.unlink(missing_ok=True)
+        if _get_snapshot_path(path).exists():
+            _get_snapshot_path(path).rename(path)

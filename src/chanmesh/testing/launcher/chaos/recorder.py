@@ -1,0 +1,129 @@
+"""Sends client requests and appends each one, with its reply and times, to a history file."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Iterable, Mapping
+from itertools import count
+from pathlib import Path
+from typing import Any, Literal, Self, TypeVar
+
+import msgspec
+
+from chanmesh.checkers.problem import JsonObject
+from chanmesh.client import AgentClient, AuthenticationError, RateLimitError
+from chanmesh.errors import ChanmeshError, ConflictError, EpochUnavailableError, InputError
+from chanmesh.model.document import Document
+from chanmesh.model.result import Result
+from chanmesh.testing.history.format import (
+    AssignmentRead,
+    DocumentRead,
+    Event,
+    Fault,
+    Healed,
+    Initial,
+    Outcome,
+    QuietNightly,
+    Write,
+)
+
+T = TypeVar("T")
+
+REQUEST_TIMEOUT_S = 15.0
+RETRY_INTERVAL_S = 0.25
+_REFUSALS = (InputError, ConflictError, EpochUnavailableError, AuthenticationError, RateLimitError)
+
+
+class Recorder:
+    """A context manager. Each of `documents` must be its operator's saved revision, and that must be 1."""
+
+    def __init__(self, clients: Mapping[str, AgentClient], documents: Iterable[Document], path: Path) -> None:
+        self.clients = clients
+        self._file = path.open("wb")
+        self._started_at = time.monotonic()
+        self._serials = count(1)
+        for document in documents:
+            self._append_event(Initial(msgspec.to_builtins(document)))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._file.close()
+
+    def get_time(self) -> float:
+        return time.monotonic() - self._started_at
+
+    def record_fault(self, action: str, targets: Iterable[str] = (), lost_disks: Iterable[str] = ()) -> None:
+        self._append_event(Fault(self.get_time(), action, tuple(targets), tuple(lost_disks)))
+
+    def record_registry_loss(self) -> None:
+        self._append_event(Fault(self.get_time(), "registry_loss", is_registry_lost=True))
+
+    def record_healing(self, timeout_s: float) -> None:
+        self._append_event(Healed(self.get_time(), timeout_s))
+
+    def record_quiet_nightly(self, epoch: int) -> None:
+        self._append_event(QuietNightly(self.get_time(), epoch))
+
+    async def write_document(self, operator: str, method: Literal["PUT", "PATCH"], body: JsonObject) -> Write:
+        """Repeat the write under one idempotency key until it is acknowledged or refused."""
+        client, key = self.clients[operator], f"history-{self._started_at}-{next(self._serials)}"
+        send = client.replace_document if method == "PUT" else client.patch_document
+        while True:
+            write = Write(**self._start_request(operator), method=method, key=key, body=body)
+            try:
+                write.revision = await self._await_reply(write, send(body, idempotency_key=key))
+            finally:
+                self._append_event(write)
+            if write.outcome != "unknown":
+                return write
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def read_document(self, operator: str) -> DocumentRead:
+        read = DocumentRead(**self._start_request(operator))
+        if reply := await self._await_reply(read, self.clients[operator].get_document()):
+            read.revision, read.document = reply[0], msgspec.to_builtins(reply[1])
+        self._append_event(read)
+        return read
+
+    async def read_assignment(
+        self,
+        operator: str,
+        epoch: int | None = None,
+        after: int | None = None,
+        revision: int | None = None,
+        poll_timeout_s: float = 5.0,
+    ) -> Result | None:
+        """Send one read, and return None if it failed."""
+        timeout_s = None if after is None and revision is None else poll_timeout_s
+        read = AssignmentRead(**self._start_request(operator), epoch=epoch)
+        request = self.clients[operator].get_assignment(
+            epoch=epoch, after=after, revision=revision, timeout_s=timeout_s
+        )
+        result = await self._await_reply(read, request)
+        read.result = msgspec.to_builtins(result)
+        self._append_event(read)
+        return result
+
+    def _start_request(self, operator: str) -> dict[str, Any]:
+        now = self.get_time()
+        return {"operator": operator, "invoked_at": now, "completed_at": now, "outcome": "unknown"}
+
+    async def _await_reply(
+        self, event: Write | DocumentRead | AssignmentRead, reply: Awaitable[T]
+    ) -> T | None:
+        outcome: Outcome = "unknown"
+        try:
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                value = await reply
+            outcome = "ok"
+            return value
+        except (ChanmeshError, TimeoutError) as error:
+            outcome = "refused" if isinstance(error, _REFUSALS) else "unknown"
+            event.error = f"{type(error).__name__}: {error}"
+            return None
+        finally:
+            event.outcome, event.completed_at = outcome, self.get_time()
+
+    def _append_event(self, event: Event) -> None:
+        self._file.write(msgspec.json.encode(event) + b"\n")

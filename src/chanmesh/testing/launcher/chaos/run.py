@@ -1,0 +1,157 @@
+"""A fault test: clients record a history while faults strike a local cluster."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from chanmesh.coordinator.admin import SolveReceipt
+from chanmesh.errors import ChanmeshError
+from chanmesh.model.document import Document
+from chanmesh.testing.launcher.chaos.clients import ChangeTiming, ClientLoad
+from chanmesh.testing.launcher.chaos.cluster import ChaosCluster
+from chanmesh.testing.launcher.chaos.faults import FAULT_WEIGHTS, FaultInjector, plan_faults
+from chanmesh.testing.launcher.chaos.recorder import Recorder
+from chanmesh.testing.launcher.driver import RETRY_INTERVAL_S, ClusterDriver, retry_request
+from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.polling import join_tasks
+from chanmesh.testing.launcher.progress import ProgressCallback, ignore_progress
+from chanmesh.testing.workloads.files import Change
+from chanmesh.testing.workloads.network import Workload
+
+STATUS_FILE = "statuses.jsonl"
+STATUS_TIMEOUT_S = 15.0
+HUB_COUNT = 2
+"""The largest hubs get a process each, so that a fault can strike one alone."""
+
+
+@dataclass(frozen=True, slots=True)
+class LoadOptions:
+    seed: int = 0
+    duration_s: float = 60.0
+    read_rate: float = 200.0
+    recovery_timeout_s: float = 120.0
+    cold_solve_interval_s: float | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class FaultOptions:
+    kinds: tuple[str, ...] = tuple(FAULT_WEIGHTS)
+    interval_s: float = 3.0
+    """The mean time between the starts of two faults."""
+    max_duration_s: float = 10.0
+
+
+async def record_history(
+    driver: ClusterDriver,
+    documents: Sequence[Document],
+    changes: Sequence[Change],
+    options: LoadOptions,
+    history_path: Path,
+    inject_faults: Callable[[Recorder, ClientLoad], Awaitable[None]] | None = None,
+    on_progress: ProgressCallback = ignore_progress,
+) -> list[ChangeTiming]:
+    """Run the clients on a solved cluster. Faults must be repaired when `inject_faults` and the load end."""
+    clients = {operator: driver.get_agent_client(operator) for operator in driver.urls}
+
+    async def request_nightly() -> SolveReceipt:
+        return await retry_request(lambda: driver.get_cooperative_client().request_solve("nightly"))
+
+    async def request_cold_solves() -> None:
+        if options.cold_solve_interval_s is None:
+            return
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(options.duration_s):
+                while True:
+                    await retry_request(lambda: driver.get_cooperative_client().request_solve("cold"))
+                    await asyncio.sleep(options.cold_solve_interval_s)
+
+    async def wait_for_cold_solve() -> None:
+        """A pending one would retune cells during the final nightly run. It answers this request instead."""
+        if options.cold_solve_interval_s is None:
+            return
+        receipt = await request_nightly()
+        while not any(
+            receipt.is_answered_by(summary, "nightly")
+            for summary in (await driver.get_leader_status()).history
+        ):
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def report_time() -> None:
+        total_s = int(options.duration_s)
+        for elapsed_s in range(total_s):
+            on_progress("Recording: seconds", elapsed_s, total_s)
+            await asyncio.sleep(1)
+        on_progress("Recording: seconds", total_s, total_s)
+
+    with Recorder(clients, documents, history_path) as recorder:
+        load = ClientLoad(recorder, documents, options.seed)
+        operations = [
+            load.run_changes(changes, options.read_rate, options.duration_s),
+            request_cold_solves(),
+            report_time(),
+        ]
+        try:
+            faults = [asyncio.ensure_future(inject_faults(recorder, load))] if inject_faults else []
+            await join_tasks([*map(asyncio.create_task, operations), *faults])
+            on_progress("Reading after the repair", 0, 1)
+            await load.finish(options.recovery_timeout_s, request_nightly, wait_for_cold_solve)
+            on_progress("Reading after the repair", 1, 1)
+        finally:
+            await load.close()
+    return load.timings
+
+
+async def run_chaos(
+    workload: Workload,
+    changes: Sequence[Change],
+    directory: Path,
+    history_path: Path,
+    cluster_options: ClusterOptions,
+    load_options: LoadOptions,
+    fault_options: FaultOptions,
+    on_progress: ProgressCallback = ignore_progress,
+) -> tuple[list[ChangeTiming], list[str]]:
+    """Return the timing of each change, and the logs in which a process reported an exception."""
+    hubs = [document.operator for document in workload.rank_operators()[:HUB_COUNT]]
+    faults = plan_faults(
+        fault_options.kinds,
+        load_options.seed,
+        load_options.duration_s,
+        fault_options.interval_s,
+        fault_options.max_duration_s,
+        has_etcd=cluster_options.coordinator_count > 1,
+    )
+
+    async def inject_faults(recorder: Recorder, load: ClientLoad) -> None:
+        await FaultInjector(cluster, recorder, load, hubs).run_faults(faults, load_options.duration_s)
+
+    documents, groups = workload.documents, [[hub] for hub in hubs]
+    async with ChaosCluster(
+        documents, directory, cluster_options, on_progress, dedicated_groups=groups
+    ) as cluster:
+        await cluster.supervise(cluster.driver.solve("cold", hubs))
+        timings = await cluster.supervise(
+            record_history(
+                cluster.driver, documents, changes, load_options, history_path, inject_faults, on_progress
+            )
+        )
+        await _write_statuses(cluster.driver, directory / STATUS_FILE)
+        return timings, cluster.list_exceptions()
+
+
+async def _write_statuses(driver: ClusterDriver, path: Path) -> None:
+    """Keep the status of the leader and of each agent that is not idle, which explains a missed timeout."""
+
+    async def write_agent_status(operator: str) -> None:
+        status = await driver.get_agent_client(operator).get_status()
+        if status.state != "idle":
+            file.write(msgspec.json.encode(status) + b"\n")
+
+    with path.open("wb") as file, contextlib.suppress(ChanmeshError, TimeoutError):
+        async with asyncio.timeout(STATUS_TIMEOUT_S):
+            file.write(msgspec.json.encode(await driver.get_leader_status()) + b"\n")
+            await driver.map_concurrently(write_agent_status, list(driver.urls))

@@ -1,0 +1,341 @@
+"""Drives a running cluster, on one machine or many, through its public HTTP APIs alone."""
+
+import asyncio
+import contextlib
+import re
+import secrets
+import time
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from functools import cached_property
+from typing import Literal, Self, TypeVar
+
+import aiohttp
+from msgspec import Struct
+
+from chanmesh.client import AgentClient, AgentUnreachableError, RateLimitError
+from chanmesh.coordinator.api_client import CooperativeClient, CoordinatorUnreachableError
+from chanmesh.core.leader.status import LeaderStatus
+from chanmesh.errors import ChanmeshError, RevisionMismatchError, UndecidedError
+from chanmesh.model.document import Document
+from chanmesh.model.result import Result
+from chanmesh.net.descriptors import get_open_file_limit
+from chanmesh.testing.launcher.layout import ProcessSpec
+from chanmesh.testing.launcher.manifests import Access
+from chanmesh.testing.launcher.polling import Answer, Poll, create_session, join_tasks, poll_agents
+from chanmesh.testing.launcher.progress import ProgressCallback, ignore_progress
+from chanmesh.testing.workloads.files import Change
+
+T = TypeVar("T")
+Item = TypeVar("Item")
+
+RETRY_INTERVAL_S = 0.2
+STATUS_INTERVAL_S = 0.5
+PROBE_TIMEOUT_S = 10.0
+MAX_CONCURRENT_REQUESTS = 1000
+BARRIER_PROCESS_COUNT = 100
+_UNLABELLED_SAMPLE = re.compile(r"^(\w+) (\S+)$", re.MULTILINE)
+"""prometheus_client's parser takes milliseconds per response, which is too slow for 20,000 processes."""
+_TRANSIENT_ERRORS = (
+    AgentUnreachableError,
+    CoordinatorUnreachableError,
+    RateLimitError,
+    UndecidedError,
+    aiohttp.ClientError,
+    TimeoutError,
+)
+
+
+class SolveOutcome(Struct, frozen=True):
+    results: list[Result]
+    """Each polled agent's answer for the solve's epoch."""
+    latencies_s: list[float]
+    """From the solve request until each of those answers."""
+    started_at: float
+    """`time.monotonic()` at the solve request."""
+
+    @property
+    def duration_s(self) -> float:
+        return max(self.latencies_s)
+
+
+class ChangeOutcome(Struct, frozen=True):
+    change: Change
+    revision: int
+    result: Result
+    """The owner's first answer that covers `revision`."""
+    latency_s: float
+    """From the scheduled time until `result`."""
+
+
+async def retry_request(send_request: Callable[[], Awaitable[T]]) -> T:
+    """Repeat an idempotent request until it is answered. The caller sets the timeout."""
+    while True:
+        with contextlib.suppress(*_TRANSIENT_ERRORS):
+            return await send_request()
+        await asyncio.sleep(RETRY_INTERVAL_S)
+
+
+class ClusterDriver:
+    """Methods wait through crashes and partitions without limit: wrap them in `asyncio.timeout`."""
+
+    def __init__(self, access: Access, on_progress: ProgressCallback = ignore_progress) -> None:
+        self.access = access
+        self.agent_processes = [process for process in access.processes if process.role == "agent"]
+        self.coordinators = [process for process in access.processes if process.role == "coordinator"]
+        self.urls = {
+            operator: f"http://{process.api_address}"
+            for process in self.agent_processes
+            for operator in process.operators
+        }
+        self._on_progress = on_progress
+        self._coordinator_index = 0
+        self._cooperative_clients: dict[int, CooperativeClient] = {}
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    @cached_property
+    def session(self) -> aiohttp.ClientSession:
+        """Keeps connections open unless one for each process could exhaust the open-file limit."""
+        return create_session(is_keeping_alive=len(self.agent_processes) < get_open_file_limit() // 2)
+
+    async def close(self) -> None:
+        while self._cooperative_clients:
+            await self._cooperative_clients.popitem()[1].close()
+        if "session" in vars(self):
+            await self.session.close()
+            del self.session
+
+    def get_agent_client(self, operator: str) -> AgentClient:
+        return AgentClient(self.urls[operator], operator, self.access.operator_tokens[operator], self.session)
+
+    def get_cooperative_client(self, index: int = 0) -> CooperativeClient:
+        """Return the client of one replica. The driver closes it."""
+        if index not in self._cooperative_clients:
+            url = f"http://{self.coordinators[index].api_address}"
+            self._cooperative_clients[index] = CooperativeClient(url, self.access.cooperative_token)
+        return self._cooperative_clients[index]
+
+    async def get_leader_status(self) -> LeaderStatus:
+        return (await self._find_leader())[1]
+
+    async def find_leader(self) -> str:
+        """Return the name of the coordinator process that leads."""
+        return self.coordinators[(await self._find_leader())[0]].name
+
+    async def check_health(self, process: ProcessSpec) -> bool:
+        """Return whether the process answers, and all its agents have a session with the leader."""
+        try:
+            async with (
+                asyncio.timeout(PROBE_TIMEOUT_S),
+                self.session.get(f"http://{process.api_address}/healthz") as response,
+            ):
+                await response.read()
+                return response.status == 200
+        except _TRANSIENT_ERRORS:
+            return False
+
+    async def wait_until_ready(self, processes: Sequence[ProcessSpec] | None = None) -> None:
+        async def wait_for_process(process: ProcessSpec) -> None:
+            while not await self.check_health(process):
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+        await self.map_concurrently(wait_for_process, processes or self.agent_processes, "Starting processes")
+
+    async def load_documents(self, documents: Sequence[Document]) -> None:
+        """Save each document as revision 1, unless its agent already has one."""
+
+        async def load_document(document: Document) -> None:
+            client = self.get_agent_client(document.operator)
+            with contextlib.suppress(RevisionMismatchError):
+                await retry_request(lambda: client.replace_document(document, if_match=0))
+
+        # Sorting by name interleaves the processes, which then work in parallel.
+        documents = sorted(documents, key=lambda document: document.operator)
+        await self.map_concurrently(load_document, documents, "Saving documents")
+
+    async def wait_for_requests(self) -> None:
+        """Before the first epoch: wait until every agent has asked the leader for one."""
+        while True:
+            status = await self.get_leader_status()
+            self._on_progress("Registering", status.waiting_count, len(self.urls))
+            if status.waiting_count >= len(self.urls) or status.epoch or status.attempt:
+                return
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def wait_for_connections(self) -> None:
+        """Wait until every process has a connection to each process that hosts a neighbour."""
+        remaining = self.agent_processes
+        while remaining:
+            metrics = await self.read_metrics(remaining)
+            remaining = [
+                process
+                for process in remaining
+                if metrics[process.name]["chanmesh_host_unconnected_neighbour_hosts"]
+            ]
+            process_count = len(self.agent_processes)
+            self._on_progress("Connecting neighbours", process_count - len(remaining), process_count)
+            await asyncio.sleep(RETRY_INTERVAL_S if remaining else 0)
+
+    async def solve(
+        self,
+        kind: Literal["cold", "nightly"],
+        operators: Sequence[str] | None = None,
+        on_start: Callable[[], object] | None = None,
+    ) -> SolveOutcome:
+        """Request a solve, and time each agent's report of it.
+
+        Every agent is long-polled beforehand, so that the time includes no request of the measurement. An
+        agent that answers with the epoch of a change is read again, and its time includes that request.
+        """
+        operators = list(self.urls) if operators is None else operators
+        epoch = (await self.get_leader_status()).epoch
+        polls = [Poll(self.urls[name], name, self.access.operator_tokens[name], epoch) for name in operators]
+        answers: list[Answer] = []
+        are_polls_sent = asyncio.Event()
+        started_at, solve_epoch = 0.0, 0
+
+        async def request_solve() -> None:
+            nonlocal started_at, solve_epoch
+            await are_polls_sent.wait()
+            await self._drain_reads(set(operators))
+            client = self.get_cooperative_client((await self._find_leader())[0])
+            started_at = time.monotonic()
+            receipt = await client.request_solve(kind)
+            if on_start is not None:
+                on_start()
+            while True:
+                status = await self.get_leader_status()
+                if summaries := [item for item in status.history if receipt.is_answered_by(item, kind)]:
+                    solve_epoch = summaries[0].epoch
+                    return
+                if attempt := status.attempt:
+                    vote_count = attempt.initiator_count - attempt.missing_initiator_count
+                    self._on_progress("Solving: votes", vote_count, len(polls))
+                if polling.done():
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+                await asyncio.wait([polling], timeout=STATUS_INTERVAL_S)
+
+        async def read_solve_epoch(answer: Answer) -> Answer:
+            if answer.result.epoch == solve_epoch:
+                return answer
+            client = self.get_agent_client(answer.result.operator)
+            return Answer(
+                await retry_request(lambda: client.get_assignment(epoch=solve_epoch)), time.monotonic()
+            )
+
+        polling = asyncio.create_task(poll_agents(polls, are_polls_sent.set, answers.append))
+        await join_tasks([polling, asyncio.create_task(request_solve())])
+        answers = await self.map_concurrently(read_solve_epoch, answers)
+        self._on_progress("Solving: votes", len(polls), len(polls))
+        latencies_s = [answer.received_at - started_at for answer in answers]
+        return SolveOutcome([answer.result for answer in answers], latencies_s, started_at)
+
+    async def apply_changes(self, changes: Sequence[Change]) -> list[ChangeOutcome]:
+        """Submit each change `at_s` seconds from now, and return once epochs cover them all.
+
+        The load is open loop: a change waits only for the acknowledgement of its operator's previous one.
+        """
+        started_at = time.monotonic()
+        locks = {change.operator: asyncio.Lock() for change in changes}
+        outcomes: dict[int, ChangeOutcome] = {}
+
+        async def apply_change(index: int, change: Change) -> None:
+            client, key = self.get_agent_client(change.operator), secrets.token_hex(16)
+            async with locks[change.operator]:
+                revision = await retry_request(
+                    lambda: client.patch_document(change.patch, idempotency_key=key)
+                )
+            result = await client.wait_for_assignment(revision=revision)
+            latency_s = time.monotonic() - started_at - change.at_s
+            outcomes[index] = ChangeOutcome(change, revision, result, latency_s)
+            self._on_progress("Applying changes", len(outcomes), len(changes))
+
+        try:
+            async with asyncio.TaskGroup() as group:
+                for index, change in enumerate(changes):
+                    await asyncio.sleep(max(started_at + change.at_s - time.monotonic(), 0))
+                    group.create_task(apply_change(index, change))
+        except* ChanmeshError as errors:
+            raise errors.exceptions[0] from None
+        return [outcomes[index] for index in range(len(changes))]
+
+    async def read_results(self, operators: Sequence[str] | None = None) -> list[Result]:
+        """Read the latest epoch from every agent, again if another was decided in the meantime."""
+        operators = list(self.urls) if operators is None else operators
+        results: dict[str, Result] = {}
+
+        def record_answer(answer: Answer) -> None:
+            results[answer.result.operator] = answer.result
+            self._on_progress("Reading results", len(results), len(operators))
+
+        while True:
+            epoch = max((result.epoch for result in results.values()), default=1)
+            stale = [name for name in operators if name not in results or results[name].epoch < epoch]
+            if not stale:
+                return [results[name] for name in operators]
+            polls = [Poll(self.urls[name], name, self.access.operator_tokens[name], None) for name in stale]
+            await poll_agents(polls, lambda: None, record_answer)
+
+    async def read_metrics(
+        self, processes: Sequence[ProcessSpec] | None = None
+    ) -> dict[str, dict[str, float]]:
+        """Return the unlabelled Prometheus samples of each agent or coordinator process."""
+
+        async def read_process_metrics(process: ProcessSpec) -> dict[str, float]:
+            operators, access = process.operators, self.access
+            token = access.operator_tokens[operators[0]] if operators else access.cooperative_token
+            url, headers = f"http://{process.api_address}/metrics", {"Authorization": f"Bearer {token}"}
+            async with asyncio.timeout(PROBE_TIMEOUT_S), self.session.get(url, headers=headers) as response:
+                response.raise_for_status()
+                samples = _UNLABELLED_SAMPLE.findall(await response.text())
+            return {name: float(value) for name, value in samples}
+
+        processes = processes or self.agent_processes
+        metrics = await self.map_concurrently(
+            lambda process: retry_request(lambda: read_process_metrics(process)), processes
+        )
+        return {process.name: samples for process, samples in zip(processes, metrics, strict=True)}
+
+    async def map_concurrently(
+        self, operation: Callable[[Item], Awaitable[T]], items: Sequence[Item], phase: str | None = None
+    ) -> list[T]:
+        """Return `operation` of each item, with a bounded number of requests in flight."""
+        values: dict[int, T] = {}
+        queue = enumerate(items)
+
+        async def run_worker() -> None:
+            for index, item in queue:
+                values[index] = await operation(item)
+                if phase:
+                    self._on_progress(phase, len(values), len(items))
+
+        if phase and items:
+            self._on_progress(phase, 0, len(items))
+        limit = min(MAX_CONCURRENT_REQUESTS, get_open_file_limit() // 4, 16 * len(self.agent_processes))
+        await join_tasks([asyncio.create_task(run_worker()) for _ in range(min(limit, len(items)))])
+        return [values[index] for index in range(len(items))]
+
+    async def _drain_reads(self, operators: set[str]) -> None:
+        """Read from a sample of processes. Each read queues behind the read indexes of the long polls."""
+        stride = len(self.agent_processes) // BARRIER_PROCESS_COUNT + 1
+        sample: Iterable[str] = (process.operators[-1] for process in self.agent_processes[::stride])
+        clients = [self.get_agent_client(operator) for operator in sample if operator in operators]
+        for _ in range(2):
+            await self.map_concurrently(lambda client: retry_request(client.get_assignment), clients)
+
+    async def _find_leader(self) -> tuple[int, LeaderStatus]:
+        while True:
+            index = self._coordinator_index
+            with contextlib.suppress(ChanmeshError, TimeoutError):
+                async with asyncio.timeout(PROBE_TIMEOUT_S):
+                    status = await self.get_cooperative_client(index).get_status()
+                addresses = [process.address for process in self.coordinators]
+                if status.leader in addresses:
+                    self._coordinator_index = addresses.index(status.leader)
+                    return self._coordinator_index, status
+            self._coordinator_index = (index + 1) % len(self.coordinators)
+            await asyncio.sleep(RETRY_INTERVAL_S)

@@ -1,0 +1,64 @@
+"""Creates operators' data directories. At 1 ms each, a large cluster's are split over worker processes."""
+
+import math
+import subprocess
+import sys
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+
+from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.errors import ChanmeshError
+from chanmesh.net.pki import Authority, provision_operator
+from chanmesh.testing.launcher.layout import count_cores
+
+OPERATORS_PER_BATCH = 1000
+
+
+class Enrolment(msgspec.Struct, frozen=True, array_like=True):
+    operator: str
+    directory: str
+    coordinators: list[str]
+
+
+def enrol_operators(authority_directory: Path, enrolments: Sequence[Enrolment]) -> Iterator[dict[str, str]]:
+    """Yield the operators' API tokens, in batches."""
+    batch_count = math.ceil(len(enrolments) / OPERATORS_PER_BATCH)
+    if batch_count <= 1:
+        yield _enrol_batch(authority_directory, enrolments)
+        return
+
+    def run_worker(index: int) -> dict[str, str]:
+        start = index * OPERATORS_PER_BATCH
+        batch = msgspec.json.encode(enrolments[start : start + OPERATORS_PER_BATCH])
+        command = [sys.executable, "-m", "chanmesh.testing.launcher.keys", str(authority_directory)]
+        worker = subprocess.run(command, input=batch, capture_output=True)
+        if worker.returncode:
+            raise ChanmeshError(
+                f"cannot create the operators' keys: {worker.stderr.decode(errors='replace')}"
+            )
+        return msgspec.json.decode(worker.stdout, type=dict[str, str])
+
+    with ThreadPoolExecutor(count_cores()) as executor:
+        yield from executor.map(run_worker, range(batch_count))
+
+
+def _enrol_batch(authority_directory: Path, enrolments: Sequence[Enrolment]) -> dict[str, str]:
+    authority = Authority.load(authority_directory)
+    tokens = {}
+    for enrolment in enrolments:
+        path = Path(enrolment.directory)
+        provision_operator(authority, enrolment.operator, path, enrolment.coordinators)
+        tokens[enrolment.operator] = OperatorDirectory(path).create_token(is_durable=False)
+    return tokens
+
+
+def main() -> None:
+    enrolments = msgspec.json.decode(sys.stdin.buffer.read(), type=list[Enrolment])
+    sys.stdout.buffer.write(msgspec.json.encode(_enrol_batch(Path(sys.argv[1]), enrolments)))
+
+
+if __name__ == "__main__":
+    main()

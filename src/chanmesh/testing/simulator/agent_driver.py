@@ -1,0 +1,239 @@
+"""Drives one `Agent` as `core/io.py` prescribes, over a simulated disk, network and control session."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable
+from random import Random
+from time import perf_counter
+from typing import TYPE_CHECKING
+
+from msgspec import msgpack
+
+from chanmesh.core.agent import Agent
+from chanmesh.core.io import AgentOutput
+from chanmesh.model.document import Document
+from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
+from chanmesh.protocol.peer import PeerMessage
+from chanmesh.testing.simulator.network import COORDINATOR
+from chanmesh.testing.simulator.process import Process
+from chanmesh.testing.simulator.store import SimulatedStore
+
+if TYPE_CHECKING:
+    from chanmesh.testing.simulator.cluster import Cluster
+    from chanmesh.testing.simulator.leader_driver import LeaderDriver
+
+_encode = msgpack.Encoder().encode
+_decode_peer_message = msgpack.Decoder(PeerMessage).decode
+_decode_leader_message = msgpack.Decoder(LeaderMessage).decode
+
+_RECONNECT_INTERVAL_S = 0.5
+
+
+class AgentDriver(Process):
+    agent: Agent
+    """Valid while `is_running`."""
+
+    def __init__(self, cluster: "Cluster", operator: str) -> None:
+        super().__init__(cluster.scheduler)
+        self.cluster = cluster
+        self.operator = operator
+        self.store = SimulatedStore()
+        self.session: LeaderDriver | None = None
+        self.presence_overrides: dict[str, Presence] = {}
+        """Presence that replaces the directory's: an unreachable peer, or wrong advice."""
+        self.fails_next_write = False
+        self.sent_count = 0
+        self.sent_byte_count = 0
+        self.received_count = 0
+        self.control_message_count = 0
+        self._earlier_counters: Counter[str] = Counter()
+        self._watched: dict[str, None] = {}
+        self._is_batching = False
+        self._inbox: list[tuple[str, bytes]] = []
+        self._saves: list[Callable[[], None]] = []
+        self._step_callbacks: list[Callable[[], bool]] = []
+
+    def start(self) -> None:
+        cluster = self.cluster
+        self.agent = Agent(self.operator, self.store, cluster.random.randbytes, cluster.agent_options)
+        self.is_running, self._is_batching = True, False
+        cluster.observer.on_agent_start(self)
+        self.request_step()
+        self._connect(self.generation)
+
+    def crash(self, random: Random) -> int:
+        """Stop without notice, and return the number of unsynced transactions that were lost."""
+        self._earlier_counters.update(self.agent.counters)
+        self._halt()
+        if self.session is not None:
+            self.session.close_session(self.operator, random.choice([0.05, 3.0]) * random.random())
+        self.session = None
+        self._watched, self._inbox, self._saves, self._step_callbacks = {}, [], [], []
+        return self.store.lose_unsynced(random)
+
+    def get_counters(self) -> Counter[str]:
+        """Return the sum of `Agent.counters` over all starts."""
+        counters = self._earlier_counters.copy()
+        if self.is_running:
+            counters.update(self.agent.counters)
+        return counters
+
+    # Clients
+
+    def save_document(
+        self, document: Document, on_saved: Callable[[], None] | None = None, is_replacement: bool = True
+    ) -> int:
+        """Return the new revision. `on_saved` is the acknowledgement, which a crash can prevent."""
+        revision = self.agent.save_document(document, is_replacement=is_replacement)
+        if on_saved is not None:
+            self._saves.append(on_saved)
+        self.request_step()
+        return revision
+
+    def call_after_steps(self, callback: Callable[[], bool]) -> None:
+        """Call `callback` after each step until it returns true or the agent crashes."""
+        self._step_callbacks.append(callback)
+
+    def establish_read_index(self, on_established: Callable[[], None]) -> None:
+        ticket = self.agent.request_read()
+
+        def check_ticket() -> bool:
+            if self.agent.completed_read < ticket:
+                return False
+            on_established()
+            return True
+
+        self.call_after_steps(check_ticket)
+        self.request_step()
+
+    # The control session and the directory
+
+    def lose_session(self, leader: "LeaderDriver") -> None:
+        """Notice that the session to `leader` is broken, and connect to the current leader."""
+        if self.session is leader:
+            self.session = None
+            self.agent.on_control_lost()
+            self.request_step()
+            self.scheduler.call_later(self.cluster.timing.lookup_s, self._connect, self.generation)
+
+    def refresh_presence(self, peers: Iterable[str]) -> None:
+        for peer in peers:
+            if peer not in self._watched:
+                continue
+            presence = self.presence_overrides.get(peer)
+            if presence is None and self.session is not None:
+                presence = self.session.presence.get(peer, Presence.ABSENT)
+            if presence is not None:
+                self.agent.set_presence(peer, presence)
+                self.request_step()
+
+    def notify_reconnected(self, peer: str) -> None:
+        if self.is_running:
+            self.agent.on_peer_reconnected(peer)
+            self.request_step()
+
+    def _connect(self, generation: int) -> None:
+        if generation != self.generation:
+            return
+        leader = self.cluster.leader
+        if (
+            not leader.is_serving
+            or self.pause_count
+            or not self.cluster.network.is_connected(self.operator, COORDINATOR)
+        ):
+            self.scheduler.call_later(_RECONNECT_INTERVAL_S, self._connect, generation)
+            return
+        self.session = leader
+        leader.open_session(self)
+        self.agent.on_control_connected()
+        self.request_step()
+        self.scheduler.call_later(self.cluster.timing.lookup_s, self.refresh_presence, list(self._watched))
+
+    # Steps
+
+    def deliver(self, sender: str, payload: bytes) -> None:
+        if self.is_running:
+            self._inbox.append((sender, payload))
+            if sender == COORDINATOR or not self._is_batching:
+                self.request_step()
+
+    def _step(self) -> None:
+        agent, cluster = self.agent, self.cluster
+        started_at = perf_counter()
+        for sender, payload in self._inbox:
+            if sender == COORDINATOR:
+                agent.receive_control(_decode_leader_message(payload))
+            else:
+                agent.receive_peer(sender, _decode_peer_message(payload))
+        self.received_count += len(self._inbox)
+        self._inbox.clear()
+        output = agent.step(self.read_clock())
+        cpu_s = perf_counter() - started_at
+        self.cpu_s += cpu_s
+
+        cluster.observer.on_agent_step(self, output)
+        self._set_timer(output.wake_at)
+        self._is_batching = output.is_batching
+        if output.watched:
+            self._watched.update(dict.fromkeys(output.watched))
+            cluster.watch_presence(self, output.watched)
+        if output.writes or output.deleted_prefixes:
+            self.store.write(output.deleted_prefixes, output.writes)
+        saves, self._saves = self._saves, []
+        if cluster.timing.charges_cpu:
+            self.scheduler.call_later(cpu_s, self._carry_out, self.generation, output, saves)
+        else:
+            self._carry_out(self.generation, output, saves)
+
+    def _carry_out(self, generation: int, output: AgentOutput, saves: list[Callable[[], None]]) -> None:
+        if generation != self.generation:
+            return
+        self._send(output.peer_messages, output.control_messages)
+        if self._step_callbacks:
+            callbacks, self._step_callbacks = self._step_callbacks, []
+            remaining = [callback for callback in callbacks if not callback()]
+            self._step_callbacks += remaining
+        timing = self.cluster.timing
+        if output.needs_sync:
+            self.scheduler.call_later(timing.sync_s, self._finish_sync, generation, output, saves)
+        else:
+            self._finish_step(output, saves)
+            self.scheduler.call_later(timing.step_s, self._run_step, generation)
+
+    def _finish_sync(self, generation: int, output: AgentOutput, saves: list[Callable[[], None]]) -> None:
+        if generation != self.generation:
+            return
+        if self.fails_next_write:
+            self.fails_next_write = False
+            self.crash(self.cluster.random)
+            self.start()
+            return
+        self.store.sync()
+        self._finish_step(output, saves)
+        self._run_step(generation)
+
+    def _finish_step(self, output: AgentOutput, saves: list[Callable[[], None]]) -> None:
+        self._send(output.synced_peer_messages, output.synced_control_messages)
+        for on_saved in saves:
+            on_saved()
+
+    def _send(
+        self, peer_messages: list[tuple[str, PeerMessage]], control_messages: list[AgentMessage]
+    ) -> None:
+        cluster, operator = self.cluster, self.operator
+        network = cluster.network
+        for peer, frame in peer_messages:
+            payload = _encode(frame)
+            self.sent_count += 1
+            self.sent_byte_count += len(payload)
+            cluster.observer.on_send(operator, peer, payload)
+            if peer not in self._watched:
+                network.open_flow(operator, peer)
+            receiver = cluster.agents.get(peer)
+            if receiver is not None:
+                network.send(operator, peer, receiver.deliver, operator, payload)
+        if self.session is not None:
+            for message in control_messages:
+                payload = _encode(message)
+                self.control_message_count += 1
+                cluster.observer.on_send(operator, COORDINATOR, payload)
+                network.send(operator, COORDINATOR, self.session.deliver, operator, payload)

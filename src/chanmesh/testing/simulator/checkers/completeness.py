@@ -1,0 +1,36 @@
+"""P6: with every agent up and connected, all report one epoch with the right verdict on their documents."""
+
+from collections.abc import Iterator
+
+from chanmesh.testing.simulator.checkers.validity import check_solution
+from chanmesh.testing.simulator.history import History, Snapshot
+from chanmesh.testing.simulator.oracle import is_satisfiable
+
+
+def check_completeness(history: History) -> Iterator[str]:
+    if history.unexplained_stall_count:
+        # A retry usually succeeds, so it would hide a deadlock of the search.
+        yield f"{history.unexplained_stall_count} attempts stalled without any fault"
+    for snapshot in history.settled:
+        yield from check_snapshot(snapshot)
+
+
+def check_coverage(snapshot: Snapshot) -> Iterator[str]:
+    """Every agent answered, with the same epoch, which covers its newest revision."""
+    for operator, saved in snapshot.saved.items():
+        result = snapshot.results.get(operator)
+        if result is None:
+            yield f"{operator} does not answer"
+        elif result.status == "pending" or result.revision != saved.number:
+            yield f"no epoch covers revision {saved.number} of {operator}"
+    if len(epochs := {result.epoch for result in snapshot.results.values()}) > 1:
+        yield f"the agents report epochs {sorted(epochs)}"
+
+
+def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
+    if violations := list(check_coverage(snapshot)):
+        yield from violations
+    elif is_satisfiable(saved.document for saved in snapshot.saved.values()):
+        yield from check_solution(snapshot.saved, snapshot.results)
+    elif any(result.status != "unsatisfiable" for result in snapshot.results.values()):
+        yield "the saved revisions are unsatisfiable, but an agent reports values"

@@ -1,0 +1,17 @@
+"""P4: an acknowledged change survives crashes, lost unsynced writes and failed writes."""
+
+from collections.abc import Iterator
+
+from chanmesh.testing.simulator.history import History
+
+
+def check_durability(history: History) -> Iterator[str]:
+    if history.unexplained_recovery_count:
+        # Recovery restores a valid solution, so it would hide a vote that was sent before it was durable.
+        yield f"{history.unexplained_recovery_count} stores were found to be behind without a lost disk"
+    for restart in history.restarts:
+        if restart.found != restart.acknowledged and restart.found not in restart.later:
+            yield (
+                f"{restart.operator} restarted at {restart.time} s with revision {restart.found.number}, "
+                f"which is neither the acknowledged revision {restart.acknowledged.number} nor a later save"
+            )

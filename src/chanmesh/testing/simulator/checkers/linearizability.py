@@ -1,0 +1,49 @@
+"""P2: reads of the latest epoch are linearizable, and an epoch's answers agree and never change."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from chanmesh.testing.simulator.history import History
+
+
+def check_linearizability(history: History) -> Iterator[str]:
+    yield from _check_epoch_order(history)
+    yield from _check_answers(history)
+    yield from _check_reads(history)
+
+
+def _check_epoch_order(history: History) -> Iterator[str]:
+    for earlier, later in pairwise(history.epochs):
+        if later.number <= earlier.number:
+            yield f"epoch {later.number} was decided after epoch {earlier.number}"
+        if later.lineage != earlier.lineage:
+            continue
+        for operator, old in earlier.covered.items():
+            new = later.covered.get(operator, old)
+            if new != old and new.number <= old.number:
+                yield f"epoch {later.number} replaces revision {old.number} of {operator} by {new.number}"
+
+
+def _check_answers(history: History) -> Iterator[str]:
+    epochs = {epoch.number: epoch for epoch in history.epochs}
+    for (operator, number), answers in history.results.items():
+        epoch, answer = epochs.get(number), answers[0]
+        if len(answers) > 1:
+            yield f"epoch {number} changed from {answer} to {answers[1]}"
+        elif epoch is None or operator not in epoch.covered:
+            yield f"no decided epoch covers {answer}"
+        elif answer.revision != epoch.covered[operator].number:
+            yield f"{answer} is of an epoch that covers revision {epoch.covered[operator].number}"
+        elif (answer.status != "unsatisfiable") != epoch.is_solved:
+            yield f"{answer} contradicts the verdict of its epoch"
+
+
+def _check_reads(history: History) -> Iterator[str]:
+    for read in history.reads:
+        result = read.result
+        earlier = [epoch.number for epoch in history.epochs if epoch.time < read.started_at]
+        earlier += [other.result.epoch for other in history.reads if other.ended_at < read.started_at]
+        if result.epoch < max(earlier, default=0):
+            yield f"a read from {read.started_at} s returned {result} after epoch {max(earlier)}"
+        if result.status != "pending" and result.revision < read.acknowledged_revision:
+            yield f"a read returned {result} after revision {read.acknowledged_revision} was acknowledged"

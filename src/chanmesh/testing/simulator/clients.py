@@ -1,0 +1,119 @@
+"""The operators: they save documents, read results, and supply a document again after a lost disk."""
+
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+
+from chanmesh.checkers.problem import JsonObject
+from chanmesh.errors import ConflictError, UndecidedError
+from chanmesh.model.document import Document
+from chanmesh.model.parsing import parse_document
+from chanmesh.model.result import Result
+from chanmesh.testing.simulator.agent_driver import AgentDriver
+from chanmesh.testing.simulator.cluster import Cluster
+from chanmesh.testing.simulator.history import Read, Restart, SavedRevision
+from chanmesh.testing.simulator.recorder import Recorder
+
+_RETRY_INTERVAL_S = 2.0
+
+
+class Clients:
+    def __init__(self, cluster: Cluster, recorder: Recorder) -> None:
+        self._cluster = cluster
+        self._recorder = recorder
+        self._files: dict[str, Document] = {}
+        """Each operator's own copy of its document."""
+        self._acknowledged: dict[str, SavedRevision] = {}
+        self._unacknowledged: dict[str, list[SavedRevision]] = {}
+        recorder.on_start = self._record_restart
+
+    def save_document(self, data: JsonObject) -> None:
+        """Save `data`, and retry until it is acknowledged or the operator has a newer document."""
+        document = self._files[data["operator"]] = parse_document(data)
+        self._submit_document(document, [], is_replacement=self._cluster.random.random() < 0.3)
+
+    def supply_lost_document(self, operator: str) -> None:
+        """Do what the agent's status asks for, if anything."""
+        driver = self._get_responsive_driver(operator)
+        if driver is not None and (
+            not driver.agent.saved_revision or driver.agent.get_status().lost_revisions
+        ):
+            self._submit_document(self._files[operator], [], is_replacement=True)
+
+    def forget_saves(self, operator: str) -> None:
+        """The operator's disk was replaced, so its acknowledgements no longer bind the agent."""
+        self._acknowledged.pop(operator, None)
+        self._unacknowledged.pop(operator, None)
+
+    def read_latest(self, operator: str, on_result: Callable[[Result], None] | None = None) -> None:
+        driver = self._get_responsive_driver(operator)
+        if driver is None:
+            return
+        scheduler = self._cluster.scheduler
+        started_at, acknowledged = scheduler.now, self._acknowledged.get(operator)
+
+        def record_read() -> None:
+            try:
+                result = driver.agent.get_result()
+            except UndecidedError:
+                self._cluster.counters["refused_read_count"] += 1
+                return
+            self._recorder.log(f"read from {started_at}: {result}")
+            revision = acknowledged.number if acknowledged else 0
+            self._recorder.history.reads.append(Read(started_at, scheduler.now, result, revision))
+            if result.status != "pending":
+                self._recorder.record_result(result)
+            if on_result is not None:
+                on_result(result)
+
+        driver.establish_read_index(record_read)
+
+    def _get_responsive_driver(self, operator: str) -> AgentDriver | None:
+        driver = self._cluster.agents.get(operator)
+        return driver if driver is not None and driver.is_running and not driver.pause_count else None
+
+    def _submit_document(self, document: Document, replies: list[int], is_replacement: bool) -> None:
+        operator = document.operator
+        if replies or self._files[operator] is not document or operator not in self._cluster.agents:
+            return
+        driver = self._get_responsive_driver(operator)
+        if driver is not None:
+            saves = self._unacknowledged.setdefault(operator, [])
+            try:
+                number = driver.save_document(
+                    document,
+                    lambda: self._record_acknowledgement(operator, revision, replies),
+                    is_replacement,
+                )
+            except ConflictError:
+                self._cluster.counters["refused_patch_count"] += 1
+            else:
+                revision = SavedRevision(number, msgspec.to_builtins(document))
+                self._recorder.log(f"{operator} saves revision {number}: {revision.document}")
+                self._recorder.record_submission(operator, revision)
+                saves.append(revision)
+        retry = partial(self._submit_document, document, replies, is_replacement=True)
+        self._cluster.scheduler.call_later(_RETRY_INTERVAL_S, retry)
+
+    def _record_acknowledgement(self, operator: str, revision: SavedRevision, replies: list[int]) -> None:
+        replies.append(revision.number)
+        self._acknowledged[operator] = revision
+        saves = self._unacknowledged[operator]
+        saves[:] = [save for save in saves if save.number > revision.number]
+
+    def _record_restart(self, driver: AgentDriver) -> None:
+        operator = driver.operator
+        if operator in self._acknowledged:
+            restart = Restart(
+                operator,
+                self._cluster.scheduler.now,
+                self._acknowledged[operator],
+                get_saved_revision(driver),
+                list(self._unacknowledged[operator]),
+            )
+            self._recorder.history.restarts.append(restart)
+
+
+def get_saved_revision(driver: AgentDriver) -> SavedRevision:
+    return SavedRevision(driver.agent.saved_revision, msgspec.to_builtins(driver.agent.document))

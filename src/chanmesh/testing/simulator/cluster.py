@@ -1,0 +1,99 @@
+"""A simulated cooperative: agents, the registry, the current leader and the directory."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from random import Random
+
+from chanmesh.core.options import AgentOptions, LeaderOptions
+from chanmesh.testing.simulator.agent_driver import AgentDriver
+from chanmesh.testing.simulator.leader_driver import LeaderDriver
+from chanmesh.testing.simulator.network import Network
+from chanmesh.testing.simulator.observer import Observer
+from chanmesh.testing.simulator.scheduler import Scheduler
+
+
+@dataclass(frozen=True, slots=True)
+class Timing:
+    """Simulated durations. Each is rounded up to the next millisecond."""
+
+    step_s: float = 0.0009
+    """The least time between two steps of one process. Events that arrive meanwhile form one batch."""
+    sync_s: float = 0.0019
+    registry_s: float = 0.0039
+    """One registry transaction or linearizable read."""
+    lookup_s: float = 0.05
+    """From a directory lookup or a presence change until the agent has the answer."""
+    charges_cpu: bool = False
+    """Add each agent step's measured CPU time to simulated time, which makes a run irreproducible."""
+
+
+class Cluster:
+    def __init__(
+        self,
+        scheduler: Scheduler,
+        random: Random,
+        network: Network,
+        timing: Timing,
+        agent_options: AgentOptions,
+        leader_options: LeaderOptions,
+        observer: Observer,
+    ) -> None:
+        self.scheduler = scheduler
+        self.random = random
+        self.network = network
+        self.timing = timing
+        self.agent_options = agent_options
+        self.leader_options = leader_options
+        self.observer = observer
+        self.agents: dict[str, AgentDriver] = {}
+        self.removed_operators: list[str] = []
+        self.registry: dict[str, bytes] = {}
+        self.counters: Counter[str] = Counter()
+        self._watchers: defaultdict[str, dict[AgentDriver, None]] = defaultdict(dict)
+        self.leaders = [LeaderDriver(self)]
+        self.leader = self.leaders[0]
+        """The holder of the lease, which may have crashed."""
+
+    def add_agent(self, operator: str) -> AgentDriver:
+        driver = self.agents[operator] = AgentDriver(self, operator)
+        driver.start()
+        return driver
+
+    def remove_agent(self, operator: str) -> None:
+        driver = self.agents.pop(operator)
+        if driver.is_running:
+            driver.crash(self.random)
+        self.revoke_member(operator)
+
+    def revoke_member(self, operator: str) -> None:
+        """Remove a member whose agent is stopped. Deleting it from `removed_operators` enrols it again."""
+        self.removed_operators.append(operator)
+        if self.leader.is_running:
+            self.leader.remove_member(operator)
+
+    def elect_leader(self) -> None:
+        """Give the lease to a new leader. The previous one is not told."""
+        self.leader = LeaderDriver(self)
+        self.leaders.append(self.leader)
+
+    def write_registry(self, writes: Mapping[str, bytes | None]) -> None:
+        for key, value in writes.items():
+            if value is None:
+                self.registry.pop(key, None)
+            else:
+                self.registry[key] = value
+        self.observer.on_registry_write(self.registry)
+
+    def watch_presence(self, driver: AgentDriver, peers: list[str]) -> None:
+        for peer in peers:
+            self._watchers[peer][driver] = None
+        self.scheduler.call_later(self.timing.lookup_s, driver.refresh_presence, peers)
+
+    def publish_presence(self, operators: Iterable[str]) -> None:
+        changed: defaultdict[AgentDriver, list[str]] = defaultdict(list)
+        for operator in operators:
+            for driver in self._watchers.get(operator, ()):
+                changed[driver].append(operator)
+        for driver, peers in changed.items():
+            self.scheduler.call_later(self.timing.lookup_s, driver.refresh_presence, peers)

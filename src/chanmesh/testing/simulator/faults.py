@@ -1,0 +1,243 @@
+"""Fault injection. Each seed enables a random subset of the faults, so that rare combinations get dense."""
+
+from collections.abc import Callable
+from functools import partial
+from random import Random
+
+from chanmesh.core.leader.ledger import RESTORED_KEY
+from chanmesh.protocol.control import Presence
+from chanmesh.testing.simulator.agent_driver import AgentDriver
+from chanmesh.testing.simulator.clients import Clients
+from chanmesh.testing.simulator.cluster import Cluster
+from chanmesh.testing.simulator.network import COORDINATOR, LossyNetwork
+from chanmesh.testing.simulator.recorder import Recorder
+from chanmesh.testing.simulator.store import SimulatedStore
+
+MAX_FAULT_DURATION_S = 40.0
+"""Every fault has healed this long after it began."""
+
+
+class FaultInjector:
+    def __init__(
+        self, cluster: Cluster, network: LossyNetwork, clients: Clients, recorder: Recorder, random: Random
+    ) -> None:
+        self._cluster = cluster
+        self._network = network
+        self._clients = clients
+        self._recorder = recorder
+        self._random = random
+        self._call_later = cluster.scheduler.call_later
+        self._agent_backups: dict[str, list[dict[str, bytes]]] = {}
+        self._registry_backups: list[dict[str, bytes]] = []
+        self._has_lost_registry = False
+        probabilities: dict[Callable[[AgentDriver], None], float] = {
+            self.crash_agent: 0.6,
+            self.crash_agent_in_write: 0.5,
+            self.fail_agent_write: 0.3,
+            self.take_agent_offline: 0.6,
+            self.pause_agent: 0.4,
+            self.partition_network: 0.5,
+            self.break_session: 0.4,
+            self.misreport_presence: 0.4,
+            self.skew_clock: 0.3,
+            self.restore_old_disk: 0.3,
+            self.erase_disk: 0.2,
+            self.crash_leader: 0.4,
+            self.depose_leader: 0.4,
+            self.fail_registry_write: 0.3,
+            self.lose_registry: 0.15,
+            self.revoke_and_enrol: 0.2,
+        }
+        self._enabled = [fault for fault, chance in probabilities.items() if random.random() < chance]
+        self._enabled = self._enabled or [self.crash_agent]
+
+    def inject_fault(self) -> None:
+        """Apply one enabled fault. A fault that needs an agent gets a random running one."""
+        running = [driver for driver in self._cluster.agents.values() if driver.is_running]
+        if running:
+            fault, driver = self._random.choice(self._enabled), self._random.choice(running)
+            self._recorder.log(f"FAULT {fault.__name__} {driver.operator}")
+            self._cluster.counters[f"{fault.__name__}_count"] += 1
+            fault(driver)
+
+    def take_backups(self) -> None:
+        for operator, driver in self._cluster.agents.items():
+            self._agent_backups.setdefault(operator, []).append(dict(driver.store.rows))
+        if self._cluster.registry:
+            self._registry_backups.append(dict(self._cluster.registry))
+
+    def _draw_duration(self) -> float:
+        return self._random.choice([0.05, 0.5, 3.0, 15.0]) * self._random.random()
+
+    # Agents
+
+    def crash_agent(self, driver: AgentDriver) -> None:
+        self._stop_agent(driver, self._draw_duration())
+
+    def take_agent_offline(self, driver: AgentDriver) -> None:
+        self._stop_agent(driver, self._random.uniform(3.0, MAX_FAULT_DURATION_S - 5))
+
+    def crash_agent_in_write(self, driver: AgentDriver) -> None:
+        """Crash during the agent's next write, or just after it."""
+        rows, deadline = dict(driver.store.rows), self._cluster.scheduler.now + 5.0
+
+        def crash_if_running(generation: int) -> None:
+            if driver.generation == generation:
+                self.crash_agent(driver)
+
+        def watch_for_write() -> bool:
+            if self._cluster.scheduler.now > deadline:
+                return True
+            if driver.store.rows == rows:
+                return False
+            delay_s = 2 * self._cluster.timing.sync_s * self._random.random()
+            self._call_later(delay_s, crash_if_running, driver.generation)
+            return True
+
+        driver.call_after_steps(watch_for_write)
+
+    def fail_agent_write(self, driver: AgentDriver) -> None:
+        driver.fails_next_write = True
+
+    def pause_agent(self, driver: AgentDriver) -> None:
+        duration_s = self._draw_duration()
+        driver.pause()
+        self._call_later(duration_s, driver.resume)
+        if duration_s > 3.0:
+            self._call_later(3.0, self.break_session, driver)
+
+    def skew_clock(self, driver: AgentDriver) -> None:
+        process = self._random.choice([driver, self._cluster.leader])
+        process.skew_clock(self._random.choice([0.25, 0.9, 1.1, 4.0]), self._random.choice([0.0, 5.0, 1e5]))
+        self._call_later(self._random.uniform(1.0, MAX_FAULT_DURATION_S), process.skew_clock, 1.0, 0.0)
+
+    def restore_old_disk(self, driver: AgentDriver) -> None:
+        backup = self._random.choice(self._agent_backups.get(driver.operator, [{}])[-8:])
+        self._replace_disk(driver, backup, self._draw_duration())
+
+    def erase_disk(self, driver: AgentDriver) -> None:
+        self._replace_disk(driver, {}, self._draw_duration())
+
+    def revoke_and_enrol(self, driver: AgentDriver) -> None:
+        """A member is revoked, and joins again under its name with its old store or an empty one."""
+        cluster, operator = self._cluster, driver.operator
+        downtime_s = self._draw_duration()
+        self._call_later(downtime_s, cluster.removed_operators.remove, operator)
+        if self._random.random() < 0.5:
+            self._replace_disk(driver, {}, downtime_s)
+        else:
+            self._stop_agent(driver, downtime_s)
+        cluster.revoke_member(operator)
+
+    def _replace_disk(self, driver: AgentDriver, rows: dict[str, bytes], downtime_s: float) -> None:
+        self._stop_agent(driver, downtime_s)
+        driver.store = SimulatedStore(rows)
+        self._recorder.history.has_lost_disk = True
+        self._clients.forget_saves(driver.operator)
+        for _ in range(2):
+            self._call_later(
+                downtime_s + self._draw_duration(), self._clients.supply_lost_document, driver.operator
+            )
+
+    def _stop_agent(self, driver: AgentDriver, downtime_s: float) -> None:
+        self._recorder.log(f"{driver.operator} stops")
+        self._cluster.counters["lost_transaction_count"] += driver.crash(self._random)
+        self._call_later(downtime_s, self._restart_agent, driver)
+
+    def _restart_agent(self, driver: AgentDriver) -> None:
+        if driver.operator not in self._cluster.agents:
+            return
+        driver.start()
+        if self._random.random() < 0.8:
+            for other in self._cluster.agents.values():
+                if other is not driver:
+                    self._call_later(self._random.random(), other.notify_reconnected, driver.operator)
+
+    # The network and the directory
+
+    def partition_network(self, driver: AgentDriver) -> None:
+        random, cluster = self._random, self._cluster
+        endpoints = [COORDINATOR, *cluster.agents]
+        side = [name for name in endpoints if name == driver.operator or random.random() < 0.25]
+        pairs = [(first, second) for first in side for second in endpoints if second not in side]
+        if random.random() < 0.3:
+            pairs = random.sample(pairs, min(len(pairs), 1))
+        outward, inward = set(pairs), {(second, first) for first, second in pairs}
+        partition = random.choice([outward, inward, outward | inward])
+        self._recorder.log(f"partition {sorted(partition)}")
+        self._network.partitions.append(partition)
+        duration_s, timeout_s = 2 * self._draw_duration(), random.uniform(0.5, 5.0)
+        self._call_later(duration_s, self._network.partitions.remove, partition)
+        if duration_s < timeout_s:
+            return
+        for pair in pairs:
+            for name, peer in (pair, pair[::-1]):
+                if name == COORDINATOR:
+                    continue
+                if peer == COORDINATOR:
+                    self._call_later(timeout_s, self.break_session, cluster.agents[name])
+                    continue
+                override = partial(self._override_presence, cluster.agents[name], peer)
+                self._call_later(timeout_s, override, Presence.OFFLINE)
+                self._call_later(duration_s, override, None)
+                self._call_later(duration_s, cluster.agents[name].notify_reconnected, peer)
+
+    def break_session(self, driver: AgentDriver) -> None:
+        leader = driver.session
+        if leader is not None:
+            leader.close_session(driver.operator, self._random.choice([0.01, 1.0]) * self._random.random())
+            driver.lose_session(leader)
+
+    def misreport_presence(self, driver: AgentDriver) -> None:
+        """Tell `driver`, or every agent, something arbitrary about one operator."""
+        random, agents = self._random, self._cluster.agents
+        peer, presence = random.choice(list(agents)), random.choice([*Presence, Presence.OFFLINE])
+        for receiver in random.choice([[driver], list(agents.values())]):
+            self._override_presence(receiver, peer, presence)
+            self._call_later(2 * self._draw_duration(), self._override_presence, receiver, peer, None)
+
+    def _override_presence(self, driver: AgentDriver, peer: str, presence: Presence | None) -> None:
+        self._recorder.log(f"{driver.operator} sees {peer} as {presence or 'the directory says'}")
+        if presence is None:
+            driver.presence_overrides.pop(peer, None)
+        else:
+            driver.presence_overrides[peer] = presence
+        driver.refresh_presence([peer])
+
+    # The leader and the registry
+
+    def crash_leader(self, _: AgentDriver) -> None:
+        if self._cluster.leader.is_running:
+            self._cluster.leader.crash()
+            self._call_later(self._draw_duration() / 3, self._cluster.elect_leader)
+
+    def depose_leader(self, _: AgentDriver) -> None:
+        """The lease moves while its holder runs on. Each agent moves to the new leader at its own time."""
+        cluster, deposed = self._cluster, self._cluster.leader
+        if not deposed.is_running:
+            return
+        if self._random.random() < 0.7:
+            deposed.pause()
+            self._call_later(self._draw_duration(), deposed.resume)
+        cluster.elect_leader()
+        for driver in deposed.sessions.values():
+            self._call_later(self._draw_duration() / 2, driver.lose_session, deposed)
+        self._call_later(MAX_FAULT_DURATION_S / 2, deposed.crash)
+
+    def fail_registry_write(self, _: AgentDriver) -> None:
+        self._cluster.leader.fails_next_write = True
+
+    def lose_registry(self, driver: AgentDriver) -> None:
+        """Once per run, the registry comes back empty, silently old, or restored from a backup."""
+        cluster = self._cluster
+        if self._has_lost_registry or not cluster.leader.is_running or not self._registry_backups:
+            return
+        self._has_lost_registry = True
+        self.crash_leader(driver)
+        kind = self._random.choice(["empty", "old", "restored"])
+        cluster.counters[f"{kind}_registry_count"] += 1
+        cluster.registry = {} if kind == "empty" else dict(self._random.choice(self._registry_backups))
+        self._recorder.log(f"the registry is {kind}")
+        self._recorder.record_registry_loss(cluster.registry, is_announced=kind == "restored")
+        if kind == "restored":
+            cluster.registry[RESTORED_KEY] = b""

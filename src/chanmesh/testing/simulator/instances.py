@@ -1,0 +1,306 @@
+"""Small random instances at the phase transition, and changes that keep crossing it."""
+
+from bisect import bisect_left
+from collections.abc import Callable
+from itertools import product
+from random import Random
+from typing import NamedTuple
+
+from chanmesh.checkers.problem import JsonObject, merge_patch
+from chanmesh.testing.simulator.oracle import is_satisfiable
+
+Documents = dict[str, JsonObject]
+
+_MAX_CONSTRAINT_COUNT = 64
+
+
+class Edit(NamedTuple):
+    """An operator's next document. None removes the member, and a new name adds one."""
+
+    kind: str
+    operator: str
+    document: JsonObject | None
+
+
+class InstanceGenerator:
+    """Holds the documents as they will be once every edit so far has been saved.
+
+    With `is_colouring`, it starts from a graph 3-colouring over more operators, which needs a deep search.
+    """
+
+    def __init__(self, random: Random, is_colouring: bool = False) -> None:
+        self._is_colouring = is_colouring
+        self._random = random
+        self._name_count = 0
+        base = random.choice([0, 0, 0, 100, 2**31 - 12])
+        self._channels = sorted(random.sample(range(base, base + 8), random.randint(3, 7)))
+        self._max_cell_count = random.randint(1, 4)
+        if is_colouring:
+            self._channels, self._max_cell_count = self._channels[:3], 2
+        self._earlier: dict[str, list[JsonObject]] = {}
+        self._future_operator = self._create_name("op")
+        """Constraints may name this operator before it joins."""
+        self.documents: Documents = {}
+        for _ in range(random.choice([10, 14] if is_colouring else [2, 3, 3, 4, 4, 5, 5, 6, 8])):
+            operator = self._create_name("op")
+            self.documents[operator] = self._create_document(operator)
+        self._add_constraints_to_threshold()
+        self._is_colouring = False
+
+    def create_edit(self) -> Edit:
+        """Return a change of a random kind. About every second one is chosen to flip the verdict."""
+        random = self._random
+        was_satisfiable = is_satisfiable(self.documents.values())
+        must_flip = random.random() < (0.5 if was_satisfiable else 0.7)
+        for _ in range(8):
+            edit = self._draw_edit()
+            documents = {**self.documents, edit.operator: edit.document}
+            if not must_flip or is_satisfiable(filter(None, documents.values())) != was_satisfiable:
+                break
+        if edit.operator in self.documents:
+            self._earlier.setdefault(edit.operator, []).append(self.documents[edit.operator])
+        else:
+            self._future_operator = self._create_name("op")
+        if edit.document is None:
+            del self.documents[edit.operator]
+        else:
+            self.documents[edit.operator] = edit.document
+        return edit
+
+    def _create_name(self, prefix: str) -> str:
+        """The random letter keeps the order of names independent of the order of creation."""
+        self._name_count += 1
+        return f"{prefix}{self._random.choice('abcdefgh')}{self._name_count}"
+
+    def _create_cell(self) -> JsonObject:
+        random, channels = self._random, self._channels
+        if self._is_colouring:
+            return {"channels": channels, "shared_with": []}
+        size = (
+            random.randint(1, len(channels))
+            if random.random() < 0.3
+            else len(channels) - random.randint(0, 1)
+        )
+        return {"channels": random.sample(channels, size), "shared_with": []}
+
+    def _create_document(self, operator: str) -> JsonObject:
+        random = self._random
+        cell_count = random.randint(1, self._max_cell_count)
+        cells = {self._create_name("c"): self._create_cell() for _ in range(cell_count)}
+        document = {"operator": operator, "cells": cells, "rules": {}, "constraints": {}}
+        for _ in range(random.randint(0, cell_count)):
+            extended = merge_patch(document, self._add_rule(document) or {})
+            if is_satisfiable([extended]):
+                document = extended
+        return document
+
+    def _create_relation(self, cells: list[str], is_rule: bool) -> JsonObject:
+        random, channels = self._random, self._channels
+        if self._is_colouring:
+            return {"type": "separation", "cells": cells, "distance": 1}
+        types = ["separation"] * 4 + ["forbidden", "allowed"] + ["offset"] * (len(cells) == 2)
+        if is_rule:
+            types += ["max_distinct"] + ["intermodulation"] * 2 * (len(cells) > 2)
+        relation: JsonObject = {"type": random.choice(types), "cells": cells}
+        match relation["type"]:
+            case "separation":
+                relation["distance"] = random.choice([1, 1, 1, 1, 2, 2, 3])
+            case "offset":
+                relation["distance"] = abs(random.choice(channels) - random.choice(channels))
+            case "max_distinct":
+                relation["count"] = random.randint(1, len(cells) - 1)
+            case "forbidden" | "allowed":
+                rows = [list(row) for row in product(channels, repeat=len(cells))]
+                share = (
+                    random.uniform(0.1, 0.45) if relation["type"] == "forbidden" else random.uniform(0.5, 0.9)
+                )
+                relation["tuples"] = random.sample(rows, max(1, int(share * len(rows))))
+        return relation
+
+    def _add_constraints_to_threshold(self) -> None:
+        """Add random constraints up to the first that makes the instance unsatisfiable, or one fewer."""
+        random, operators = self._random, list(self.documents)
+        is_chain = random.random() < 0.25
+        prefixes = [self.documents]
+        for _ in range(_MAX_CONSTRAINT_COUNT):
+            documents = dict(prefixes[-1])
+            index = random.randrange(1, len(operators))
+            pair = random.sample(operators[index - 1 : index + 1] if is_chain else operators, 2)
+            own_cell, peer_cell = (random.choice(list(documents[name]["cells"])) for name in pair)
+            constraint = self._create_relation([own_cell, f"{pair[1]}/{peer_cell}"], is_rule=False)
+            patches = (
+                {"constraints": {self._create_name("k"): constraint}},
+                _share_cell(documents[pair[1]], peer_cell, pair[0]),
+            )
+            for operator, patch in zip(pair, patches, strict=True):
+                documents[operator] = merge_patch(documents[operator], patch)
+            prefixes.append(documents)
+        threshold = bisect_left(prefixes, True, key=lambda prefix: not is_satisfiable(prefix.values()))
+        self.documents = prefixes[min(threshold - (random.random() < 0.55), _MAX_CONSTRAINT_COUNT)]
+
+    def _draw_edit(self) -> Edit:
+        random = self._random
+        patchers: list[Callable[[JsonObject], JsonObject | None]] = [
+            self._add_cell,
+            self._remove_cell,
+            self._withdraw_channels,
+            self._withdraw_channels,
+            self._add_channels,
+            self._add_rule,
+            self._remove_rule,
+            self._add_constraint,
+            self._add_constraint,
+            self._add_unbound_constraint,
+            self._replace_constraint,
+            self._remove_constraint,
+            self._remove_constraint,
+            self._accept_constraint,
+            self._accept_constraint,
+            self._share_any_cell,
+            self._unshare_cell,
+            self._drop_neighbour,
+            self._save_unchanged,
+        ]
+        while True:
+            operator = random.choice(list(self.documents))
+            document, draw = self.documents[operator], random.random()
+            if draw < 0.03 and len(self.documents) > 2:
+                return Edit("remove_member", operator, None)
+            if 0.03 <= draw < 0.07:
+                document = self._create_document(self._future_operator)
+                for _ in range(random.randint(0, 3)):
+                    patcher = random.choice(
+                        [self._add_constraint, self._accept_constraint, self._share_any_cell]
+                    )
+                    document = merge_patch(document, patcher(document) or {})
+                return Edit("add_member", self._future_operator, document)
+            if 0.07 <= draw < 0.17 and operator in self._earlier:
+                return Edit("revert", operator, self._earlier[operator][-1])
+            create_patch = random.choice(patchers)
+            if (patch := create_patch(document)) is not None:
+                return Edit(create_patch.__name__.lstrip("_"), operator, merge_patch(document, patch))
+
+    # Each of the following returns a merge patch, or None if it does not apply to `document`.
+
+    def _add_cell(self, document: JsonObject) -> JsonObject | None:
+        name = self._create_name("c")
+        patch: JsonObject = {"cells": {name: self._create_cell()}}
+        if self._random.random() < 0.7:
+            constraint = self._create_relation([name, self._choose_reference(document)], is_rule=False)
+            patch["constraints"] = {self._create_name("k"): constraint}
+        return patch
+
+    def _remove_cell(self, document: JsonObject) -> JsonObject | None:
+        if len(document["cells"]) < 2:
+            return None
+        name = self._random.choice(list(document["cells"]))
+        patch: JsonObject = {"cells": {name: None}}
+        for section in ("rules", "constraints"):
+            patch[section] = {key: None for key, entry in document[section].items() if name in entry["cells"]}
+        return patch
+
+    def _withdraw_channels(self, document: JsonObject) -> JsonObject | None:
+        name, cell = self._random.choice(list(document["cells"].items()))
+        if len(cell["channels"]) < 2:
+            return None
+        size = self._random.randint(1, len(cell["channels"]) - 1)
+        return {"cells": {name: {"channels": self._random.sample(cell["channels"], size)}}}
+
+    def _add_channels(self, document: JsonObject) -> JsonObject | None:
+        return {"cells": {self._random.choice(list(document["cells"])): {"channels": self._channels}}}
+
+    def _add_rule(self, document: JsonObject) -> JsonObject | None:
+        names = list(document["cells"])
+        if len(names) < 2:
+            return None
+        cells = self._random.sample(names, self._random.randint(2, min(3, len(names))))
+        return {"rules": {self._create_name("r"): self._create_relation(cells, is_rule=True)}}
+
+    def _remove_rule(self, document: JsonObject) -> JsonObject | None:
+        return {"rules": {self._random.choice(list(document["rules"])): None}} if document["rules"] else None
+
+    def _add_constraint(self, document: JsonObject) -> JsonObject | None:
+        return self._declare_constraint(document, self._choose_reference(document))
+
+    def _add_unbound_constraint(self, document: JsonObject) -> JsonObject | None:
+        peer = self._choose_peer(document)
+        cells = [*self.documents[peer]["cells"], "missing"] if peer in self.documents else ["missing"]
+        return self._declare_constraint(document, f"{peer}/{self._random.choice(cells)}")
+
+    def _replace_constraint(self, document: JsonObject) -> JsonObject | None:
+        if not document["constraints"]:
+            return None
+        name, constraint = self._random.choice(list(document["constraints"].items()))
+        replacement = self._create_relation(constraint["cells"], is_rule=False)
+        return {"constraints": {name: dict.fromkeys(constraint) | replacement}}
+
+    def _remove_constraint(self, document: JsonObject) -> JsonObject | None:
+        names = list(document["constraints"])
+        return {"constraints": {self._random.choice(names): None}} if names else None
+
+    def _accept_constraint(self, document: JsonObject) -> JsonObject | None:
+        requests = [
+            (cell, peer)
+            for peer, other in self.documents.items()
+            for constraint in other["constraints"].values()
+            for cell in document["cells"]
+            if constraint["cells"][1] == f"{document['operator']}/{cell}"
+            and peer not in document["cells"][cell]["shared_with"]
+        ]
+        return _share_cell(document, *self._random.choice(requests)) if requests else None
+
+    def _share_any_cell(self, document: JsonObject) -> JsonObject | None:
+        return _share_cell(
+            document, self._random.choice(list(document["cells"])), self._choose_peer(document)
+        )
+
+    def _unshare_cell(self, document: JsonObject) -> JsonObject | None:
+        name, cell = self._random.choice(list(document["cells"].items()))
+        if not cell["shared_with"]:
+            return None
+        peer = self._random.choice(cell["shared_with"])
+        return {"cells": {name: {"shared_with": [other for other in cell["shared_with"] if other != peer]}}}
+
+    def _drop_neighbour(self, document: JsonObject) -> JsonObject | None:
+        peer = self._choose_peer(document)
+        return {
+            "cells": {
+                name: {"shared_with": [other for other in cell["shared_with"] if other != peer]}
+                for name, cell in document["cells"].items()
+            },
+            "constraints": {
+                name: None
+                for name, constraint in document["constraints"].items()
+                if constraint["cells"][1].startswith(f"{peer}/")
+            },
+        }
+
+    def _save_unchanged(self, document: JsonObject) -> JsonObject | None:
+        return {}
+
+    def _declare_constraint(self, document: JsonObject, reference: str) -> JsonObject:
+        cells = [self._random.choice(list(document["cells"])), reference]
+        return {"constraints": {self._create_name("k"): self._create_relation(cells, is_rule=False)}}
+
+    def _choose_peer(self, document: JsonObject) -> str:
+        peers = [
+            name for name in [*self.documents] * 4 + [self._future_operator] if name != document["operator"]
+        ]
+        return self._random.choice(peers)
+
+    def _choose_reference(self, document: JsonObject) -> str:
+        """Prefer a cell that is shared with the operator, so that the constraint binds."""
+        operator = document["operator"]
+        cells = [
+            (f"{peer}/{name}", operator in cell["shared_with"])
+            for peer, other in self.documents.items()
+            if peer != operator
+            for name, cell in other["cells"].items()
+        ]
+        return self._random.choice([name for name, is_shared in cells if is_shared] or [n for n, _ in cells])
+
+
+def _share_cell(document: JsonObject, cell: str, peer: str) -> JsonObject:
+    return {
+        "cells": {cell: {"shared_with": list(dict.fromkeys([*document["cells"][cell]["shared_with"], peer]))}}
+    }

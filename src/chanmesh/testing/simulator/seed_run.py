@@ -1,0 +1,282 @@
+"""One seed: a random instance under changes and faults, then healing, then probes of P8 and P9."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable
+from dataclasses import replace
+from functools import partial
+from random import Random
+
+from chanmesh.checkers.problem import JsonObject, merge_patch
+from chanmesh.core.options import AgentOptions
+from chanmesh.model.result import Result
+from chanmesh.testing.simulator.checkers.audit import check_audit
+from chanmesh.testing.simulator.checkers.availability import check_progress
+from chanmesh.testing.simulator.checkers.completeness import check_snapshot
+from chanmesh.testing.simulator.checkers.nogoods import group_nogoods
+from chanmesh.testing.simulator.clients import Clients, get_saved_revision
+from chanmesh.testing.simulator.cluster import Cluster, Timing
+from chanmesh.testing.simulator.faults import MAX_FAULT_DURATION_S, FaultInjector
+from chanmesh.testing.simulator.history import Probe, Snapshot
+from chanmesh.testing.simulator.instances import Edit, InstanceGenerator
+from chanmesh.testing.simulator.network import LossyNetwork
+from chanmesh.testing.simulator.oracle import is_satisfiable
+from chanmesh.testing.simulator.recorder import Recorder, Trace
+from chanmesh.testing.simulator.scheduler import Scheduler
+from chanmesh.testing.simulator.tuning import draw_options
+
+SETTLE_TIMEOUT_S = 1800.0
+"""Simulated seconds that a healed cooperative gets for a verdict. The network keeps losing messages."""
+QUIET_PERIOD_S = 60.0
+MAX_EVENT_COUNT = 1_000_000
+
+
+class LivelockError(Exception):
+    """A run exceeded `MAX_EVENT_COUNT`."""
+
+
+class SeedRun:
+    def __init__(
+        self, seed: int, has_faults: bool, agent_options: AgentOptions, trace: Trace | None = None
+    ) -> None:
+        # The plan has its own generator, so that a seed keeps its instance when the protocol changes.
+        self._plan = plan = Random(f"{seed} {has_faults}")
+        tuning = Random(f"{seed} {has_faults} tuning")
+        self._scheduler = scheduler = Scheduler()
+        random = Random(plan.getrandbits(64))
+        self._generator = InstanceGenerator(Random(plan.getrandbits(64)), is_colouring=tuning.random() < 0.1)
+        self._is_satisfiable = is_satisfiable(self._generator.documents.values())
+        self.network = LossyNetwork(
+            scheduler,
+            random,
+            max_delay_s=plan.choice([0.005, 0.1, 0.1, 0.4]),
+            loss_probability=plan.choice([0.0, 0.0, 0.01, 0.05, 0.15]),
+            duplicate_probability=plan.choice([0.0, 0.02, 0.2]),
+            late_probability=plan.choice([0.0, 0.02, 0.1]),
+            max_late_delay_s=plan.choice([1.0, 10.0]),
+        )
+        timing = Timing(sync_s=plan.choice([0.002, 0.02, 0.1]), registry_s=plan.choice([0.004, 0.05]))
+        self.recorder = Recorder(scheduler, trace)
+        self.history = self.recorder.history
+        agent_options, leader_options = draw_options(tuning, agent_options)
+        if tuning.random() < 0.2:
+            leader_options = replace(leader_options, max_step_update_count=2)
+        options = (agent_options, leader_options)
+        self.recorder.log(f"{timing} {options}")
+        self.cluster = Cluster(scheduler, random, self.network, timing, *options, self.recorder)
+        self._clients = Clients(self.cluster, self.recorder)
+        self._repeated_prior_audit_count = 0
+        self._faults = None
+        if has_faults:
+            fault_random = Random(plan.getrandbits(64))
+            self._faults = FaultInjector(
+                self.cluster, self.network, self._clients, self.recorder, fault_random
+            )
+
+    def run(self) -> None:
+        self.recorder.on_epoch = self._read_after_decision
+        self._run_for(self._schedule_events())
+        self.recorder.on_epoch = lambda: None
+        self.recorder.log("HEALED")
+        for driver in self.cluster.agents.values():
+            driver.fails_next_write = False
+        self.cluster.leader.fails_next_write = False
+        snapshot = self._wait_for_quiescence()
+        if snapshot is not None and snapshot.audit_state is not None:
+            snapshot = self._repeat_audit()
+        if snapshot is not None:
+            self._probe("nightly", None, snapshot, partial(self._request_solve, False), may_retune=False)
+            snapshot = self._wait_for_quiescence()
+        is_lossy = self.network.loss_probability or self.network.late_probability
+        if not (self._faults or is_lossy or self.cluster.removed_operators):
+            self.history.unexplained_stall_count = self.cluster.leader.leader.counters["stall_abandon_count"]
+        if snapshot is not None and all(r.status != "unsatisfiable" for r in snapshot.results.values()):
+            self._probe_offline_operator(snapshot)
+            self._wait_for_quiescence()
+        for driver in self.cluster.agents.values():
+            self.recorder.read_past_epochs(driver)
+        counters = self.collect_counters()
+        if not (self.history.has_lost_disk or counters["fault.lose_registry_count"]):
+            rejoin_count = 0 if counters["fault.revoke_and_enrol_count"] else counters["agent.rejoin_count"]
+            self.history.unexplained_recovery_count = rejoin_count + counters["leader.lineage_count"]
+
+    def collect_counters(self) -> Counter[str]:
+        counters = Counter({f"fault.{name}": count for name, count in self.cluster.counters.items()})
+        counters.update({f"fault.{name}": count for name, count in self.network.counters.items()})
+        for driver in self.cluster.agents.values():
+            counters.update({f"agent.{name}": count for name, count in driver.get_counters().items()})
+        for leader in self.cluster.leaders:
+            counters.update({f"leader.{name}": count for name, count in leader.leader.counters.items()})
+        history = self.history
+        counters["checked.solved_epoch_count"] = sum(epoch.is_solved for epoch in history.epochs)
+        counters["checked.unsatisfiable_epoch_count"] = sum(not epoch.is_solved for epoch in history.epochs)
+        counters["instance.unsatisfiable_count"] = int(not self._is_satisfiable)
+        counters["checked.result_count"] = len(history.results)
+        counters["checked.nogood_count"] = sum(len(attempt.derivations) for attempt in history.attempts)
+        counters["checked.inherited_nogood_count"] = sum(
+            len(nogoods) for basis, nogoods in group_nogoods(history).items() if len(basis) > 1
+        )
+        counters["checked.repeated_prior_audit_count"] = self._repeated_prior_audit_count
+        counters["checked.explanation_count"] = len(history.explanations)
+        counters["checked.read_count"] = len(history.reads)
+        counters["checked.restart_count"] = len(history.restarts)
+        counters["checked.probe_count"] = len(history.probes)
+        counters["fault.undetectable_registry_loss_count"] = int(history.is_forked)
+        return +counters
+
+    # Changes and faults
+
+    def _schedule_events(self) -> float:
+        """Return when the last event and its faults are over."""
+        plan, call_at = self._plan, self._scheduler.call_at
+        spread_s = plan.choice([0.0, 0.3, 3.0])
+        for operator, document in self._generator.documents.items():
+            call_at(spread_s * plan.random(), self._apply_edit, Edit("add_member", operator, document))
+        times = [spread_s * plan.random()]
+        time = spread_s + 0.001
+        for _ in range(plan.randint(2, 10)):
+            time += 0.001 + plan.choice([0.02, 0.3, 2.0, 6.0, 15.0]) * plan.random()
+            times.append(time)
+            if plan.random() < 0.15:
+                call_at(time, self._request_solve, plan.random() < 0.5)
+            else:
+                call_at(time, self._apply_edit, self._generator.create_edit())
+            for _ in range(2):
+                call_at(time + 3.0 * plan.random(), self._read_any_agent)
+        if self._faults is None:
+            return time + 3.0
+        for event_time in times:
+            call_at(event_time + plan.choice([-0.01, 0.3, 2.0]) * plan.random(), self._faults.take_backups)
+        for _ in range(plan.choice([1, 3, 6, 12, 20])):
+            offset_s = plan.choice([-4.0, 0.1, 0.5, 0.5, 3.0]) * plan.random()
+            call_at(plan.choice(times) + offset_s, self._faults.inject_fault)
+        return time + 4.0 + MAX_FAULT_DURATION_S
+
+    def _apply_edit(self, edit: Edit) -> None:
+        self.recorder.log(f"EDIT {edit.kind} {edit.operator}")
+        if edit.document is None:
+            self.cluster.remove_agent(edit.operator)
+            return
+        if edit.operator not in self.cluster.agents:
+            self.cluster.add_agent(edit.operator)
+        self._clients.save_document(edit.document)
+
+    def _request_solve(self, is_cold: bool) -> None:
+        self.recorder.log(f"SOLVE {'cold' if is_cold else 'nightly'}")
+        if self.cluster.leader.is_running:
+            self.cluster.leader.request_solve(is_cold)
+
+    def _read_any_agent(self) -> None:
+        random = self.cluster.random
+        driver = random.choice(list(self.cluster.agents.values()))
+        self._clients.read_latest(driver.operator)
+        if driver.is_running and random.random() < 0.1:
+            driver.agent.set_following(random.random() < 0.5)
+            driver.request_step()
+
+    def _read_after_decision(self) -> None:
+        """A read that starts just after a decision is the most likely to miss it."""
+        if self.cluster.random.random() < 0.5:
+            self._scheduler.call_later(0.0, self._read_any_agent)
+
+    # Healing and probes
+
+    def _run_for(self, duration_s: float, is_done: Callable[[], bool] = lambda: False) -> None:
+        scheduler = self._scheduler
+        scheduler.run_until(
+            scheduler.now + duration_s, lambda: scheduler.event_count > MAX_EVENT_COUNT or is_done()
+        )
+        if scheduler.event_count > MAX_EVENT_COUNT:
+            raise LivelockError(f"{scheduler.event_count} events in {scheduler.now} simulated seconds")
+
+    def _take_snapshot(self) -> Snapshot:
+        drivers = [driver for driver in self.cluster.agents.values() if driver.is_running]
+        results: dict[str, Result] = {}
+        for driver in drivers:
+            self._clients.read_latest(driver.operator, partial(results.__setitem__, driver.operator))
+        self._run_for(QUIET_PERIOD_S, lambda: len(results) == len(drivers))
+        saved = {driver.operator: get_saved_revision(driver) for driver in drivers}
+        leader = self.cluster.leader
+        audit = leader.leader.get_status(leader.read_clock()).audit
+        return Snapshot(dict(results), saved, audit.state if audit else None)
+
+    def _wait_for_snapshot(
+        self, find_violations: Callable[[Snapshot], Iterable[str]]
+    ) -> tuple[Snapshot, bool]:
+        """Return the first snapshot without violations and True, or the last before the timeout and False."""
+        deadline, interval_s = self._scheduler.now + SETTLE_TIMEOUT_S, 2.0
+        while True:
+            for operator in self.cluster.agents:
+                self._clients.supply_lost_document(operator)
+            self._run_for(interval_s)
+            snapshot = self._take_snapshot()
+            is_final = not any(find_violations(snapshot))
+            if is_final or self._scheduler.now > deadline:
+                return snapshot, is_final
+            interval_s = min(2 * interval_s, QUIET_PERIOD_S)
+
+    def _wait_for_quiescence(self) -> Snapshot | None:
+        """Wait for the right verdict and then for a quiet period. Return None on a timeout."""
+        snapshot, is_settled = self._wait_for_snapshot(self._find_unsettled)
+        self.history.settled.append(snapshot)
+        if any(check_snapshot(snapshot)) or any(check_audit(snapshot, self.history)):
+            return None
+        if not is_settled:
+            raise LivelockError("attempts continue although every saved revision is covered")
+        if snapshot.audit_state == "verified":
+            agents = [self.cluster.agents[operator].agent for operator in snapshot.results]
+            self.history.explanations.append([agent.get_explanation() for agent in agents])
+        return snapshot
+
+    def _repeat_audit(self) -> Snapshot | None:
+        """A prior refutation was audited within its attempt. This round has only the stored rows."""
+        self.recorder.log("AUDIT")
+        if self.history.has_lost_disk:
+            self.history.explanations.clear()  # Only this round restores an explanation that a disk lost.
+        self._repeated_prior_audit_count += self.recorder.is_decided_by_prior
+        self.cluster.leader.leader.request_audit()
+        self.cluster.leader.request_step()
+        return self._wait_for_quiescence()
+
+    def _find_unsettled(self, snapshot: Snapshot) -> Iterable[str]:
+        yield from check_snapshot(snapshot)
+        yield from check_audit(snapshot, self.history)
+        registry = dict(self.cluster.registry)
+        self._run_for(QUIET_PERIOD_S / 4)
+        if "attempt" in registry or registry != self.cluster.registry:
+            yield "the registry is not quiet"
+
+    def _probe(
+        self, action: str, offline: str | None, before: Snapshot, act: Callable[[], None], may_retune: bool
+    ) -> Snapshot:
+        self.recorder.log(f"PROBE {action}")
+        act()
+        probe = partial(Probe, action, offline, before, may_retune=may_retune)
+        after, _ = self._wait_for_snapshot(lambda snapshot: check_progress(probe(snapshot)))
+        self.history.probes.append(probe(after))
+        return after
+
+    def _probe_offline_operator(self, snapshot: Snapshot) -> None:
+        offline, operator = self._plan.sample(list(self.cluster.agents), 2)
+        self.recorder.log(f"{offline} stops")
+        self.cluster.agents[offline].crash(self.cluster.random)
+        document, may_retune = self._create_independent_change(snapshot, operator, offline)
+        change = partial(self._clients.save_document, document)
+        snapshot = self._probe(f"change of {operator}", offline, snapshot, change, may_retune)
+        self._probe("nightly", offline, snapshot, partial(self._request_solve, False), may_retune=False)
+        self.cluster.agents[offline].start()
+
+    def _create_independent_change(
+        self, snapshot: Snapshot, operator: str, offline: str
+    ) -> tuple[JsonObject, bool]:
+        """Return a document that is solvable without `offline` moving, and whether it forces retuning."""
+        documents = {name: saved.document for name, saved in snapshot.saved.items()}
+        fixed = snapshot.results[offline].assignment or {}
+        documents[offline] = merge_patch(
+            documents[offline], {"cells": {cell: {"channels": [channel]} for cell, channel in fixed.items()}}
+        )
+        for cell, channel in (snapshot.results[operator].assignment or {}).items():
+            channels = [other for other in documents[operator]["cells"][cell]["channels"] if other != channel]
+            document = merge_patch(documents[operator], {"cells": {cell: {"channels": channels}}})
+            if channels and is_satisfiable({**documents, operator: document}.values()):
+                return document, True
+        return merge_patch(documents[operator], {"cells": {"probe": {"channels": [1, 2]}}}), False

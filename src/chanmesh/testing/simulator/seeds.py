@@ -1,0 +1,97 @@
+"""Runs a range of seeds over processes, checks each history and sums the counters."""
+
+import multiprocessing
+import traceback
+from collections import Counter
+from collections.abc import Callable, Iterable
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from functools import partial
+from time import perf_counter
+from typing import Any, NamedTuple
+
+from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
+from chanmesh.testing.simulator.checkers import check_history
+from chanmesh.testing.simulator.recorder import Trace
+from chanmesh.testing.simulator.seed_run import SeedRun
+
+MAX_REPORTED_FAILURES = 50
+ERROR_COUNTERS = ("bad_message_count", "bad_mail_count", "guard_rejection_count", "recheck_failure_count")
+"""Paths that only a buggy agent can make another reach. They would otherwise mask that bug."""
+
+
+class SeedOutcome(NamedTuple):
+    seed: int
+    violations: list[str]
+    counters: Counter[str]
+
+
+@dataclass(slots=True)
+class Summary:
+    seed_count: int = 0
+    duration_s: float = 0.0
+    failures: dict[int, str] = field(default_factory=dict)
+    """Each failed seed's first violation."""
+    totals: Counter[str] = field(default_factory=Counter)
+    seed_counts: Counter[str] = field(default_factory=Counter)
+    """For each counter, the number of seeds that reached it."""
+
+    def add_outcome(self, outcome: SeedOutcome) -> None:
+        self.seed_count += 1
+        self.totals.update(outcome.counters)
+        self.seed_counts.update(outcome.counters.keys())
+        if outcome.violations:
+            self.failures[outcome.seed] = outcome.violations[0]
+
+    def build_report(self) -> dict[str, Any]:
+        return {
+            "seed_count": self.seed_count,
+            "failure_count": len(self.failures),
+            "duration_s": round(self.duration_s, 1),
+            "totals": dict(sorted(self.totals.items())),
+            "seeds_that_reached": dict(sorted(self.seed_counts.items())),
+            "failures": dict(list(self.failures.items())[:MAX_REPORTED_FAILURES]),
+        }
+
+
+def run_seed(
+    seed: int,
+    has_faults: bool = False,
+    agent_options: AgentOptions = DEFAULT_AGENT_OPTIONS,
+    trace: Trace | None = None,
+) -> SeedOutcome:
+    run = SeedRun(seed, has_faults, agent_options, trace)
+    errors = []
+    try:
+        run.run()
+    except Exception as error:
+        run.recorder.log(traceback.format_exc())
+        frame = traceback.extract_tb(error.__traceback__)[-1]
+        errors.append(f"exception: {error!r} in {frame.name}")
+    counters = run.collect_counters()
+    errors += [f"counter: {name} is not 0" for name in ERROR_COUNTERS if counters[f"agent.{name}"]]
+    return SeedOutcome(seed, check_history(run.history) + errors, counters)
+
+
+def run_seeds(
+    seeds: range,
+    has_faults: bool = False,
+    agent_options: AgentOptions = DEFAULT_AGENT_OPTIONS,
+    process_count: int = 1,
+    trace: Trace | None = None,
+    on_progress: Callable[[int], None] = lambda seed_count: None,
+) -> Summary:
+    summary, started_at = Summary(), perf_counter()
+    run = partial(run_seed, has_faults=has_faults, agent_options=agent_options, trace=trace)
+    with ExitStack() as stack:
+        outcomes: Iterable[SeedOutcome] = map(run, seeds)
+        if min(process_count, len(seeds)) > 1:
+            pool = stack.enter_context(
+                multiprocessing.get_context("spawn").Pool(min(process_count, len(seeds)))
+            )
+            outcomes = pool.imap(run, seeds, chunksize=8)
+        for outcome in outcomes:
+            summary.add_outcome(outcome)
+            on_progress(summary.seed_count)
+    summary.duration_s = perf_counter() - started_at
+    return summary
