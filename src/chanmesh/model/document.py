@@ -8,6 +8,19 @@ from chanmesh.model.rules import Constraint, Rule
 class Cell(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     channels: tuple[int, ...]
     shared_with: tuple[str, ...] = ()
+    """Standing consent: every constraint of these operators on this cell binds."""
+    current: int | None = None
+    """The channel on the air. A cell without a committed channel starts from it."""
+    locked: int | None = None
+    """The only channel that the cell may take."""
+    retune_cost: int = 1
+    """The weight of retuning this cell, relative to the operator's other cells."""
+    preferred: tuple[int, ...] = ()
+    """The channels to try first when the cell has to move."""
+
+    @property
+    def domain(self) -> tuple[int, ...]:
+        return self.channels if self.locked is None else (self.locked,)
 
 
 class Document(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):

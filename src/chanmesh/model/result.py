@@ -10,6 +10,13 @@ ResultStatus = Literal["solved", "unsatisfiable", "incomplete", "pending"]
 AgentState = Literal["connecting", "idle", "waiting", "searching", "deferred", "blocked", "recovering"]
 
 
+class InForce(Struct, frozen=True):
+    """The channels that an epoch gives an operator's last solved revision."""
+
+    revision: int
+    assignment: dict[str, int]
+
+
 class Result(Struct, frozen=True, omit_defaults=True):
     """One agent's answer for one epoch. `revision` is the revision that the epoch covers."""
 
@@ -22,6 +29,15 @@ class Result(Struct, frozen=True, omit_defaults=True):
     """Names of this operator's constraints whose second cell is not shared with it."""
     saved_revision: int | None = None
     """With status `pending`: the revision that no epoch covers yet."""
+    in_force: InForce | None = None
+    """With status `pending` or `unsatisfiable`: the channels to use, if any revision was solved."""
+    excluded: tuple[str, ...] = ()
+    """Consented constraints on this operator's cells that the epoch leaves out with a refuted revision.
+
+    A neighbour's constraint is named "operator/name".
+    """
+    refuted_count: int = 0
+    """How many operators' saved revisions the epoch leaves out as refuted."""
 
 
 class ConsentRequest(Struct, frozen=True):
