@@ -1,0 +1,243 @@
+"""The cooperative's band plan: the frequency that each channel number means, and the valid channels.
+
+Documents, constraints and results hold channel numbers only. The JSON encoding of a `BandPlan` is a valid
+band plan file.
+"""
+
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain, pairwise
+from operator import attrgetter
+from pathlib import Path
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from chanmesh import limits
+from chanmesh.errors import InputError
+from chanmesh.model.diagnostics import format_value
+from chanmesh.model.document import Cell, Document
+from chanmesh.model.frequencies import (
+    UNIT_EXPONENTS,
+    UNITS_BY_FOLDED_NAME,
+    FrequencyUnit,
+    convert_to_hertz,
+    format_frequency,
+    parse_frequency,
+)
+from chanmesh.model.parsing import _check_fields, _require_object, load_data, prefix_errors
+from chanmesh.model.rules import Allowed, Forbidden, Rule
+
+MAX_DESCRIBED_BAND_COUNT = 4
+
+
+class InexactFrequencyError(InputError):
+    """A frequency or a distance is not a whole multiple of the band plan's unit."""
+
+
+class Band(Struct, frozen=True):
+    """The channels `first`, `first + step`, ..., `last`."""
+
+    first: int
+    last: int
+    step: int = 1
+
+
+class BandPlan(Struct, frozen=True):
+    """Channel n is the frequency `origin_hz + n * unit_hz`, and a distance d is `d * unit_hz`."""
+
+    unit_hz: int
+    bands: tuple[Band, ...]
+    """The valid channels. The bands are ascending and do not overlap."""
+    origin_hz: int = 0
+    display_unit: FrequencyUnit = "MHz"
+    """The default unit of frequencies in results."""
+
+    def has_channel(self, channel: int) -> bool:
+        band = self.bands[bisect_right(self.bands, channel, key=attrgetter("first")) - 1]
+        return band.first <= channel <= band.last and (channel - band.first) % band.step == 0
+
+    def get_frequency(self, channel: int) -> int:
+        """Return the frequency of `channel` in hertz."""
+        return self.origin_hz + channel * self.unit_hz
+
+    def find_channel(self, frequency_hz: int) -> int | None:
+        """Return the valid channel at exactly `frequency_hz`, or None."""
+        channel, remainder = divmod(frequency_hz - self.origin_hz, self.unit_hz)
+        return channel if not remainder and self.has_channel(channel) else None
+
+    def convert_frequency(self, frequency_hz: int) -> int:
+        """Return the valid channel at exactly `frequency_hz`, or raise `InputError`."""
+        channel, remainder = divmod(frequency_hz - self.origin_hz, self.unit_hz)
+        if not remainder and self.has_channel(channel):
+            return channel
+        text = format_frequency(frequency_hz, self.display_unit)
+        if remainder and self.bands[0].first <= channel < self.bands[-1].last:
+            raise InexactFrequencyError(
+                f"{text} is between {self.format_channel(channel)} and {self.format_channel(channel + 1)}; "
+                f"the band plan's unit is {format_frequency(self.unit_hz)}"
+            )
+        raise InputError(f"{text} is outside the band plan, which has {self.describe_bands()}")
+
+    def convert_distance(self, distance_hz: int) -> int:
+        """Return `distance_hz` as a difference of channel numbers, or raise `InputError`."""
+        if distance_hz % self.unit_hz:
+            raise InexactFrequencyError(
+                f"{format_frequency(distance_hz)} is not a multiple of the band plan's unit, "
+                f"{format_frequency(self.unit_hz)}"
+            )
+        return distance_hz // self.unit_hz
+
+    def find_frequency_readings(self, number: int) -> dict[FrequencyUnit, int]:
+        """Return the valid channel at `number` times each unit, where that is not channel `number`."""
+        readings = {unit: self.find_channel(convert_to_hertz(number, unit)) for unit in UNIT_EXPONENTS}
+        return {
+            unit: channel for unit, channel in readings.items() if channel is not None and channel != number
+        }
+
+    def format_channel(self, channel: int, unit: FrequencyUnit | None = None) -> str:
+        """Return the frequency of `channel`, such as "409.7625 MHz"."""
+        return format_frequency(self.get_frequency(channel), unit or self.display_unit)
+
+    def describe_band(self, band: Band) -> str:
+        if band.first == band.last:
+            return f"{self.format_channel(band.first)} (channel {band.first})"
+        return (
+            f"{self.format_channel(band.first)} to {self.format_channel(band.last)} step "
+            f"{format_frequency(band.step * self.unit_hz)} (channels {band.first} to {band.last})"
+        )
+
+    def describe_bands(self) -> str:
+        hidden_count = len(self.bands) - MAX_DESCRIBED_BAND_COUNT
+        text = ", ".join(map(self.describe_band, self.bands[:MAX_DESCRIBED_BAND_COUNT]))
+        return f"{text} and {hidden_count} more bands" if hidden_count > 0 else text
+
+    def describe_unit(self) -> str:
+        origin = f"{format_frequency(self.origin_hz, self.display_unit)} + " if self.origin_hz else ""
+        return f"channel n is {origin}n * {format_frequency(self.unit_hz)}"
+
+    def has_same_frequencies(self, other: "BandPlan") -> bool:
+        """Return whether every channel number means the same frequency in `other`."""
+        return (self.unit_hz, self.origin_hz) == (other.unit_hz, other.origin_hz)
+
+
+def build_unrestricted_plan(unit_hz: int, origin_hz: int = 0) -> BandPlan:
+    """Return the plan in which every channel number is valid."""
+    return BandPlan(unit_hz, (Band(0, limits.MAX_CHANNEL),), origin_hz)
+
+
+def _check_integer(field: str, value: object, minimum: int, maximum: int) -> int:
+    if type(value) is not int or not minimum <= value <= maximum:
+        raise InputError(f"{field} is {format_value(value)}; expected an integer from {minimum} to {maximum}")
+    return value
+
+
+def _get_fields(
+    data: object, cls: type[Struct], description: str, required: Iterable[str]
+) -> dict[str, object]:
+    fields = _require_object(data, description)
+    _check_fields(fields, cls.__struct_fields__)
+    for name in required:
+        if name not in fields:
+            raise InputError(f"missing required field {name!r}")
+    return fields
+
+
+def _parse_band(data: object, plan: BandPlan) -> Band:
+    """Validate one band. Each field is a channel number, or a frequency that `plan` converts."""
+    values = {}
+    for name, value in _get_fields(data, Band, "a band", ("first", "last")).items():
+        if isinstance(value, str):
+            with prefix_errors(name):
+                convert = plan.convert_distance if name == "step" else plan.convert_frequency
+                value = convert(parse_frequency(value))
+        values[name] = _check_integer(name, value, int(name == "step"), limits.MAX_CHANNEL)
+    band = Band(**values)
+    if band.first > band.last or (band.last - band.first) % band.step:
+        raise InputError(f"{plan.describe_band(band)}: last must be first plus a multiple of step")
+    if plan.get_frequency(band.first) < 0:
+        raise InputError(f"first is the negative frequency {plan.format_channel(band.first)}")
+    return band
+
+
+def parse_band_plan(data: object, source: str = "") -> BandPlan:
+    """Validate decoded builtins as a band plan."""
+    with prefix_errors(source):
+        fields = _get_fields(data, BandPlan, "the band plan", ("unit_hz", "bands"))
+        maximum = limits.MAX_FREQUENCY_HZ
+        unit_hz = _check_integer("unit_hz", fields["unit_hz"], 1, maximum)
+        origin_hz = _check_integer("origin_hz", fields.get("origin_hz", 0), -maximum, maximum)
+        unit_name = fields.get("display_unit", "MHz")
+        display_unit = UNITS_BY_FOLDED_NAME.get(str(unit_name).casefold())
+        if display_unit is None:
+            raise InputError(f"display_unit is {format_value(unit_name)}; expected Hz, kHz, MHz or GHz")
+        plan = replace(build_unrestricted_plan(unit_hz, origin_hz), display_unit=display_unit)
+        entries = fields["bands"]
+        if not isinstance(entries, list | tuple) or not 0 < len(entries) <= limits.MAX_BAND_COUNT:
+            raise InputError(f"bands is {format_value(entries)}; expected 1 to {limits.MAX_BAND_COUNT} bands")
+        bands = []
+        for index, entry in enumerate(entries):
+            with prefix_errors(f"bands[{index}]"):
+                bands.append(_parse_band(entry, plan))
+        bands.sort(key=attrgetter("first"))
+        for lower, upper in pairwise(bands):
+            if upper.first <= lower.last:
+                raise InputError(
+                    f"bands overlap: {plan.describe_band(lower)} and {plan.describe_band(upper)}"
+                )
+        return replace(plan, bands=tuple(bands))
+
+
+def load_band_plan(path: Path) -> BandPlan:
+    """Read a band plan from a JSON or TOML file."""
+    return parse_band_plan(load_data(path), str(path))
+
+
+def check_channel(plan: BandPlan, channel: int) -> None:
+    """Raise `InputError` if `channel` is outside `plan`. The message names a frequency that it may mean."""
+    if not plan.has_channel(channel):
+        readings = plan.find_frequency_readings(channel).items()
+        hint = "".join(f"; {channel} {unit} is channel {reading}" for unit, reading in readings)
+        raise InputError(
+            f"channel {channel} ({plan.format_channel(channel)}) is outside the band plan, "
+            f"which has {plan.describe_bands()}{hint}"
+        )
+
+
+def _list_channels(entry: Cell | Rule) -> Iterable[int]:
+    if isinstance(entry, Cell):
+        optional = (channel for channel in (entry.current, entry.locked) if channel is not None)
+        return chain(entry.channels, entry.preferred, optional)
+    return chain.from_iterable(entry.tuples) if isinstance(entry, Allowed | Forbidden) else ()
+
+
+def find_violations(plan: BandPlan, document: Document, previous: Document | None = None) -> Iterator[str]:
+    """Yield a message for each entry of `document` that names a channel outside `plan`.
+
+    Entries that are equal in `previous` are skipped.
+    """
+    valid_channels: set[int] = set()
+    for section in ("cells", "rules", "constraints"):
+        entries: Mapping[str, Cell | Rule] = getattr(document, section)
+        old_entries = {} if previous is None else getattr(previous, section)
+        if entries is old_entries:
+            continue
+        for name, entry in entries.items():
+            if entry == old_entries.get(name):
+                continue
+            try:
+                for channel in _list_channels(entry):
+                    if channel not in valid_channels:
+                        check_channel(plan, channel)
+                        valid_channels.add(channel)
+            except InputError as error:
+                yield f"{section}.{name}: {error}"
+
+
+def check_document(plan: BandPlan | None, document: Document, previous: Document | None = None) -> None:
+    """Raise `InputError` if an entry that is new or changed since `previous` is outside `plan`.
+
+    Unchanged entries pass, so a document that predates `plan` can be corrected one entry at a time.
+    """
+    if plan is not None and (message := next(find_violations(plan, document, previous), None)):
+        raise InputError(message)
