@@ -17,7 +17,8 @@ from chanmesh.errors import ExitCode
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.testing.workloads import changes, contradictions, files, generate, importers
-from chanmesh.testing.workloads.network import MAX_CELL_COUNT, list_neighbours
+from chanmesh.testing.workloads.network import MAX_CELL_COUNT, list_neighbours, set_current_channels
+from chanmesh.testing.workloads.regions import kinds as region_kinds
 
 MAX_PRINTED_VIOLATION_COUNT = 20
 PROGRESS_DOCUMENT_INTERVAL = 500
@@ -67,8 +68,14 @@ def describe_scenario(path: Path, documents: list[Document]) -> str:
     )
 
 
-@click.command("generate")
-@click.argument("kind", type=click.Choice(list(generate.SCENARIO_KINDS)))
+@click.command(
+    "generate",
+    epilog=f"Planted kinds: {', '.join(generate.SCENARIO_KINDS)}.\n\n"
+    f"Region kinds: {', '.join(region_kinds.REGION_KINDS)}.",
+)
+@click.argument(
+    "kind", metavar="KIND", type=click.Choice([*generate.SCENARIO_KINDS, *region_kinds.REGION_KINDS])
+)
 @add_output_option
 @click.option(
     "-n",
@@ -80,6 +87,16 @@ def describe_scenario(path: Path, documents: list[Document]) -> str:
     help="Number of operators.",
 )
 @seed_option
+@click.option("--alone", "is_alone", is_flag=True, help="Write only the regions, without a rural network.")
+@click.option(
+    "--regions",
+    "region_count",
+    type=click.IntRange(1, 1000),
+    help="Number of regions.  [default: 1 per 2,000 operators; 1 if unsatisfiable]",
+)
+@click.option(
+    "--current", "has_current", is_flag=True, help="Write a solution as the cells' current channels."
+)
 @click.option(
     "--contradiction",
     type=click.Choice(list(contradictions.CONTRADICTION_KINDS)),
@@ -87,8 +104,9 @@ def describe_scenario(path: Path, documents: list[Document]) -> str:
 )
 @click.option(
     "--span",
-    type=click.IntRange(contradictions.MIN_SPAN, contradictions.MAX_SPAN),
-    help=f"Operators in the contradiction.  [default: {contradictions.DEFAULT_SPAN}]",
+    type=click.IntRange(contradictions.MIN_SPAN, region_kinds.OVERFULL_SPANS[-1]),
+    help="Operators in the contradiction, or cells in the overfull set.  "
+    f"[default: {contradictions.DEFAULT_SPAN}; {region_kinds.DEFAULT_SPAN} for a region kind]",
 )
 @click.option(
     "--hold",
@@ -102,12 +120,15 @@ def describe_scenario(path: Path, documents: list[Document]) -> str:
 @click.option(
     "--change-rate", type=POSITIVE_FLOAT, help="Changes a second.  [default: 10; a burst takes 1 s]"
 )
-@click.option("--solution", "solution_path", type=FILE, help="Write the planted solution as a result file.")
+@click.option("--solution", "solution_path", type=FILE, help="Write a solution as a result file.")
 def generate_command(
     kind: str,
     output: Path,
     operator_count: int,
     seed: int,
+    is_alone: bool,
+    region_count: int | None,
+    has_current: bool,
     contradiction: str | None,
     span: int | None,
     hold_s: float | None,
@@ -122,20 +143,31 @@ def generate_command(
         raise click.UsageError(
             "--change-kind, --change-count and --change-rate need --changes, without --contradiction."
         )
-    if span and not contradiction:
+    is_region = kind in region_kinds.REGION_KINDS
+    if is_region and (contradiction or change_kind or change_count):
+        raise click.UsageError(f"--contradiction, --change-kind and --change-count do not apply to {kind}.")
+    if (is_alone or region_count) and not is_region:
+        raise click.UsageError(f"--alone and --regions do not apply to {kind}.")
+    if span and not (contradiction or is_region):
         raise click.UsageError("--span needs --contradiction.")
     if hold_s and not (contradiction and changes_path):
         raise click.UsageError("--hold needs --contradiction and --changes.")
-    if solution_path and contradiction and not changes_path:
+    if solution_path and (contradiction or region_kinds.is_contradictory(kind)) and not changes_path:
         raise click.UsageError("--solution cannot be written for an unsatisfiable scenario.")
     check_distinct_paths(output, changes_path, solution_path)
-    span = span or contradictions.DEFAULT_SPAN
     with show_progress() as set_stage:
         set_stage(f"Generating {operator_count:,} operators")
-        workload = generate.generate_workload(kind, operator_count, seed)
-        documents, stream = workload.documents, []
+        if is_region:
+            workload, stream = region_kinds.generate_embedding(
+                kind, None if is_alone else operator_count, seed, region_count, span, change_rate
+            )
+        else:
+            workload, stream = generate.generate_workload(kind, operator_count, seed), []
+        documents, span = workload.documents, span or contradictions.DEFAULT_SPAN
         set_stage("Generating changes")
-        if contradiction and changes_path:
+        if stream:
+            documents = documents if changes_path else changes.apply_changes(documents, stream)
+        elif contradiction and changes_path:
             hold_s = hold_s or contradictions.DEFAULT_HOLD_S
             stream = contradictions.generate_contradiction_changes(
                 workload, contradiction, seed, span, hold_s
@@ -146,6 +178,8 @@ def generate_command(
             stream = changes.generate_changes(
                 workload, change_kind or "additions", seed, change_count, change_rate
             )
+        if has_current:
+            documents = set_current_channels(documents, workload.solution)
         set_stage(f"Writing {output}")
         files.write_scenario(output, documents)
         if changes_path:

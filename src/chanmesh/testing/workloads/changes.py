@@ -5,7 +5,7 @@ constraint names only a cell that the neighbour already shares, so it binds at o
 """
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate, count, islice
 from random import Random
 from typing import Any
@@ -45,6 +45,14 @@ def generate_changes(
     return list(
         islice(stream.generate_poisson(weights, rate or DEFAULT_RATE), change_count or DEFAULT_CHANGE_COUNT)
     )
+
+
+def apply_changes(documents: Iterable[Document], changes: Iterable[Change]) -> list[Document]:
+    """Return `documents` after all of `changes`."""
+    latest = {document.operator: document for document in documents}
+    for change in changes:
+        latest[change.operator] = apply_patch(latest[change.operator], change.patch)
+    return list(latest.values())
 
 
 class ChangeStream:

@@ -31,6 +31,20 @@ class Workload(NamedTuple):
         return sorted(set(chain.from_iterable(domains)))
 
 
+def set_current_channels(documents: Iterable[Document], solution: Solution) -> list[Document]:
+    """Return `documents` with `current` set on each cell that `solution` assigns."""
+    return [
+        replace(
+            document,
+            cells={
+                name: replace(cell, current=solution[document.operator].get(name))
+                for name, cell in document.cells.items()
+            },
+        )
+        for document in documents
+    ]
+
+
 def list_neighbours(document: Document) -> list[str]:
     """Return the operators in `shared_with` lists, which in a generated document are all its neighbours."""
     return list(dict.fromkeys(chain.from_iterable(cell.shared_with for cell in document.cells.values())))

@@ -1,0 +1,116 @@
+"""Turns regions into documents and a change stream."""
+
+from collections.abc import Sequence
+from random import Random
+from typing import Any, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from chanmesh.errors import InputError
+from chanmesh.model.rules import Allowed, Forbidden, Separation
+from chanmesh.testing.workloads.files import Change
+from chanmesh.testing.workloads.network import PlantedNetwork, Workload
+from chanmesh.testing.workloads.regions.region import Region, Step
+from chanmesh.testing.workloads.scale_free import HUB_COUNT, Level, generate_scale_free
+
+RURAL_LEVEL = Level(12, (6, 12), 2)
+HUBS_PER_REGION = 2
+
+
+class Embedding(NamedTuple):
+    workload: Workload
+    """The network before the first step, with a solution."""
+    changes: list[Change]
+    """One change for each step."""
+
+
+def embed_regions(
+    regions: Sequence[Region], operator_count: int | None, interval_s: float, random: Random
+) -> Embedding:
+    """Give the cells of `regions` to operators of a rural network, or with no `operator_count` to new ones.
+
+    Each region's steps are `interval_s` apart.
+    """
+    owner_lists = [list(dict.fromkeys(region.owners)) for region in regions]
+    owner_count = sum(map(len, owner_lists))
+    if operator_count is None:
+        network = PlantedNetwork(owner_count, random)
+    elif operator_count < owner_count + HUB_COUNT:
+        raise InputError(
+            f"operator_count: {operator_count} is less than the {owner_count + HUB_COUNT} needed"
+        )
+    else:
+        network = generate_scale_free(RURAL_LEVEL, operator_count, random)
+    hubs = range(0 if operator_count is None else HUB_COUNT)
+    free_operators = random.sample(range(len(hubs), len(network.operator_cells)), owner_count)
+    rural_cells = [list(cells) for cells in network.operator_cells]
+    schedule: list[tuple[float, Step]] = []
+    for index, (region, owners) in enumerate(zip(regions, owner_lists, strict=True)):
+        operators = random.sample(hubs, min(HUBS_PER_REGION, len(hubs), len(owners) - 1))
+        operators += [free_operators.pop() for _ in owners[len(operators) :]]
+        mapping = dict(zip(random.sample(owners, len(owners)), operators, strict=True))
+        steps = _add_region(network, region, [mapping[owner] for owner in region.owners], rural_cells, index)
+        schedule += [(interval_s * (rank + index / len(regions)), step) for rank, step in enumerate(steps)]
+    return _extract_changes(network, sorted(schedule, key=lambda entry: entry[0]))
+
+
+def _add_region(
+    network: PlantedNetwork, region: Region, operators: list[int], rural_cells: list[list[int]], index: int
+) -> list[Step]:
+    """Add all cells and relations of `region`, and return its steps in the network's cell numbers.
+
+    Names, order and declarers are shuffled, so that they do not show the order of growth. One cell of each
+    operator must also differ from one of its rural cells.
+    """
+    random = network.random
+    cells: dict[int, int] = {}
+    tied_operators: set[int] = set()
+    for cell in random.sample(range(len(operators)), len(operators)):
+        operator = operators[cell]
+        cells[cell] = network.add_cell(operator, region.domains[cell], f"x{index}_{len(cells)}")
+        network.planted.append(region.channels.get(cell, -1))
+        if cell in region.channels and rural_cells[operator] and operator not in tied_operators:
+            rural_cell = random.choice(rural_cells[operator])
+            if network.planted[rural_cell] not in (region.channels[cell], region.final_channels.get(cell)):
+                network.add_relation((cells[cell], rural_cell), Separation((), 1))
+                tied_operators.add(operator)
+    for members, rule in random.sample(region.relations, len(region.relations)):
+        if random.random() < 0.5:
+            members = members[::-1]
+            if isinstance(rule, Allowed | Forbidden):
+                rule = replace(rule, tuples=tuple(sorted(row[::-1] for row in rule.tuples)))
+        network.add_relation([cells[cell] for cell in members], rule)
+    return [
+        Step(
+            cells[step.cell],
+            [(tuple(cells[cell] for cell in members), rule) for members, rule in step.relations],
+            step.is_new_cell,
+        )
+        for step in region.steps
+    ]
+
+
+def _extract_changes(network: PlantedNetwork, schedule: list[tuple[float, Step]]) -> Embedding:
+    """Build the final documents, and move each step's entries into a patch. The consents stay."""
+    for _, step in schedule:
+        network.relations += step.relations
+    documents = {document.operator: document for document in network.build_documents()}
+    solution = network.build_solution()
+    changes = []
+    for at_s, step in reversed(schedule):
+        owner = network.owners[step.cell]
+        document = documents[network.get_operator_name(owner)]
+        patch: dict[str, dict[str, Any]] = {}
+        if step.is_new_cell:
+            name = network.cell_names[step.cell]
+            patch["cells"] = {name: document.cells.pop(name)}
+            del solution[document.operator][name]
+        for cells, _ in step.relations:
+            section = "rules" if network.owners[cells[-1]] == owner else "constraints"
+            name, entry = getattr(document, section).popitem()
+            patch.setdefault(section, {})[name] = entry
+        changes.append(
+            Change(round(at_s, 3), document.operator, msgspec.json.decode(msgspec.json.encode(patch)))
+        )
+    return Embedding(Workload(list(documents.values()), solution), changes[::-1])
