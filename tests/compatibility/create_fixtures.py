@@ -5,7 +5,7 @@
 
 DIRECTORY is `tests/compatibility/fixtures/COMMIT`.
 Each archive holds the data directories of a cooperative, without credentials, and `expected.json`, which
-records what that version answered. Version ae2b2c0 ran this script; a later one may need changes to it.
+records what that version answered. Version a9e4e19 ran this script; a later one may need changes to it.
 """
 
 import asyncio
@@ -64,10 +64,11 @@ async def wait_until(read_condition):
 
 
 class FilteredHost(Host):
-    """Drops messages, so that an attempt stays open."""
+    """Drops messages, so that an attempt stays open or its epoch is not applied."""
 
     drops_votes = False
     max_nogood_count = None
+    max_epoch = None
 
     def send_peer(self, sender, receiver, payload):
         nogood_count = self.get_metrics().get("nogood_count", 0)
@@ -77,6 +78,10 @@ class FilteredHost(Host):
     def send_control(self, operator, message):
         if not (self.drops_votes and isinstance(message, Vote)):
             super().send_control(operator, message)
+
+    def on_leader_message(self, operator, message):
+        if self.max_epoch is None or message.epoch <= self.max_epoch:
+            super().on_leader_message(operator, message)
 
 
 class Recording(contextlib.AsyncExitStack):
@@ -167,6 +172,30 @@ class Recording(contextlib.AsyncExitStack):
         assert (await self.client.get_status()).attempt is not None
         keys = [key for runner in self.host.runners.values() for key, _ in runner._store.scan("")]
         assert all(any(part in key for key in keys) for part in key_parts), keys
+        await self.write_backups()
+        self.copy_data_files()
+
+    async def write_backups(self):
+        """Write the backups of the registry and of operator a, the latter without its credentials."""
+        self.output_directory.mkdir()
+        (self.output_directory / "registry.backup").write_bytes(await self.client.download_backup())
+        backup_path = self.output_directory / "a.backup"
+        create_backup(OperatorDirectory(self.path / "agents" / "a"), backup_path)
+        with contextlib.closing(sqlite3.connect(backup_path, isolation_level=None)) as backup:
+            backup.executescript("UPDATE files SET content = x''; VACUUM")
+
+    @contextlib.asynccontextmanager
+    async def stop_operator(self, operator):
+        """Run the block while `operator` is offline, then stop the cooperative and copy its files."""
+        await self.host_stack.aclose()
+        online_path, offline_path = self.path / "agents" / operator, self.path / operator
+        online_path.rename(offline_path)
+        await self.start_host()
+        await self.wait_for_status(lambda status: status.offline == (operator,))
+        yield
+        await self.write_backups()
+        await self.aclose()
+        offline_path.rename(online_path)
         self.copy_data_files()
 
     def limit_nogoods(self, nogood_count):
@@ -188,19 +217,13 @@ async def record_refuted(recording):
     recording.expected["explanations"] = {
         operator: await service.get_explanation() for operator, service in recording.host.services.items()
     }
+    await recording.write_backups()
     recording.copy_data_files()
 
 
 async def record_mail(recording):
-    await recording.host_stack.aclose()
-    online_path, offline_path = recording.path / "agents" / "e", recording.path / "e"
-    online_path.rename(offline_path)
-    await recording.start_host()
-    await recording.wait_for_status(lambda status: status.offline == ("e",))
-    await recording.solve_patch("a", {"cells": {"x": {"channels": [5]}}})
-    await recording.aclose()
-    offline_path.rename(online_path)
-    recording.copy_data_files()
+    async with recording.stop_operator("e"):
+        await recording.solve_patch("a", {"cells": {"x": {"channels": [5]}}})
 
 
 async def record_open_change(recording):
@@ -224,14 +247,60 @@ async def record_open_refutation(recording):
 
 
 async def record_backups(recording):
-    recording.output_directory.mkdir()
-    (recording.output_directory / "registry.backup").write_bytes(await recording.client.download_backup())
-    backup_path = recording.output_directory / "a.backup"
-    create_backup(OperatorDirectory(recording.path / "agents" / "a"), backup_path)
-    with contextlib.closing(sqlite3.connect(backup_path, isolation_level=None)) as backup:
-        backup.executescript("UPDATE files SET content = x''; VACUUM")
+    await recording.write_backups()
     await recording.aclose()
     recording.copy_data_files()
+
+
+async def copy_unapplied_decision(recording, operator, channels, expected_verdict):
+    epoch = recording.host.max_epoch = (await recording.client.get_status()).epoch
+    await recording.save_patch(operator, {"cells": {"x": {"channels": channels}}})
+    await recording.wait_for_status(lambda status: status.epoch == epoch + 1)
+    await asyncio.sleep(0.5)
+    status = await recording.client.get_status()
+    assert (status.epoch, status.verdict) == (epoch + 1, expected_verdict), status
+    recording.expected["history"] = status.history
+    await recording.write_backups()
+    recording.copy_data_files()
+
+
+async def record_unapplied_epoch(recording):
+    await copy_unapplied_decision(recording, "c", [3 - recording.get_channel("c")], "solved")
+
+
+async def record_unapplied_refutation(recording):
+    await copy_unapplied_decision(recording, "a", [1, 2], "unsatisfiable")
+
+
+async def declare_mutual_constraints(recording):
+    """Each constraint `m` binds only because the other end declares one. Constraint `u` of d is unbound."""
+    separation = {"type": "separation", "cells": ["y", "c/y"], "distance": 2}
+    forbidden = {"type": "forbidden", "cells": ["y", "a/y"], "tuples": [[22, 20], [20, 24], [22, 24]]}
+    unbound = {"type": "separation", "cells": ["x", "b/p"], "distance": 1}
+    await recording.solve_patch("d", {"constraints": {"u": unbound}}, "incomplete")
+    await recording.solve_patch(
+        "a", {"cells": {"y": {"channels": [20]}}, "constraints": {"m": separation}}, "incomplete"
+    )
+    await recording.solve_patch(
+        "c", {"cells": {"y": {"channels": [20, 21, 22, 23]}}, "constraints": {"m": forbidden}}
+    )
+    results = recording.expected["results"]
+    assert (results["a"][-1].status, results["c"][-1].assignment["y"]) == ("solved", 23)
+
+
+async def record_implicit_consent(recording):
+    await declare_mutual_constraints(recording)
+    await record_backups(recording)
+
+
+async def record_implicit_consent_mail(recording):
+    """Constraint `n` of a binds c/y, and c learns of it only from its unread mail."""
+    await declare_mutual_constraints(recording)
+    async with recording.stop_operator("c"):
+        constraint = {"type": "separation", "cells": ["z", "c/y"], "distance": 1}
+        await recording.solve_patch(
+            "a", {"cells": {"z": {"channels": [21]}}, "constraints": {"n": constraint}}
+        )
 
 
 def clear_metadata(member):
@@ -248,6 +317,10 @@ async def create_fixtures(output_directory):
         "open-cold-solve": record_open_cold_solve,
         "open-refutation": record_open_refutation,
         "backups": record_backups,
+        "unapplied-epoch": record_unapplied_epoch,
+        "unapplied-refutation": record_unapplied_refutation,
+        "implicit-consent": record_implicit_consent,
+        "implicit-consent-mail": record_implicit_consent_mail,
     }.items():
         with tempfile.TemporaryDirectory() as path:
             async with Recording(Path(path)) as recording:

@@ -28,7 +28,21 @@ from tests.net.helpers import run_async
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 RECOVERY_METRICS = ("core_error_count", "storage_error_count", "rejoin_count", "bad_message_count")
 
-pytestmark = pytest.mark.parametrize("release", sorted(path.name for path in FIXTURE_DIRECTORY.iterdir()))
+
+def parametrize_fixtures(*names):
+    """Run a test with the parameters `release` and `name`, for each release that has a fixture in `names`."""
+    cases = [
+        (path.parent.name, name)
+        for name in names
+        for path in sorted(FIXTURE_DIRECTORY.glob(f"*/{name}.tar.xz"))
+    ]
+    assert {name for _, name in cases} == set(names)
+    return pytest.mark.parametrize(("release", "name"), cases)
+
+
+def get_verdict(name):
+    """Return the verdict on the latest saved revisions of the fixture `name`."""
+    return "unsatisfiable" if name in ("refuted", "unapplied-refutation") else "solved"
 
 
 class StoredCooperative(Cooperative):
@@ -104,21 +118,52 @@ class StoredCooperative(Cooperative):
         assert not {name: metrics[name] for name in RECOVERY_METRICS if metrics.get(name)}
         assert not self.replicas[0].counters["leader_failures"]
 
+    def restore_operator_backup(self):
+        directory = OperatorDirectory(self.path / "agents" / "a")
+        directory.create_token()
+        with contextlib.closing(sqlite3.connect(self.path / "a.backup", isolation_level=None)) as backup:
+            for (name,) in backup.execute("SELECT name FROM files").fetchall():
+                content = (directory.path / name).read_bytes()
+                backup.execute("UPDATE files SET content = ? WHERE name = ?", (content, name))
+        shutil.rmtree(directory.path)
+        assert agent_backup.restore_backup(self.path / "a.backup", directory) == "a"
+
+    async def restore_registry_backup(self):
+        backup_path = self.path / "registry.backup"
+        fields = msgspec.msgpack.decode(gzip.decompress(backup_path.read_bytes()))
+        fields["authority_hash"] = hash_authority(self.authority.certificate_pem)
+        backup_path.write_bytes(gzip.compress(msgspec.msgpack.encode(fields)))
+        for pattern in ("registry.sqlite*", "last-epoch", "revocations.json"):
+            for path in self.directories[0].path.glob(pattern):
+                path.unlink()
+        registry = self.open_registry()
+        await registry_backup.restore_backup(
+            registry_backup.read_backup(backup_path, self.authority), registry
+        )
+        await registry.close()
+
+    async def solve_channels(self, operator, cell, channels):
+        """Return the result of `operator` once `cell` has the domain `channels`."""
+        revision = await self.services[operator].patch_document({"cells": {cell: {"channels": channels}}})
+        return await self.services[operator].read_assignment(revision=revision)
+
     async def read_explanations(self):
         return {operator: await service.get_explanation() for operator, service in self.services.items()}
 
 
+@parametrize_fixtures("solved")
 @run_async
-async def test_solved_epochs_are_served(tmp_path, release):
-    async with StoredCooperative(tmp_path, release, "solved") as cooperative:
+async def test_solved_epochs_are_served(tmp_path, release, name):
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
         await cooperative.check_stored_data()
         assert await cooperative.verify_epoch(0) == cooperative.stored_epoch
         await cooperative.check_new_epochs()
 
 
+@parametrize_fixtures("refuted")
 @run_async
-async def test_stored_refutation_is_explained_and_audited(tmp_path, release):
-    async with StoredCooperative(tmp_path, release, "refuted") as cooperative:
+async def test_stored_refutation_is_explained_and_audited(tmp_path, release, name):
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
         await cooperative.check_stored_data()
         assert await cooperative.verify_epoch(0, "unsatisfiable") == cooperative.stored_epoch
         expected = msgspec.convert(cooperative.expected["explanations"], dict[str, Explanation])
@@ -129,9 +174,10 @@ async def test_stored_refutation_is_explained_and_audited(tmp_path, release):
         await cooperative.check_new_epochs()
 
 
+@parametrize_fixtures("mail")
 @run_async
-async def test_offline_operator_opens_its_stored_mail(tmp_path, release):
-    async with StoredCooperative(tmp_path, release, "mail") as cooperative:
+async def test_offline_operator_opens_its_stored_mail(tmp_path, release, name):
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
         await cooperative.check_stored_data()
         assert await cooperative.verify_epoch(0) == cooperative.stored_epoch
         assert cooperative.services["e"].counters["mail_count"] == 1
@@ -140,9 +186,10 @@ async def test_offline_operator_opens_its_stored_mail(tmp_path, release):
         await cooperative.check_new_epochs()
 
 
-@pytest.mark.parametrize(("name", "kind"), [("open-change", "change"), ("open-cold-solve", "cold")])
+@parametrize_fixtures("open-change", "open-cold-solve")
 @run_async
-async def test_open_attempt_is_solved(tmp_path, release, name, kind):
+async def test_open_attempt_is_solved(tmp_path, release, name):
+    kind = "change" if name == "open-change" else "cold"
     async with StoredCooperative(tmp_path, release, name) as cooperative:
         assert await cooperative.verify_epoch(cooperative.stored_epoch) == cooperative.stored_epoch + 1
         assert (await cooperative.client.get_status()).history[-1].kind == kind
@@ -151,9 +198,10 @@ async def test_open_attempt_is_solved(tmp_path, release, name, kind):
         await cooperative.check_new_epochs()
 
 
+@parametrize_fixtures("open-refutation")
 @run_async
-async def test_open_attempt_is_refuted_and_audited(tmp_path, release):
-    async with StoredCooperative(tmp_path, release, "open-refutation") as cooperative:
+async def test_open_attempt_is_refuted_and_audited(tmp_path, release, name):
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
         await cooperative.verify_epoch(cooperative.stored_epoch, "unsatisfiable")
         assert cooperative.host.get_metrics()["resume_count"] > 0
         assert (await cooperative.client.audit_refutation()).state == "verified"
@@ -163,40 +211,66 @@ async def test_open_attempt_is_refuted_and_audited(tmp_path, release):
         await cooperative.check_new_epochs()
 
 
+@parametrize_fixtures("unapplied-epoch", "unapplied-refutation")
 @run_async
-async def test_operator_backup_is_restored(tmp_path, release):
-    cooperative = StoredCooperative(tmp_path, release, "backups")
-    directory = OperatorDirectory(tmp_path / "agents" / "a")
-    directory.create_token()
-    with contextlib.closing(sqlite3.connect(tmp_path / "a.backup", isolation_level=None)) as backup:
-        for (name,) in backup.execute("SELECT name FROM files").fetchall():
-            content = (directory.path / name).read_bytes()
-            backup.execute("UPDATE files SET content = ? WHERE name = ?", (content, name))
-    shutil.rmtree(directory.path)
-    assert agent_backup.restore_backup(tmp_path / "a.backup", directory) == "a"
+async def test_decided_epoch_is_applied(tmp_path, release, name):
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
+        assert await cooperative.verify_epoch(0, get_verdict(name)) == cooperative.stored_epoch
+        await cooperative.check_stored_data()
+        await cooperative.check_new_epochs()
+
+
+@parametrize_fixtures("implicit-consent", "implicit-consent-mail")
+@run_async
+async def test_constraints_without_shared_with_still_bind(tmp_path, release, name):
+    """The constraints between a and c bound because each declared one on the other's cell."""
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
+        services = cooperative.services
+        assert (await services["c"].read_assignment()).assignment["y"] == 23
+        # The constraint of a excludes channel 23 from c/y, and that of c excludes 20 and 22.
+        if name == "implicit-consent-mail":
+            assert (await cooperative.solve_channels("a", "z", [23])).status == "unsatisfiable"
+            assert (await cooperative.solve_channels("a", "z", [20])).status == "solved"
+        assert (await cooperative.solve_channels("a", "y", [24])).status == "solved"
+        result = await services["c"].read_assignment()
+        assert (result.status, result.assignment["y"]) == ("solved", 21)
+        result = await cooperative.solve_channels("d", "x", [8])
+        assert (result.status, list(result.unbound)) == ("incomplete", ["u"])
+
+
+@parametrize_fixtures("backups")
+@run_async
+async def test_operator_backup_is_restored(tmp_path, release, name):
+    cooperative = StoredCooperative(tmp_path, release, name)
+    cooperative.restore_operator_backup()
     async with cooperative:
         await cooperative.check_stored_data()
         await cooperative.check_new_epochs()
 
 
+@parametrize_fixtures("backups")
 @run_async
-async def test_registry_backup_is_restored(tmp_path, release):
-    cooperative = StoredCooperative(tmp_path, release, "backups")
-    backup_path = tmp_path / "registry.backup"
-    fields = msgspec.msgpack.decode(gzip.decompress(backup_path.read_bytes()))
-    fields["authority_hash"] = hash_authority(cooperative.authority.certificate_pem)
-    backup_path.write_bytes(gzip.compress(msgspec.msgpack.encode(fields)))
-    for pattern in ("registry.sqlite*", "last-epoch", "revocations.json"):
-        for path in cooperative.directories[0].path.glob(pattern):
-            path.unlink()
-    registry = cooperative.open_registry()
-    backup = registry_backup.read_backup(backup_path, cooperative.authority)
-    await registry_backup.restore_backup(backup, registry)
-    await registry.close()
+async def test_registry_backup_is_restored(tmp_path, release, name):
+    cooperative = StoredCooperative(tmp_path, release, name)
+    await cooperative.restore_registry_backup()
     async with cooperative:
         assert await cooperative.verify_epoch(cooperative.stored_epoch) > 1_000_000
         await cooperative.check_stored_data()
         for operator, service in cooperative.services.items():
             stored = cooperative.expected["results"][operator][-1]
             assert (await service.read_assignment()).assignment == stored["assignment"]
+        await cooperative.solve_change("a", [7])
+
+
+@pytest.mark.parametrize("is_registry", [False, True])
+@pytest.mark.parametrize("name", ["refuted", "mail", "open-change", "unapplied-epoch"])
+@run_async
+async def test_backup_of_unfinished_work_is_restored(tmp_path, name, is_registry):
+    cooperative = StoredCooperative(tmp_path, "a9e4e19", name)
+    if is_registry:
+        await cooperative.restore_registry_backup()
+    else:
+        cooperative.restore_operator_backup()
+    async with cooperative:
+        await cooperative.verify_epoch(cooperative.stored_epoch if is_registry else 0, get_verdict(name))
         await cooperative.solve_change("a", [7])
