@@ -7,11 +7,11 @@ import pytest
 
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "chanmesh"
 
-FOUNDATION = {"errors", "limits", "model"}
+UTILITIES = {"backoff", "errors", "files", "limits", "versions"}
+FOUNDATION = UTILITIES | {"model"}
 CORE = FOUNDATION | {"protocol", "core.io", "core.options"}
 ALLOWED_IMPORTS = {
-    "errors": set(),
-    "limits": set(),
+    **{name: set() for name in sorted(UTILITIES)},
     "logs": set(),
     "collector": set(),
     "model": {"errors", "limits"},
@@ -22,7 +22,7 @@ ALLOWED_IMPORTS = {
     "core.io": {"protocol"},
     "core.options": {"search.options"},
     "core.agent": CORE | {"search", "checkers.derivation_step"},
-    "core.leader": {"errors", "protocol.control", "protocol.peer", "core.io", "core.options"},
+    "core.leader": UTILITIES | {"protocol.control", "protocol.peer", "core.io", "core.options"},
     "net": FOUNDATION | {"protocol"},
     "client": FOUNDATION,
     "testing.workloads": FOUNDATION | {"checkers"},
@@ -42,7 +42,7 @@ ALLOWED_IMPORTS = {
     },
 }
 """For each package or module, what it may import besides itself. `cli` may import anything."""
-UNRESTRICTED = {"cli", "__main__", "__init__", "core.__init__", "testing.__init__"}
+UNRESTRICTED = {"cli", "__main__", "__init__", "core.__init__", "testing.__init__", "testing.next_release"}
 SANS_IO_PACKAGES = ("search", "protocol", "core")
 IO_MODULES = {
     "aiohttp",

@@ -10,7 +10,6 @@ challenge. The directory then maps each operator to a host id, so two hosts need
 further signatures, however many operators they run.
 """
 
-import os
 import secrets
 import time
 from collections.abc import Sequence
@@ -28,6 +27,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from chanmesh.errors import ChanmeshError, InputError
+from chanmesh.files import sync_path as sync_path
+from chanmesh.files import write_private_file as write_private_file
 from chanmesh.net.tls import TlsContext
 
 AUTHORITY_FILE = "ca.pem"
@@ -47,6 +48,7 @@ CLOCK_SKEW_S = DAY_S
 
 _SERIAL_RANDOM_BITS = 64
 _PROOF_PREFIX = b"chanmesh host proof 1\0"
+_STATEMENT_PREFIX = b"chanmesh authority statement 1\0"
 
 
 class CertificateError(ChanmeshError):
@@ -73,32 +75,6 @@ class Identity:
 def create_generation() -> int:
     """Return the generation of an enrolment made now, in microseconds since the Unix epoch."""
     return time.time_ns() // 1000
-
-
-def sync_path(path: Path) -> None:
-    """Make a file's content, or a directory's entries, durable."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def write_private_file(path: Path, content: bytes, is_durable: bool = True) -> None:
-    """Replace `path` atomically with a file that only its owner can read."""
-    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}")
-    try:
-        with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-            file.write(content)
-            if is_durable:
-                file.flush()
-                os.fsync(file.fileno())
-        temporary_path.replace(path)
-    except BaseException:
-        temporary_path.unlink(missing_ok=True)
-        raise
-    if is_durable:
-        sync_path(path.parent)
 
 
 def encode_key(key: Ed25519PrivateKey) -> bytes:
@@ -246,6 +222,18 @@ class Authority:
             role, name, key.public_key().public_bytes_raw(), create_generation(), lifetime_s, server_names
         )
         write_private_file(path, encode_identity_file(key, certificate))
+
+    def sign(self, data: bytes) -> bytes:
+        """Return a deterministic signature of `data`, which is never valid for a certificate."""
+        return self._key.sign(_STATEMENT_PREFIX + data)
+
+    def is_signature_valid(self, data: bytes, signature: bytes) -> bool:
+        """Return whether `signature` is the result of `sign(data)` by a trusted authority."""
+        try:
+            self._key.public_key().verify(signature, _STATEMENT_PREFIX + data)
+        except InvalidSignature:
+            return False
+        return True
 
     def verify_certificate(self, certificate: bytes) -> Identity:
         """Check the issuer and the expiry of a DER certificate that arrived outside a TLS handshake."""

@@ -23,12 +23,12 @@ from typing import Any
 
 import msgspec
 
-from chanmesh.coordinator.registry.etcd_gateway import EtcdGateway
+from chanmesh.coordinator.registry.etcd_gateway import EtcdGateway, EtcdRefusalError
 from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Lease, RegistryError
 
 logger = logging.getLogger(__name__)
 
-DEFAULT_LEASE_TTL_S = 4
+DEFAULT_LEASE_TTL_S = 3
 
 _CHUNK_BYTES = 512 * 2**10
 _CONCURRENT_CHUNK_COUNT = 4
@@ -78,6 +78,14 @@ class EtcdRegistry:
                 return EtcdLease(self.gateway, self._prefix, grant["ID"], int(reply["header"]["revision"]))
             reply = reply["responses"][0]["response_range"]
         return b64decode(reply["kvs"][0].get("value", "")).decode()
+
+    async def depose_leader(self, address: str) -> None:
+        reply = await self.gateway.call("kv/range", {"key": self._prefix + b"leader"}, 1.0)
+        for pair in reply.get("kvs", ()):
+            if b64decode(pair.get("value", "")) == address.encode():
+                # etcd refuses the request if another replica has revoked the lease meanwhile.
+                with contextlib.suppress(EtcdRefusalError):
+                    await self.gateway.call("lease/revoke", {"ID": pair["lease"]}, 1.0)
 
     async def close(self) -> None:
         await self.gateway.close()

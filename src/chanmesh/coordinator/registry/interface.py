@@ -38,4 +38,10 @@ class Registry(Protocol):
     async def elect_leader(self, address: str) -> Lease | str:
         """Acquire the lease for the replica at `address`, or return the address of its holder."""
 
+    async def depose_leader(self, address: str) -> None:
+        """End the lease without waiting for its expiry, if the replica at `address` holds it.
+
+        This is safe even if that replica still runs, because the fence does not depend on time.
+        """
+
     async def close(self) -> None: ...

@@ -55,6 +55,9 @@ class SqliteRegistry:
     async def elect_leader(self, address: str) -> Lease | str:
         return self
 
+    async def depose_leader(self, address: str) -> None:
+        """The file lock ends with its holder's process."""
+
     async def close(self) -> None:
         await self._run(self._database.close)
         self._executor.shutdown()

@@ -60,6 +60,9 @@ class ThreadedRegistry:
             return outcome
         return ThreadedLease(outcome, self._thread, self._max_stall_s)
 
+    async def depose_leader(self, address: str) -> None:
+        await self._thread.run(self._registry.depose_leader(address))
+
     async def close(self) -> None:
         try:
             await self._thread.run(self._registry.close())
