@@ -6,8 +6,9 @@ from hashlib import blake2b
 from itertools import count
 from random import Random
 
-from chanmesh.core.agent.links import bind_constraints, derive_literal_key
-from chanmesh.core.agent.sharing import Sharing
+from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.links import derive_literal_key
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import AttemptContext
 from chanmesh.search.options import SearchOptions
@@ -37,7 +38,9 @@ class SearchNetwork:
         self.options = options or SearchOptions()
         self.committed = committed
         self.sharings = {
-            document.operator: Sharing(document, blake2b(f"{seed}/{document.operator}".encode()).digest())
+            document.operator: DeclarationIndex(
+                document, blake2b(f"{seed}/{document.operator}".encode()).digest()
+            )
             for document in documents
         }
         self.engines = {}

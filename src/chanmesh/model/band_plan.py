@@ -25,7 +25,7 @@ from chanmesh.model.frequencies import (
     format_frequency,
     parse_frequency,
 )
-from chanmesh.model.parsing import _check_fields, _require_object, load_data, prefix_errors
+from chanmesh.model.parsing import check_fields, load_data, prefix_errors, require_object
 from chanmesh.model.rules import Allowed, Forbidden, Rule
 
 MAX_DESCRIBED_BAND_COUNT = 4
@@ -135,8 +135,8 @@ def _check_integer(field: str, value: object, minimum: int, maximum: int) -> int
 def _get_fields(
     data: object, cls: type[Struct], description: str, required: Iterable[str]
 ) -> dict[str, object]:
-    fields = _require_object(data, description)
-    _check_fields(fields, cls.__struct_fields__)
+    fields = require_object(data, description)
+    check_fields(fields, cls.__struct_fields__)
     for name in required:
         if name not in fields:
             raise InputError(f"missing required field {name!r}")

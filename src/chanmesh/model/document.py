@@ -1,5 +1,7 @@
 """The operator document. Instances are immutable by convention, so revisions share unchanged entries."""
 
+from collections.abc import Mapping
+
 from msgspec import Struct
 
 from chanmesh.model.rules import Constraint, Rule
@@ -28,9 +30,21 @@ class Document(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     cells: dict[str, Cell]
     rules: dict[str, Rule] = {}
     constraints: dict[str, Constraint] = {}
+    accepted: dict[str, Constraint] = {}
+    """The terms on which the neighbour's constraint "operator/name" may bind, with the own cell first."""
+    declined: dict[str, Constraint] = {}
+    """The refused terms, in the same form. They share no cell."""
 
 
 def split_reference(reference: str) -> tuple[str, str]:
     """Split "operator/cell" into its two names."""
     operator, _, cell = reference.partition("/")
     return operator, cell
+
+
+def find_changed_names(old: Mapping[str, object], new: Mapping[str, object]) -> dict[str, None]:
+    """Return the added, edited and removed names. Identity decides most, as revisions share entries."""
+    if old is new:
+        return {}
+    names = [name for name, entry in new.items() if (other := old.get(name)) is not entry and other != entry]
+    return dict.fromkeys(names + [name for name in old if name not in new])

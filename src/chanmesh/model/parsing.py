@@ -21,12 +21,15 @@ from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value, suggest_name
 from chanmesh.model.document import Cell, Document, split_reference
 from chanmesh.model.rules import Constraint, Rule
+from chanmesh.model.terms import have_same_terms
 
 EntryT = TypeVar("EntryT")
 StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 RULE_TYPES: dict[str, type[Rule]] = {cls.__struct_config__.tag: cls for cls in get_args(Rule)}
 CONSTRAINT_TYPES: dict[str, type[Rule]] = {cls.__struct_config__.tag: cls for cls in get_args(Constraint)}
+
+MAX_RETUNE_COST = 1_000_000
 
 _OPERATOR_NAME = re.compile(rf"[A-Za-z0-9][A-Za-z0-9._-]{{0,{limits.MAX_OPERATOR_NAME_LENGTH - 1}}}")
 # tomllib takes quadratic time and memory in the depth of a dotted key. A document needs a depth of 3.
@@ -35,6 +38,8 @@ _SECTION_LIMITS = {
     "cells": limits.MAX_CELL_COUNT,
     "rules": limits.MAX_RULE_COUNT,
     "constraints": limits.MAX_CONSTRAINT_COUNT,
+    "accepted": limits.MAX_CONSTRAINT_COUNT,
+    "declined": limits.MAX_CONSTRAINT_COUNT,
 }
 
 
@@ -140,13 +145,13 @@ def validate_cell_name(name: object) -> None:
         raise InputError(f"invalid cell name {format_value(name)}: '/' separates an operator from its cell")
 
 
-def _require_object(data: object, description: str) -> dict[str, Any]:
+def require_object(data: object, description: str) -> dict[str, Any]:
     if not isinstance(data, dict):
         raise InputError(f"{description} must be an object, got {format_value(data)}")
     return data
 
 
-def _check_fields(data: Mapping[str, object], fields: Collection[str]) -> None:
+def check_fields(data: Mapping[str, object], fields: Collection[str]) -> None:
     for key in data:
         if key not in fields:
             hint = suggest_name(key, fields) or f"; the fields are {', '.join(fields)}"
@@ -162,7 +167,7 @@ def _convert_struct(data: dict[str, Any], cls: type[StructT]) -> StructT:
     try:
         return msgspec.convert(data, cls)
     except (msgspec.ValidationError, UnicodeError) as error:
-        _check_fields(data, _get_field_names(cls))
+        check_fields(data, _get_field_names(cls))
         message, _, path = str(error).partition(" - at `$.")
         message = message[0].lower() + message[1:].replace("`", "'")
         if not path:
@@ -173,10 +178,22 @@ def _convert_struct(data: dict[str, Any], cls: type[StructT]) -> StructT:
         raise InputError(f"{path.rstrip('`')} is {format_value(value)}: {message}") from None
 
 
+def _check_retuning_fields(cell: Cell) -> None:
+    """`current` may be outside `channels`: the cell then has to move."""
+    if cell.current is not None and not 0 <= cell.current <= limits.MAX_CHANNEL:
+        raise InputError(f"current is {format_value(cell.current)}; expected 0 to {limits.MAX_CHANNEL}")
+    if cell.locked is not None and cell.locked not in cell.channels:
+        raise InputError(f"locked is {format_value(cell.locked)}, which channels does not list")
+    if not 1 <= cell.retune_cost <= MAX_RETUNE_COST:
+        raise InputError(f"retune_cost is {format_value(cell.retune_cost)}; expected 1 to {MAX_RETUNE_COST}")
+    if cell.preferred and (unknown := set(cell.preferred).difference(cell.channels)):
+        raise InputError(f"preferred lists {format_value(min(unknown))}, which channels does not list")
+
+
 def parse_cell(name: str, data: object, operator: str) -> Cell:
     """Validate one cell. Repeated channels and operators are dropped, since both lists are sets."""
     validate_cell_name(name)
-    cell = _convert_struct(_require_object(data, "a cell"), Cell)
+    cell = _convert_struct(require_object(data, "a cell"), Cell)
     channels, shared_with = tuple(dict.fromkeys(cell.channels)), tuple(dict.fromkeys(cell.shared_with))
     if not 0 < len(channels) <= limits.MAX_CHANNEL_COUNT:
         raise InputError(f"channels has {len(channels)} values; expected 1 to {limits.MAX_CHANNEL_COUNT}")
@@ -188,12 +205,14 @@ def parse_cell(name: str, data: object, operator: str) -> Cell:
     for neighbour in shared_with:
         if validate_operator_name(neighbour) == operator:
             raise InputError(f"shared_with lists {operator!r}, which is this document's own operator")
-    return Cell(channels, shared_with)
+    _check_retuning_fields(cell)
+    preferred = tuple(dict.fromkeys(cell.preferred))
+    return msgspec.structs.replace(cell, channels=channels, shared_with=shared_with, preferred=preferred)
 
 
 def _parse_relation(name: str, data: object, types: Mapping[str, type[Rule]]) -> Rule:
     validate_entry_name(name)
-    fields = _require_object(data, "an entry")
+    fields = require_object(data, "an entry")
     tag = fields.get("type")
     if not isinstance(tag, str) or tag not in types:
         choices = f"; the types are {', '.join(types)}"
@@ -220,13 +239,17 @@ def parse_rule(name: str, data: object, cells: Collection[str]) -> Rule:
     return rule
 
 
-def parse_constraint(name: str, data: object, operator: str, cells: Collection[str]) -> Constraint:
+def parse_constraint(name: str, data: object, operator: str, cells: Collection[str] | None) -> Constraint:
+    """Validate one constraint. If `cells` is None, its own cell need not exist."""
     constraint = _parse_relation(name, data, CONSTRAINT_TYPES)
     if len(constraint.cells) != 2:
         raise InputError(f"cells is {format_value(constraint.cells)}; expected [own cell, 'operator/cell']")
     constraint.validate()
     own_cell, reference = constraint.cells
-    _check_own_cell(own_cell, cells, "the first cell of a constraint is the operator's own")
+    if cells is None:
+        validate_cell_name(own_cell)
+    else:
+        _check_own_cell(own_cell, cells, "the first cell of a constraint is the operator's own")
     neighbour, cell = split_reference(reference)
     if "/" not in reference or neighbour == operator:
         raise InputError(
@@ -236,6 +259,25 @@ def parse_constraint(name: str, data: object, operator: str, cells: Collection[s
     validate_operator_name(neighbour)
     validate_cell_name(cell)
     return cast(Constraint, constraint)
+
+
+def _parse_consent(key: str, data: object, operator: str, cells: Collection[str] | None) -> Constraint:
+    """Validate one entry of `accepted` or `declined`."""
+    neighbour, name = split_reference(key)
+    if not name:
+        raise InputError("expected a key of the form 'operator/name', which names a neighbour's constraint")
+    constraint = parse_constraint(name, data, operator, cells)
+    if split_reference(constraint.cells[1])[0] != neighbour:
+        raise InputError(
+            f"the second cell is {constraint.cells[1]!r}; expected a cell of {format_value(neighbour)}"
+        )
+    return constraint
+
+
+def _check_consents(document: Document) -> None:
+    for key, constraint in document.declined.items():
+        if have_same_terms(document.accepted.get(key), constraint):
+            raise InputError(f"declined.{key}: accepted lists the same terms; remove one of the two entries")
 
 
 def check_entry_count(section: str, entry_count: int) -> None:
@@ -251,7 +293,7 @@ def _locate_error(section: str, name: object, error: InputError) -> InputError:
 def _parse_section(
     data: Mapping[str, object], section: str, parse_entry: Callable[[str, object], EntryT]
 ) -> dict[str, EntryT]:
-    entries = _require_object(data.get(section, {}), section)
+    entries = require_object(data.get(section, {}), section)
     check_entry_count(section, len(entries))
     parsed = {}
     for name, entry in entries.items():
@@ -269,12 +311,14 @@ def _check_size(document: Document) -> Document:
         raise InputError(f"the document has {size} bytes as JSON; the limit is {limits.MAX_DOCUMENT_BYTES}")
     if size > limits.MAX_LINK_BYTES:
         link_sizes: Counter[str] = Counter()
-        for name, constraint in document.constraints.items():
+        sections = ("constraints", "accepted", "declined")
+        entries = ((section, item) for section in sections for item in getattr(document, section).items())
+        for section, (name, constraint) in entries:
             neighbour = split_reference(constraint.cells[1])[0]
             link_sizes[neighbour] += len(msgspec.json.encode((name, constraint)))
             if link_sizes[neighbour] > limits.MAX_LINK_BYTES:
                 raise InputError(
-                    f"constraints.{name}: the constraints with {neighbour} exceed the limit of "
+                    f"{section}.{name}: the constraints with {neighbour} exceed the limit of "
                     f"{limits.MAX_LINK_BYTES} bytes as JSON"
                 )
     return document
@@ -283,8 +327,8 @@ def _check_size(document: Document) -> Document:
 def parse_document(data: object, source: str = "") -> Document:
     """Validate decoded builtins as an operator document."""
     with prefix_errors(source):
-        fields = _require_object(data, "the document")
-        _check_fields(fields, Document.__struct_fields__)
+        fields = require_object(data, "the document")
+        check_fields(fields, Document.__struct_fields__)
         for required in ("operator", "cells"):
             if required not in fields:
                 raise InputError(f"missing required field {required!r}")
@@ -294,7 +338,11 @@ def parse_document(data: object, source: str = "") -> Document:
         constraints = _parse_section(
             fields, "constraints", partial(parse_constraint, operator=operator, cells=cells)
         )
-        return _check_size(Document(operator, cells, rules, constraints))
+        accepted = _parse_section(fields, "accepted", partial(_parse_consent, operator=operator, cells=cells))
+        declined = _parse_section(fields, "declined", partial(_parse_consent, operator=operator, cells=None))
+        document = Document(operator, cells, rules, constraints, accepted, declined)
+        _check_consents(document)
+        return _check_size(document)
 
 
 def _merge_entry(entry: msgspec.Struct | None, patch: object) -> object:
@@ -309,7 +357,7 @@ def _merge_entry(entry: msgspec.Struct | None, patch: object) -> object:
             del merged[key]
         else:
             classes = (Cell, *RULE_TYPES.values())
-            _check_fields({key: None}, sorted({name for cls in classes for name in _get_field_names(cls)}))
+            check_fields({key: None}, sorted({name for cls in classes for name in _get_field_names(cls)}))
     return merged
 
 
@@ -323,7 +371,7 @@ def _patch_section(
         return entries
     if patch[section] is None and section != "cells":
         return {}
-    changes = _require_object(patch[section], section)
+    changes = require_object(patch[section], section)
     check_entry_count(section, sum(change is not None for change in changes.values()))
     patched = dict(entries)
     for name, change in changes.items():
@@ -341,7 +389,11 @@ def _patch_section(
 
 
 def _check_removed_cells(document: Document, removed: set[str]) -> None:
-    sections: dict[str, Mapping[str, Rule]] = {"rules": document.rules, "constraints": document.constraints}
+    sections: dict[str, Mapping[str, Rule]] = {
+        "rules": document.rules,
+        "constraints": document.constraints,
+        "accepted": document.accepted,
+    }
     for section, relations in sections.items():
         for name, relation in relations.items():
             if not removed.isdisjoint(relation.cells):
@@ -357,8 +409,8 @@ def apply_patch(document: Document, patch: object) -> Document:
 
     Unchanged entries and sections are shared with `document`, which is never modified.
     """
-    fields = _require_object(patch, "the patch")
-    _check_fields(fields, Document.__struct_fields__)
+    fields = require_object(patch, "the patch")
+    check_fields(fields, Document.__struct_fields__)
     operator = document.operator
     if fields.get("operator", operator) != operator:
         raise InputError(f"operator is {format_value(fields['operator'])}; expected {operator!r}")
@@ -367,7 +419,11 @@ def apply_patch(document: Document, patch: object) -> Document:
     constraints = _patch_section(
         document.constraints, fields, "constraints", partial(parse_constraint, operator=operator, cells=cells)
     )
-    patched = Document(operator, cells, rules, constraints)
+    parse_consent = partial(_parse_consent, operator=operator)
+    accepted = _patch_section(document.accepted, fields, "accepted", partial(parse_consent, cells=cells))
+    declined = _patch_section(document.declined, fields, "declined", partial(parse_consent, cells=None))
+    patched = Document(operator, cells, rules, constraints, accepted, declined)
+    _check_consents(patched)
     if removed := {name for name in fields.get("cells", ()) if name in document.cells and name not in cells}:
         _check_removed_cells(patched, removed)
     return _check_size(patched)

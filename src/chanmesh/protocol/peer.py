@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.msgpack import encode
 
-from chanmesh.model.rules import Constraint
+from chanmesh.protocol.declaration import Declaration
 from chanmesh.search.messages import Nogood, NogoodId, SearchItem
 
 Channel = Annotated[int, Meta(ge=0, le=2**31 - 1)]
@@ -31,17 +31,6 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
 def get_attempt_tag(attempt: AttemptId) -> bytes:
     """Return the bytes that bind vote digests, sealed literals and nogood ids to `attempt`."""
     return encode((attempt.lineage, attempt.number, attempt.epoch, attempt.is_cold))
-
-
-class Declaration(Struct, frozen=True, array_like=True, gc=False):
-    """What one end contributes to a link, apart from values."""
-
-    nonce: Annotated[bytes, Meta(min_length=16, max_length=16)]
-    """This end's half of the link secret."""
-    cells: tuple[str, ...]
-    """The cells shared with the other end, sorted."""
-    constraints: tuple[tuple[str, Constraint], ...]
-    """(name, constraint) for the constraints that this end declares on the link, bound or not, sorted."""
 
 
 class Offer(Struct, frozen=True, array_like=True, gc=False):

@@ -10,7 +10,8 @@ from msgspec import Struct
 from chanmesh.core.agent.transaction import Transaction
 from chanmesh.core.io import format_number
 from chanmesh.protocol.control import RefutationRecord
-from chanmesh.protocol.peer import AttemptId, Declaration
+from chanmesh.protocol.declaration import Declaration
+from chanmesh.protocol.peer import AttemptId
 from chanmesh.search.derivation import LOG_PREFIX, Derivation, format_log_key
 from chanmesh.search.interface import INHERITED_PREFIXES
 

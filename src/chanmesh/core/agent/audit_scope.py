@@ -6,14 +6,14 @@ from typing import Protocol
 from chanmesh.core.agent.attempt_rows import AttemptRows
 from chanmesh.core.agent.committed import CommittedState
 from chanmesh.core.agent.exchange import Exchange, Standing
-from chanmesh.core.agent.sharing import Sharing
+from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.protocol.control import Revision
-from chanmesh.protocol.peer import Declaration
+from chanmesh.protocol.declaration import Declaration
 
 
 class AuditScope(Protocol):
     @property
-    def sharing(self) -> Sharing | None:
+    def sharing(self) -> DeclarationIndex | None:
         """The operator's revision in the attempt, or None if the store lacks it."""
 
     def list_peers(self) -> Iterable[str]:
@@ -50,7 +50,7 @@ class DecidedScope:
         self._received = rows.load_declarations(number) if number in rows.numbers else {}
 
     @property
-    def sharing(self) -> Sharing | None:
+    def sharing(self) -> DeclarationIndex | None:
         committed = self._committed
         return committed.get_sharing(self.covered) if committed.has_document(self.covered) else None
 

@@ -109,6 +109,4 @@ class Auditor:
         explanation = Explanation(self._operator, refutation.attempt.epoch, scope.covered.number, is_complete)
         if sharing is None:
             return explanation
-        return add_involved_entries(
-            explanation, audit.involvement, sharing.document, collect_declarations(scope)
-        )
+        return add_involved_entries(explanation, audit.involvement, sharing, collect_declarations(scope))

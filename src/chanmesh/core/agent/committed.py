@@ -14,9 +14,10 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from chanmesh.core.agent.history import Entry, History, find_retuned
-from chanmesh.core.agent.links import Link, find_unbound, open_mail
+from chanmesh.core.agent.link.binding import find_unbound
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.links import Link, open_mail
 from chanmesh.core.agent.revisions import RevisionLog
-from chanmesh.core.agent.sharing import Sharing
 from chanmesh.core.agent.transaction import Transaction
 from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.control import Mail, Revision, Update
@@ -71,7 +72,7 @@ class CommittedState:
             self._save_header()
         self.links = dict(transaction.load_all("link/", Link))
         self.candidates = {bytes.fromhex(key): row for key, row in transaction.load_all("vote/", Candidate)}
-        self._last_sharing: Sharing | None = None
+        self._last_sharing: DeclarationIndex | None = None
         self.sharing = self._build_sharing(self.header.solved)
         self.unlinked: dict[str, None] = {}
         """Operators that the solved document names and that have no link, in a deterministic order."""
@@ -81,18 +82,18 @@ class CommittedState:
         for peer in self.sharing.declarations | self.links:
             self._index_link(peer)
 
-    def get_sharing(self, revision: Revision) -> Sharing:
+    def get_sharing(self, revision: Revision) -> DeclarationIndex:
         """`revision` must have a document."""
         return self.sharing if revision == self.header.solved else self._build_sharing(revision)
 
     def has_document(self, revision: Revision) -> bool:
         return self._revisions.find_document(revision) is not None
 
-    def _build_sharing(self, revision: Revision) -> Sharing:
+    def _build_sharing(self, revision: Revision) -> DeclarationIndex:
         document = self._revisions.find_document(revision)
         assert document is not None, f"revision {revision.number} has no document"
         if self._last_sharing is None or self._last_sharing.document is not document:
-            self._last_sharing = Sharing(document, self.header.secret, self._last_sharing)
+            self._last_sharing = DeclarationIndex(document, self.header.secret, self._last_sharing)
         return self._last_sharing
 
     @property
@@ -233,8 +234,8 @@ class CommittedState:
             self.unlinked[peer] = None
         else:
             self.unlinked.pop(peer, None)
-        shared_cells = link.peer.declaration.cells if link else ()
-        if declaration is not None and (unbound := find_unbound(declaration, shared_cells)):
+        other = link.peer.declaration if link else None
+        if declaration is not None and (unbound := find_unbound(declaration, other)):
             self._unbound[peer] = [name for name, _ in unbound]
         else:
             self._unbound.pop(peer, None)

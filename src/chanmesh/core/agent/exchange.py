@@ -13,14 +13,16 @@ from msgspec import Struct, field
 
 from chanmesh.core.agent.channel import Channel
 from chanmesh.core.agent.committed import CommittedState
-from chanmesh.core.agent.links import Link, map_values, select_values, validate_declaration
+from chanmesh.core.agent.link.binding import validate_declaration
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.links import Link, map_values, select_values
 from chanmesh.core.agent.pacing import LoadMeter
 from chanmesh.core.agent.search_feed import SearchFeed
-from chanmesh.core.agent.sharing import Sharing
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.control import Presence
-from chanmesh.protocol.peer import AttemptId, Declaration, Frame, Offer, PeerMessage
+from chanmesh.protocol.declaration import Declaration
+from chanmesh.protocol.peer import AttemptId, Frame, Offer, PeerMessage
 from chanmesh.search.interface import Priority
 from chanmesh.search.messages import SearchItem
 
@@ -64,7 +66,7 @@ class Exchange:
         operator: str,
         attempt: AttemptId,
         incarnation: int,
-        sharing: Sharing,
+        sharing: DeclarationIndex,
         committed: CommittedState,
         feed: SearchFeed,
         presence: Mapping[str, Presence],

@@ -5,35 +5,33 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt_rows import Involvement
-from chanmesh.model.document import Document
+from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.model.explanation import Explanation, NeighbourConstraint
-from chanmesh.protocol.peer import Declaration
+from chanmesh.protocol.declaration import Declaration
 
 
 def add_involved_entries(
     explanation: Explanation,
     involvement: Involvement,
-    document: Document,
+    index: DeclarationIndex,
     declarations: Mapping[str, Declaration],
 ) -> Explanation:
-    """`document` and the neighbours' `declarations` are those of the refuted attempt."""
-    # A step of a prior refutation can be checked before a neighbour's deletion of a constraint arrives.
-    declared = {
-        peer: dict(declarations[peer].constraints)
+    """`index` and the neighbours' `declarations` are those of the refuted attempt."""
+    terms = {
+        (peer, bound.name, bound.is_own): bound.constraint
         for peer in {peer for peer, _, _ in involvement.constraints} & declarations.keys()
+        for bound in bind_constraints(index.get_declaration(peer), declarations[peer])
     }
-    constraints = sorted(
-        (peer, name, is_own)
-        for peer, name, is_own in involvement.constraints
-        if is_own or name in declared.get(peer, ())
-    )
+    # A step of a prior refutation can be checked before a neighbour's deletion of a constraint arrives.
+    constraints = sorted(involvement.constraints & terms.keys())
     return replace(
         explanation,
-        cells={name: document.cells[name] for name in sorted(involvement.cells)},
-        rules={name: document.rules[name] for name in sorted(involvement.rules)},
-        constraints={name: document.constraints[name] for _, name, is_own in constraints if is_own},
+        cells={name: index.document.cells[name] for name in sorted(involvement.cells)},
+        rules={name: index.document.rules[name] for name in sorted(involvement.rules)},
+        constraints={name: terms[peer, name, True] for peer, name, is_own in constraints if is_own},
         neighbour_constraints=tuple(
-            NeighbourConstraint(peer, name, declared[peer][name])
+            NeighbourConstraint(peer, name, terms[peer, name, False])
             for peer, name, is_own in constraints
             if not is_own
         ),

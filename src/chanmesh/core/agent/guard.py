@@ -2,8 +2,9 @@
 
 from collections.abc import Mapping
 
-from chanmesh.core.agent.links import Link, LinkEnd
-from chanmesh.model.document import Document, split_reference
+from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.links import Link
+from chanmesh.model.document import Document
 
 
 def satisfies_document(document: Document, values: Mapping[str, int]) -> bool:
@@ -15,15 +16,10 @@ def satisfies_document(document: Document, values: Mapping[str, int]) -> bool:
 
 
 def satisfies_link(link: Link) -> bool:
-    return _satisfies_declared(link.own, link.peer) and _satisfies_declared(link.peer, link.own)
-
-
-def _satisfies_declared(declarer: LinkEnd, other: LinkEnd) -> bool:
-    for _, constraint in declarer.declaration.constraints:
-        _, cell = split_reference(constraint.cells[1])
-        if cell in other.declaration.cells:
-            first = declarer.values[declarer.declaration.cells.index(constraint.cells[0])]
-            second = other.values[other.declaration.cells.index(cell)]
-            if not constraint.holds((first, second)):
-                return False
+    own, peer = link.own, link.peer
+    for bound in bind_constraints(own.declaration, peer.declaration):
+        own_value = own.values[own.declaration.cells.index(bound.own_cell)]
+        peer_value = peer.values[peer.declaration.cells.index(bound.peer_cell)]
+        if not bound.constraint.holds((own_value, peer_value) if bound.is_own else (peer_value, own_value)):
+            return False
     return True

@@ -9,11 +9,9 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from msgspec import Struct
 from msgspec.msgpack import encode
 
-from chanmesh.errors import InputError, PeerProtocolError
-from chanmesh.model.document import split_reference
-from chanmesh.model.rules import Constraint
-from chanmesh.protocol.peer import Declaration
-from chanmesh.search.interface import BoundConstraint
+from chanmesh.core.agent.link.binding import validate_declaration
+from chanmesh.errors import PeerProtocolError
+from chanmesh.protocol.declaration import Declaration
 
 MAIL_BLOCK_BYTES = 256
 
@@ -34,45 +32,6 @@ class Link(Struct, frozen=True, array_like=True, gc=False):
     def is_empty(self) -> bool:
         """A declaration with a constraint also shares its cell, so no cells means no content."""
         return not self.own.declaration.cells and not self.peer.declaration.cells
-
-
-def validate_declaration(declaration: Declaration, receiver: str) -> None:
-    cells = set(declaration.cells)
-    if len(cells) != len(declaration.cells):
-        raise PeerProtocolError("declaration repeats a cell")
-    for name, constraint in declaration.constraints:
-        try:
-            constraint.validate()
-        except InputError as error:
-            raise PeerProtocolError(f"constraint {name!r}: {error}") from error
-        if not (
-            len(constraint.cells) == 2
-            and constraint.cells[0] in cells
-            and split_reference(constraint.cells[1])[0] == receiver
-        ):
-            raise PeerProtocolError(f"constraint {name!r} is not a binary constraint of this link")
-
-
-def bind_constraints(own: Declaration, peer: Declaration) -> list[BoundConstraint]:
-    """Return the constraints of either end whose second cell the other end shares."""
-    bound = []
-    for name, constraint in own.constraints:
-        _, cell = split_reference(constraint.cells[1])
-        if cell in peer.cells:
-            bound.append(BoundConstraint(constraint.cells[0], cell, constraint, name, True))
-    for name, constraint in peer.constraints:
-        _, cell = split_reference(constraint.cells[1])
-        if cell in own.cells:
-            bound.append(BoundConstraint(cell, constraint.cells[0], constraint, name, False))
-    return bound
-
-
-def find_unbound(declarer: Declaration, shared_cells: tuple[str, ...]) -> list[tuple[str, Constraint]]:
-    return [
-        (name, constraint)
-        for name, constraint in declarer.constraints
-        if split_reference(constraint.cells[1])[1] not in shared_cells
-    ]
 
 
 def select_values(declaration: Declaration, values: Mapping[str, int]) -> tuple[int, ...]:

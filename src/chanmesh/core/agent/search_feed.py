@@ -1,9 +1,10 @@
 """Keeps the search's copy of the document, links and views current, skipping what has not changed."""
 
 from chanmesh.core.agent.committed import CommittedState
-from chanmesh.core.agent.links import bind_constraints, derive_literal_key
+from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.links import derive_literal_key
 from chanmesh.model.document import Document
-from chanmesh.protocol.peer import Declaration
+from chanmesh.protocol.declaration import Declaration
 from chanmesh.search.interface import Search
 
 

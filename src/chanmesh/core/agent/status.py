@@ -1,7 +1,7 @@
 """What an agent shows its own operator. Building it changes no protocol state."""
 
 from chanmesh.core.agent.history import History
-from chanmesh.core.agent.links import find_unbound
+from chanmesh.core.agent.link.binding import find_unbound
 from chanmesh.core.agent.participation import Resources
 from chanmesh.core.agent.revisions import RevisionLog
 from chanmesh.model.document import split_reference
@@ -41,7 +41,7 @@ def build_status(
         consent_requests=tuple(
             ConsentRequest(peer, name, split_reference(constraint.cells[1])[1], constraint)
             for peer, link in committed.links.items()
-            for name, constraint in find_unbound(link.peer.declaration, link.own.declaration.cells)
+            for name, constraint in find_unbound(link.peer.declaration, link.own.declaration)
         ),
         retuned=retuned,
         retuned_epoch=retuned_epoch,

@@ -6,16 +6,19 @@ from msgspec import to_builtins
 
 from chanmesh.checkers.derivation_step import Atom, Membership, StepChecker
 from chanmesh.core.agent.attempt_rows import Involvement
-from chanmesh.core.agent.links import bind_constraints, derive_literal_key
-from chanmesh.core.agent.sharing import Sharing
-from chanmesh.protocol.peer import Declaration
+from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.links import derive_literal_key
+from chanmesh.protocol.declaration import Declaration
 from chanmesh.search.derivation import Derivation, open_literal
 from chanmesh.search.messages import Nogood, SealedLiteral
 from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_pseudonym
 
 
 class StepReview:
-    def __init__(self, sharing: Sharing, declarations: Mapping[str, Declaration], attempt_tag: bytes) -> None:
+    def __init__(
+        self, sharing: DeclarationIndex, declarations: Mapping[str, Declaration], attempt_tag: bytes
+    ) -> None:
         """`declarations` are the neighbours' ends of the links in the refuted attempt."""
         self.involvement = Involvement()
         self._sharing = sharing

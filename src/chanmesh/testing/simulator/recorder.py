@@ -6,8 +6,8 @@ from msgspec import msgpack
 
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.core.agent.committed import Header
+from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.links import derive_literal_key
-from chanmesh.core.agent.sharing import Sharing
 from chanmesh.core.io import AgentOutput, LeaderOutput, format_number
 from chanmesh.core.leader.ledger import AttemptRecord, LedgerHeader
 from chanmesh.core.leader.status import EpochSummary
@@ -15,7 +15,8 @@ from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, MemberRecord, Revision, Sync
-from chanmesh.protocol.peer import Declaration, Frame, PeerMessage, get_attempt_tag
+from chanmesh.protocol.declaration import Declaration
+from chanmesh.protocol.peer import Frame, PeerMessage, get_attempt_tag
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.history import Attempt, Epoch, History, SavedRevision
 from chanmesh.testing.simulator.network import COORDINATOR
@@ -112,7 +113,7 @@ class Recorder(Observer):
                 assert number is not None
                 self._attempts[header.lineage, number].derivations.append(data)
                 # An author can seal a literal before its own half of the link secret is on the wire.
-                sharing = Sharing(Document(operator, {}), header.secret)
+                sharing = DeclarationIndex(Document(operator, {}), header.secret)
                 for peer in [sender for sender, receiver in self._declarations if receiver == operator]:
                     self._record_link_keys(operator, peer, sharing.get_declaration(peer))
         for peer, frame in (*output.peer_messages, *output.synced_peer_messages):

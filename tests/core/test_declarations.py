@@ -1,15 +1,20 @@
 import random
 
-from chanmesh.core.agent.sharing import Sharing
+from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Separation
 
 PEERS = ("op1", "op2", "op3", "op4")
 
 
-def test_incremental_sharing_matches_the_definition():
+def create_consents(generator, cells):
+    peers = generator.sample(PEERS, generator.randrange(2)) if cells else ()
+    return {f"{peer}/k": Separation((generator.choice(list(cells)), f"{peer}/x"), 1) for peer in peers}
+
+
+def test_incremental_index_matches_the_definition():
     generator = random.Random(5)
-    sharing = Sharing(Document("own", {}), b"secret")
+    sharing = DeclarationIndex(Document("own", {}), b"secret")
     for _ in range(3000):
         cells, constraints = dict(sharing.document.cells), dict(sharing.document.constraints)
         for _ in range(generator.randint(1, 3)):
@@ -23,14 +28,23 @@ def test_incremental_sharing_matches_the_definition():
         constraints = {name: entry for name, entry in constraints.items() if entry.cells[0] in cells}
         base, base_declarations = sharing, dict(sharing.declarations)
         base_peers = {name: list(peers) for name, peers in base.peers_by_cell.items()}
-        sharing = Sharing(Document("own", cells, {}, constraints), b"secret", base)
+        accepted, declined = (create_consents(generator, cells) for _ in range(2))
+        sharing = DeclarationIndex(
+            Document("own", cells, {}, constraints, accepted, declined), b"secret", base
+        )
 
         expected_pairs = set()
         for peer in PEERS:
             declared = sorted(item for item in constraints.items() if item[1].cells[1] == f"{peer}/x")
-            shared = {name for name, cell in cells.items() if peer in cell.shared_with}
-            shared |= {entry.cells[0] for _, entry in declared}
+            consents, refusals = (
+                tuple(("k", entry) for key, entry in section.items() if key == f"{peer}/k")
+                for section in (accepted, declined)
+            )
+            standing = {name for name, cell in cells.items() if peer in cell.shared_with}
+            shared = standing | {entry.cells[0] for _, entry in (*declared, *consents)}
             declaration = sharing.get_declaration(peer)
+            assert declaration.restricted == tuple(sorted(shared - standing))
+            assert (declaration.accepted, declaration.declined) == (consents, refusals)
             assert (declaration.cells, declaration.constraints) == (tuple(sorted(shared)), tuple(declared))
             assert (peer in sharing.declarations) == bool(shared)
             assert (peer in sharing.find_changed_peers(base)) == (declaration != base.get_declaration(peer))

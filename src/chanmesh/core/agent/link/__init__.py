@@ -1,0 +1,1 @@
+"""The state that two neighbours share: declarations, bound constraints and values."""

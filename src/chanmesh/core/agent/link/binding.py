@@ -1,0 +1,93 @@
+"""Which constraints of a link bind.
+
+The result depends only on the two declarations, and both directions use one function, so both ends agree.
+A declared constraint binds if the other end gives standing consent on its cell, accepts the same terms
+under its name, or declares the same terms itself. Otherwise it is unbound, and any other terms that are
+accepted under its name bind in its place, for as long as the declarer shares the cell that they name.
+"""
+
+from collections.abc import Hashable, Iterator
+
+from chanmesh.errors import InputError, PeerProtocolError
+from chanmesh.model.document import split_reference
+from chanmesh.model.rules import Constraint
+from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
+from chanmesh.protocol.declaration import Declaration, NamedConstraints
+from chanmesh.search.interface import BoundConstraint
+
+
+def _validate_constraints(entries: NamedConstraints, cells: set[str] | None, receiver: str) -> None:
+    if len(dict(entries)) != len(entries):
+        raise PeerProtocolError("declaration repeats the name of a constraint")
+    for name, constraint in entries:
+        try:
+            constraint.validate()
+        except InputError as error:
+            raise PeerProtocolError(f"constraint {name!r}: {error}") from error
+        if not (
+            len(constraint.cells) == 2
+            and (cells is None or constraint.cells[0] in cells)
+            and split_reference(constraint.cells[1])[0] == receiver
+        ):
+            raise PeerProtocolError(f"constraint {name!r} is not a binary constraint of this link")
+
+
+def validate_declaration(declaration: Declaration, receiver: str) -> None:
+    """Raise `PeerProtocolError` unless a valid document could have sent `declaration` to `receiver`."""
+    cells = set(declaration.cells)
+    if len(cells) != len(declaration.cells):
+        raise PeerProtocolError("declaration repeats a cell")
+    if not cells.issuperset(declaration.restricted):
+        raise PeerProtocolError("declaration restricts a cell that it does not share")
+    _validate_constraints(declaration.constraints, cells, receiver)
+    _validate_constraints(declaration.accepted, cells, receiver)
+    _validate_constraints(declaration.declined, None, receiver)
+
+
+def _resolve_terms(
+    declarer: Declaration, other: Declaration
+) -> Iterator[tuple[str, Constraint, Constraint | None]]:
+    """Yield (name, declared, bound) for each constraint of `declarer`, with the declarer's cell first.
+
+    `bound` is the object `declared`, earlier terms that `other` accepted, or None.
+    """
+    accepted: dict[str, Constraint] | None = None
+    mirrored: set[Hashable] = set()
+    for name, declared in declarer.constraints:
+        operator, cell = split_reference(declared.cells[1])
+        if cell in other.cells and cell not in other.restricted:
+            yield name, declared, declared
+            continue
+        if accepted is None:
+            accepted = {key: mirror_constraint(entry, operator) for key, entry in other.accepted}
+            mirrored = {get_terms(mirror_constraint(entry, operator)) for _, entry in other.constraints}
+        terms = accepted.get(name)
+        if have_same_terms(terms, declared) or get_terms(declared) in mirrored:
+            yield name, declared, declared
+        else:
+            yield name, declared, terms if terms is not None and terms.cells[0] in declarer.cells else None
+
+
+def bind_constraints(own: Declaration, peer: Declaration) -> list[BoundConstraint]:
+    """Return the terms that bind on the link: first those of `own`, then those of `peer`."""
+    bound = []
+    for name, _, terms in _resolve_terms(own, peer) if own.constraints else ():
+        if terms is not None:
+            bound.append(
+                BoundConstraint(terms.cells[0], split_reference(terms.cells[1])[1], terms, name, True)
+            )
+    for name, _, terms in _resolve_terms(peer, own) if peer.constraints else ():
+        if terms is not None:
+            bound.append(
+                BoundConstraint(split_reference(terms.cells[1])[1], terms.cells[0], terms, name, False)
+            )
+    return bound
+
+
+def find_unbound(declarer: Declaration, other: Declaration | None) -> list[tuple[str, Constraint]]:
+    """Return the constraints of `declarer` whose declared terms do not bind. None means no link."""
+    if other is None:
+        return list(declarer.constraints)
+    return [
+        (name, declared) for name, declared, terms in _resolve_terms(declarer, other) if terms is not declared
+    ]

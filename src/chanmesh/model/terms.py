@@ -1,0 +1,28 @@
+"""The terms of a constraint, which its two parties write in opposite orders."""
+
+from collections.abc import Hashable
+
+from msgspec.structs import replace
+
+from chanmesh.model.document import split_reference
+from chanmesh.model.rules import Allowed, Constraint, Forbidden
+
+
+def mirror_constraint(constraint: Constraint, operator: str) -> Constraint:
+    """Return `constraint`, whose first cell belongs to `operator`, as the other party writes it."""
+    cell, reference = constraint.cells
+    cells = (split_reference(reference)[1], f"{operator}/{cell}")
+    if isinstance(constraint, Allowed | Forbidden):
+        return replace(constraint, cells=cells, tuples=tuple(row[::-1] for row in constraint.tuples))
+    return replace(constraint, cells=cells)
+
+
+def get_terms(constraint: Constraint) -> Hashable:
+    """Return a key that is equal for constraints that differ at most in the order or repetition of rows."""
+    if isinstance(constraint, Allowed | Forbidden):
+        return type(constraint), constraint.cells, frozenset(constraint.tuples)
+    return constraint
+
+
+def have_same_terms(first: Constraint | None, second: Constraint) -> bool:
+    return first is not None and get_terms(first) == get_terms(second)

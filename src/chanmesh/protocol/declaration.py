@@ -1,0 +1,27 @@
+"""What one end contributes to a link, apart from values."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from chanmesh.model.rules import Constraint
+
+NamedConstraints = tuple[tuple[str, Constraint], ...]
+"""(the declarer's name for it, constraint), sorted by name. The sender's cell is first in each."""
+
+
+class Declaration(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
+    """Stores of 0.1.0 and 0.2.0 hold only the first three fields. The defaults keep their meaning."""
+
+    nonce: Annotated[bytes, Meta(min_length=16, max_length=16)]
+    """This end's half of the link secret."""
+    cells: tuple[str, ...]
+    """The cells shared with the other end, sorted."""
+    constraints: NamedConstraints
+    """The constraints that this end declares on the link, bound or not."""
+    restricted: tuple[str, ...] = ()
+    """The subset of `cells` without standing consent, sorted."""
+    accepted: NamedConstraints = ()
+    """The terms on which this end consents to the other end's constraints."""
+    declined: NamedConstraints = ()
+    """The terms that this end refuses. They only inform the other end."""
