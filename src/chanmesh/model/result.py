@@ -4,10 +4,14 @@ from typing import Literal
 
 from msgspec import Struct
 
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.rules import Constraint
+from chanmesh.model.what_if import NeighbourWhatIf
 
 ResultStatus = Literal["solved", "unsatisfiable", "incomplete", "pending"]
-AgentState = Literal["connecting", "idle", "waiting", "searching", "deferred", "blocked", "recovering"]
+AgentState = Literal[
+    "connecting", "idle", "queued", "searching", "blocked", "refuted", "recovering", "unavailable"
+]
 
 
 class InForce(Struct, frozen=True):
@@ -26,7 +30,7 @@ class Result(Struct, frozen=True, omit_defaults=True):
     status: ResultStatus
     assignment: dict[str, int] | None = None
     unbound: tuple[str, ...] = ()
-    """Names of this operator's constraints whose second cell is not shared with it."""
+    """Names of this operator's constraints that wait for the neighbour's consent."""
     saved_revision: int | None = None
     """With status `pending`: the revision that no epoch covers yet."""
     in_force: InForce | None = None
@@ -38,10 +42,30 @@ class Result(Struct, frozen=True, omit_defaults=True):
     """
     refuted_count: int = 0
     """How many operators' saved revisions the epoch leaves out as refuted."""
+    latest_epoch: int | None = None
+    """Set only if `?after=` replays an earlier change, so that `epoch` is not the latest."""
+
+    @property
+    def channels(self) -> dict[str, int] | None:
+        """The channels to use, whatever the status, or None if no revision is in force."""
+        return self.assignment if self.in_force is None else self.in_force.assignment
+
+
+class Retuning(Struct, frozen=True):
+    """One move of an existing cell, or of a new cell away from its `current`."""
+
+    epoch: int
+    time: float | None
+    """When the agent applied the epoch, in seconds since 1970. None for epochs from before 0.3.0."""
+    cell: str
+    previous_channel: int
+    channel: int
+    causes: tuple[str, ...] = ()
+    """The bound constraints that `previous_channel` violates in `epoch`. A neighbour's is "operator/name"."""
 
 
 class ConsentRequest(Struct, frozen=True):
-    """A neighbour's constraint that names a cell which this operator does not share with it."""
+    """A neighbour's constraint that this operator has neither consented to nor declined."""
 
     operator: str
     name: str
@@ -68,3 +92,10 @@ class AgentStatus(Struct, frozen=True):
     """Cell to (previous channel, channel), for the cells that `retuned_epoch` changed."""
     retuned_epoch: int | None
     counters: dict[str, int]
+    what_ifs: tuple[NeighbourWhatIf, ...] = ()
+    """The recent what-ifs of other operators that reached this agent, oldest first."""
+    declined: tuple[str, ...] = ()
+    """The subset of `unbound` that the neighbour has declined."""
+    band_plan: BandPlan | None = None
+    band_plan_violations: tuple[str, ...] = ()
+    """The first entries of the saved document that are outside `band_plan`."""

@@ -17,9 +17,8 @@ from chanmesh.model.result import AgentStatus, Result
 STATE_DESCRIPTIONS = {
     "connecting": "no session with a coordinator; changes are saved and solved later",
     "idle": "no change is waiting",
-    "waiting": "a saved change waits for an epoch",
+    "queued": "a saved change waits for an epoch",
     "searching": "an attempt is in progress",
-    "deferred": "a hard change is retried between easier ones",
     "blocked": "a change needs an operator that is offline",
     "recovering": "the store is behind the registry",
 }

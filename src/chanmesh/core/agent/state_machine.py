@@ -231,9 +231,7 @@ class Agent:
             return "blocked"
         if self._participation is not None:
             return "searching"
-        if self._update.is_deferred:
-            return "deferred"
-        return "waiting" if self._revisions.saved != self._committed.header.covered else "idle"
+        return "queued" if self._revisions.saved != self._committed.header.covered else "idle"
 
     # Stepping
 
