@@ -27,13 +27,15 @@ DOCUMENTS = [
         },
         "constraints": {
             "listed": {"type": "separation", "cells": ["r", "b/x"], "distance": 1},
-            "implied": {"type": "separation", "cells": ["q", "b/y"], "distance": 1},
+            "single": {"type": "separation", "cells": ["q", "b/y"], "distance": 1},
         },
+        "accepted": {"b/back": {"type": "forbidden", "cells": ["r", "b/y"], "tuples": [[5, 8]]}},
     },
     {
         "operator": "b",
         "cells": {"x": {"channels": CHANNELS, "shared_with": ["a"]}, "y": {"channels": CHANNELS}},
         "constraints": {"back": {"type": "forbidden", "cells": ["y", "a/r"], "tuples": [[8, 5]]}},
+        "accepted": {"a/single": {"type": "separation", "cells": ["y", "a/q"], "distance": 1}},
     },
     {"operator": "c", "cells": {"z": {"channels": [1]}}},
 ]
@@ -98,7 +100,7 @@ def test_correct_result_is_accepted():
         ("a", "w", 4, "a: rules.mixing"),
         ("a", "w", 1, "a: rules.mixing"),
         ("b", "x", 5, "a: constraints.listed"),
-        ("b", "y", 2, "a: constraints.implied"),
+        ("b", "y", 2, "a: constraints.single"),
         ("b", "y", 8, "b: constraints.back"),
         ("c", "z", 2, "c: cells.z: channel 2 is not in its domain"),
         ("c", "z", True, "c: cells.z: channel True is not in its domain"),

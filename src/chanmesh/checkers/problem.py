@@ -4,7 +4,8 @@ This module restates the file format on purpose. It shares no logic with the age
 in theirs cannot hide itself.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Hashable, Iterable, Sequence
+from itertools import chain
 from typing import Any, NamedTuple
 
 JsonObject = dict[str, Any]
@@ -41,34 +42,89 @@ def merge_patch(target: Any, patch: Any) -> Any:
     return merged
 
 
+def get_domain(cell: JsonObject) -> list[int]:
+    locked = cell.get("locked")
+    return list(dict.fromkeys(cell["channels"])) if locked is None else [locked]
+
+
 def build_problem(documents: Iterable[JsonObject]) -> Problem:
-    documents = list(documents)
+    by_operator = {document["operator"]: document for document in documents}
     problem = Problem([], [], [], {})
     indices: dict[str, int] = {}
-    consents: list[set[str]] = []
-    for document in documents:
-        operator = document["operator"]
+    standing_consents: list[set[str]] = []
+    for operator, document in by_operator.items():
         for name, cell in document["cells"].items():
             indices[f"{operator}/{name}"] = len(problem.cells)
             problem.cells.append((operator, name))
-            problem.domains.append(list(dict.fromkeys(cell["channels"])))
-            consents.append(set(cell.get("shared_with", ())))
-        for constraint in document.get("constraints", {}).values():
-            own_cell, reference = constraint["cells"]
-            consents[indices[f"{operator}/{own_cell}"]].add(reference.split("/")[0])
-    for document in documents:
-        operator = document["operator"]
+            problem.domains.append(get_domain(cell))
+            standing_consents.append(set(cell.get("shared_with", ())))
+    consents = _Consents(by_operator)
+    for operator, document in by_operator.items():
         for name, rule in document.get("rules", {}).items():
             cells = tuple([indices[f"{operator}/{cell}"] for cell in rule["cells"]])
             problem.relations.append(Relation(operator, f"rules.{name}", cells, rule))
         for name, constraint in document.get("constraints", {}).items():
-            own_cell, reference = constraint["cells"]
-            if reference in indices and operator in consents[indices[reference]]:
-                cells = (indices[f"{operator}/{own_cell}"], indices[reference])
-                problem.relations.append(Relation(operator, f"constraints.{name}", cells, constraint))
-            else:
+            binding, reference = constraint, constraint["cells"][1]
+            if reference not in indices or operator not in standing_consents[indices[reference]]:
+                binding = consents.find_binding_terms(operator, name, constraint)
+            if binding is not constraint:
                 problem.unbound.setdefault(operator, []).append(name)
+            if binding is not None:
+                cells = (indices[f"{operator}/{binding['cells'][0]}"], indices[binding["cells"][1]])
+                problem.relations.append(Relation(operator, f"constraints.{name}", cells, binding))
     return problem
+
+
+class _Consents:
+    """Decides the constraints that have no standing consent."""
+
+    def __init__(self, documents: dict[str, JsonObject]) -> None:
+        self._documents = documents
+        self._declared_terms: dict[str, set[Hashable]] = {}
+
+    def find_binding_terms(self, operator: str, name: str, constraint: JsonObject) -> JsonObject | None:
+        """Return `constraint` if its neighbour consents to it, else the accepted terms that bind, or None."""
+        neighbour = get_neighbour(constraint)
+        document = self._documents.get(neighbour, {})
+        if neighbour not in self._declared_terms:
+            self._declared_terms[neighbour] = set(map(get_terms, document.get("constraints", {}).values()))
+        terms = get_terms(reverse_constraint(operator, constraint))
+        accepted = document.get("accepted", {}).get(f"{operator}/{name}")
+        if terms in self._declared_terms[neighbour] or (accepted and get_terms(accepted) == terms):
+            return constraint
+        if accepted:
+            earlier = reverse_constraint(neighbour, accepted)
+            if is_shared(self._documents[operator], earlier["cells"][0], neighbour):
+                return earlier
+        return None
+
+
+def is_shared(document: JsonObject, cell: str, neighbour: str) -> bool:
+    """Return whether `document` has `cell` and lets `neighbour` see its channel."""
+    entries = chain(document.get("constraints", {}).values(), document.get("accepted", {}).values())
+    return cell in document["cells"] and (
+        neighbour in document["cells"][cell].get("shared_with", ())
+        or any(entry["cells"][0] == cell and get_neighbour(entry) == neighbour for entry in entries)
+    )
+
+
+def get_neighbour(constraint: JsonObject) -> str:
+    return str(constraint["cells"][1].split("/")[0])
+
+
+def get_terms(constraint: JsonObject) -> Hashable:
+    """Return a value that is equal for two constraints of one operator exactly if their terms are."""
+    rows = frozenset(map(tuple, constraint.get("tuples", ())))
+    return constraint["type"], tuple(constraint["cells"]), constraint.get("distance"), rows
+
+
+def reverse_constraint(operator: str, constraint: JsonObject) -> JsonObject:
+    """Return `constraint` of `operator` as its neighbour writes it."""
+    own_cell, reference = constraint["cells"]
+    reverse = {**constraint, "cells": [reference.split("/")[1], f"{operator}/{own_cell}"]}
+    if "tuples" in constraint:
+        reverse["tuples"] = [row[::-1] for row in constraint["tuples"]]
+    return reverse
 
 
 def is_satisfied(definition: JsonObject, channels: list[int]) -> bool:

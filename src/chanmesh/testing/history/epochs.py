@@ -5,10 +5,11 @@ A history rarely holds every agent's result for an epoch, so both checks work on
 
 import math
 from collections.abc import Iterator, Mapping, Sequence
+from itertools import chain
 from typing import Literal, NamedTuple
 
 from chanmesh.checkers.central_sat import solve_with_cadical
-from chanmesh.checkers.problem import JsonObject, Problem, build_problem
+from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_domain, get_neighbour
 from chanmesh.checkers.verify import check_assignments as check_assignments
 from chanmesh.testing.history.documents import DocumentLog
 
@@ -74,8 +75,8 @@ def check_refutation(
     if status == "unsatisfiable":
         return "confirmed"
     if status == "solved" and any(len(documents) > 1 for documents in changed):
-        conjunctions = [_conjoin_documents(documents) for documents in changed if documents]
-        status = _solve_documents([*conjunctions, *unchanged], timeout_s)
+        candidates = [*filter(None, changed), *([document] for document in unchanged)]
+        status = _solve_documents(list(map(_conjoin_documents, candidates)), timeout_s)
     return "false" if status == "solved" else "undecided"
 
 
@@ -100,31 +101,45 @@ def _intersect_documents(documents: Sequence[JsonObject]) -> JsonObject:
         if all(name in other["cells"] for other in others):
             cells = [document["cells"][name] for document in documents]
             common["cells"][name] = {
-                "channels": sorted({channel for cell in cells for channel in cell["channels"]}),
+                "channels": sorted({channel for cell in cells for channel in get_domain(cell)}),
                 "shared_with": list(set.intersection(*(set(cell.get("shared_with", ())) for cell in cells))),
             }
-    for section in ("rules", "constraints"):
+    for section in ("rules", "constraints", "accepted"):
         common[section] = {
             name: entry
             for name, entry in first.get(section, {}).items()
             if all(other.get(section, {}).get(name) == entry for other in others)
         }
+    # Other consent to a neighbour can replace accepted terms, so those entries need not bind.
+    neighbours = {
+        neighbour
+        for document in documents
+        for neighbour in chain(
+            map(get_neighbour, document.get("constraints", {}).values()),
+            *(cell.get("shared_with", ()) for cell in document["cells"].values()),
+        )
+    }
+    common["accepted"] = {
+        name: entry for name, entry in common["accepted"].items() if get_neighbour(entry) not in neighbours
+    }
     return common
 
 
 def _conjoin_documents(documents: Sequence[JsonObject]) -> JsonObject:
-    """Return a document whose solutions satisfy each of `documents`."""
+    """Return a document whose solutions satisfy each of `documents`. All its consent is standing."""
     conjunction: JsonObject = {"operator": documents[0]["operator"], "cells": {}}
     for index, document in enumerate(documents):
         for name, cell in document["cells"].items():
             other = conjunction["cells"].get(name, cell)
             conjunction["cells"][name] = {
-                "channels": [channel for channel in cell["channels"] if channel in other["channels"]],
+                "channels": [channel for channel in get_domain(cell) if channel in get_domain(other)],
                 "shared_with": list({*cell.get("shared_with", ()), *other.get("shared_with", ())}),
             }
-        for section in ("rules", "constraints"):
-            entries = conjunction.setdefault(section, {})
+        for section in ("rules", "constraints", "accepted"):
+            entries = conjunction.setdefault("rules" if section == "rules" else "constraints", {})
             for name, entry in document.get(section, {}).items():
                 if entries.setdefault(name, entry) != entry:
                     entries[f"{name}@{index}"] = entry
+    for constraint in conjunction["constraints"].values():
+        conjunction["cells"][constraint["cells"][0]]["shared_with"].append(get_neighbour(constraint))
     return conjunction
