@@ -291,3 +291,58 @@ async def test_overloaded_member_is_retried_and_a_full_quota_is_not(tmp_path):
     finally:
         await gateway.close()
         await server.close()
+
+
+@run_async
+async def test_stale_reads_do_not_confirm_a_lost_lease(etcd, tmp_path, monkeypatch):
+    """After a pause, etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a read from an earlier revision."""
+    async with open_etcd(etcd, tmp_path) as stale, open_etcd(etcd, tmp_path) as registry:
+        deposed, _ = await acquire_lease(stale)
+        call, cached_replies = stale.gateway.call, {}
+
+        async def call_with_stale_reads(method, request, timeout_s):
+            reply = await call(method, request, timeout_s)
+            operations = [*request.get("success", ()), *request.get("failure", ())]
+            is_read = all("request_range" in operation for operation in operations)
+            return cached_replies.setdefault(repr(request), reply) if is_read else reply
+
+        monkeypatch.setattr(stale.gateway, "call", call_with_stale_reads)
+        await deposed.confirm()
+        await deposed.release()
+        await acquire_lease(registry, "b:1")
+        with pytest.raises(RegistryError, match="lease was lost"):
+            await deposed.confirm()
+
+
+@run_async
+async def test_only_the_named_leader_is_deposed(etcd, tmp_path):
+    async with open_etcd(etcd, tmp_path) as registry:
+        lease, _ = await acquire_lease(registry, "a:1")
+        await registry.depose_leader("b:1")
+        await lease.confirm()
+        await asyncio.gather(registry.depose_leader("a:1"), registry.depose_leader("a:1"))
+        with pytest.raises(RegistryError, match="lease was lost"):
+            await lease.commit({"epoch": b"1"})
+        assert (await acquire_lease(registry, "b:1"))[1] == {}
+
+
+@pytest.mark.parametrize("written_count", [1, 500])
+@run_async
+async def test_log_is_cleaned_without_a_large_commit(etcd, tmp_path, monkeypatch, written_count):
+    monkeypatch.setattr(etcd_module, "_MAX_LOG_ENTRY_COUNT", 20)
+    log_range = {"key": f"{tmp_path}/log/".encode(), "range_end": f"{tmp_path}/log0".encode()}
+    async with open_etcd(etcd, tmp_path) as registry:
+
+        async def read_entry_sizes():
+            reply = await registry.gateway.call("kv/range", log_range, 30)
+            return [len(pair["value"]) for pair in reply["kvs"]]
+
+        lease, _ = await acquire_lease(registry)
+        await lease.commit(create_rows(0, 2_000))
+        (state_bytes,) = await read_entry_sizes()
+        for seed in range(1, 31):
+            await lease.commit(create_rows(seed, written_count))
+        sizes = await read_entry_sizes()
+        assert len(sizes) <= 21 and sum(sizes) < 3 * state_bytes and max(sizes) < state_bytes / 2
+        await lease.release()
+        assert (await acquire_lease(registry))[1] == create_rows(0, 2_000) | create_rows(30, written_count)

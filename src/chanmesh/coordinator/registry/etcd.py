@@ -10,13 +10,19 @@ etcd limits a transaction to 128 operations and a request to 1.5 MiB, so a commi
 one key per row. All its chunks but the last are written first. They take effect only when one transaction
 writes the last chunk and moves `head`. Every write compares the creation revision of `leader` (the fence)
 and the value of `head`, so it is idempotent: a late duplicate fails, and a retry can tell that the
-original succeeded. When the log outgrows the state, a commit holds the whole state and replaces the log.
+original succeeded.
+
+Each commit also rewrites the rows that were written longest ago, and deletes the entries that then hold no
+current row. The log therefore stays within a multiple of the state, and no commit waits for a snapshot.
+
+Safety depends on no read: before 3.4.42, 3.5.28 and 3.6.9, etcd's reads can be stale after a pause.
 """
 
 import asyncio
 import contextlib
 import logging
 from base64 import b64decode
+from collections import OrderedDict
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -32,8 +38,10 @@ DEFAULT_LEASE_TTL_S = 3
 
 _CHUNK_BYTES = 512 * 2**10
 _CONCURRENT_CHUNK_COUNT = 4
-_MIN_SNAPSHOT_LOG_BYTES = 2**20
 _MAX_LOG_ENTRY_COUNT = 1_000
+_REWRITE_RATIO = 0.5
+"""Old bytes rewritten for each new byte. The log then holds at most about three times the state."""
+_COMPACTION_INTERVAL_BYTES = 16 * 2**20
 _PAGE_KEY_COUNT = 256
 _RENEWAL_INTERVAL_S = 0.5
 _REQUEST_DEADLINE_S = 6.0
@@ -103,28 +111,32 @@ class EtcdLease:
         )
         self._head = _Head()
         self._head_value: bytes | None = None
-        self._rows: dict[str, bytes] | None = None
-        self._snapshot_bytes = self._log_bytes = 0
+        self._rows: dict[str, bytes] = {}
+        self._is_loaded = False
+        self._sequences: OrderedDict[str, int] = OrderedDict()
+        """The log entry that last wrote each row, oldest first."""
+        self._uncompacted_bytes = 0
+        # A rebuilt cluster repeats revision numbers, so the lease id must match too.
+        self._fence_comparisons: list[dict[str, Any]] = [
+            {"key": self._leader_key, "target": "CREATE", "create_revision": fence},
+            {"key": self._leader_key, "target": "LEASE", "lease": lease_id},
+        ]
         self._compaction: asyncio.Task[None] | None = None
 
     async def read_rows(self) -> dict[str, bytes]:
-        if self._rows is None:
-            self._rows = await self._load_log()
+        if not self._is_loaded:
+            await self._load_log()
+            self._is_loaded = True
         return dict(self._rows)
 
     async def commit(self, writes: Mapping[str, bytes | None]) -> None:
-        assert self._rows is not None
-        _apply_writes(self._rows, writes)
-        entry = msgspec.msgpack.encode(writes)
-        first_sequence, sequence = self._head.first_sequence, self._head.last_sequence + 1
-        self._log_bytes += len(entry)
-        is_snapshot = (
-            self._log_bytes > max(self._snapshot_bytes, _MIN_SNAPSHOT_LOG_BYTES)
-            or sequence - first_sequence >= _MAX_LOG_ENTRY_COUNT
-        )
-        if is_snapshot:
-            entry, first_sequence = msgspec.msgpack.encode(self._rows), sequence
-            self._snapshot_bytes, self._log_bytes = len(entry), 0
+        assert self._is_loaded
+        sequence = self._head.last_sequence + 1
+        self._apply_writes(writes, sequence)
+        rewrites = self._select_oldest_rows(_REWRITE_RATIO * len(msgspec.msgpack.encode(writes)), sequence)
+        self._apply_writes(rewrites, sequence)
+        entry = msgspec.msgpack.encode({**writes, **rewrites})
+        first_sequence = next(iter(self._sequences.values()), sequence)
         entry_key = self._get_entry_key(sequence)
         puts = [
             {
@@ -141,17 +153,20 @@ class EtcdLease:
                 *(self._write([put]) for put in puts[start : start + _CONCURRENT_CHUNK_COUNT])
             )
         operations: list[Mapping[str, Any]] = [last_put]
-        if is_snapshot:
-            operations.append({"request_delete_range": {"key": self._log_key, "range_end": entry_key}})
+        if first_sequence > self._head.first_sequence:
+            start_key, end_key = map(self._get_entry_key, (self._head.first_sequence, first_sequence))
+            operations.append({"request_delete_range": {"key": start_key, "range_end": end_key}})
         revision = await self._write_head(first_sequence, sequence, operations)
-        if is_snapshot:
+        self._uncompacted_bytes += len(entry)
+        if self._uncompacted_bytes > _COMPACTION_INTERVAL_BYTES or sequence % _MAX_LOG_ENTRY_COUNT == 0:
+            self._uncompacted_bytes = 0
             self._compaction = asyncio.create_task(self._compact_history(revision))
 
     async def confirm(self) -> None:
-        reply = await self._call("kv/range", {"key": self._leader_key})
-        pair = reply.get("kvs", [{}])[0]
-        # A rebuilt cluster repeats revision numbers, so the lease id must match too.
-        if (pair.get("create_revision"), pair.get("lease")) != (str(self._fence), self._lease_id):
+        # etcd serves a read-only transaction as a read. Deleting a missing key puts it in the Raft log.
+        deletion = {"request_delete_range": {"key": self._log_key}}
+        reply = await self._call("kv/txn", {"compare": self._fence_comparisons, "success": [deletion]})
+        if not reply.get("succeeded"):
             raise RegistryError("the leader lease was lost")
 
     async def keep_alive(self) -> None:
@@ -171,19 +186,19 @@ class EtcdLease:
     def _get_entry_key(self, sequence: int) -> bytes:
         return b"%s%020d/" % (self._log_key, sequence)
 
-    async def _load_log(self) -> dict[str, bytes]:
+    async def _load_log(self) -> None:
         """Only this leader can write from now on. If it is deposed meanwhile, the final write fails."""
         reply = await self._call("kv/range", {"key": self._head_key})
         if "kvs" in reply:
             self._head_value = b64decode(reply["kvs"][0]["value"])
             self._head = msgspec.json.decode(self._head_value, type=_Head)
-        head = self._head
+        head, revision = self._head, reply["header"]["revision"]
         if head.format_version != FORMAT_VERSION:
             raise RegistryError(f"the registry's format is {head.format_version}, expected {FORMAT_VERSION}")
         chunks: dict[bytes, list[bytes]] = {}
         key, end_key = self._get_entry_key(head.first_sequence), self._get_entry_key(head.last_sequence + 1)
         while key < end_key:
-            request = {"key": key, "range_end": end_key, "limit": _PAGE_KEY_COUNT}
+            request = {"key": key, "range_end": end_key, "limit": _PAGE_KEY_COUNT, "revision": revision}
             reply = await self._call("kv/range", request, timeout_s=3.0)
             for pair in reply.get("kvs", ()):
                 key = b64decode(pair["key"])
@@ -196,12 +211,28 @@ class EtcdLease:
         expected_count = head.last_sequence - head.first_sequence + 1
         if len(chunks) != expected_count:
             raise RegistryError(f"the registry's log has {len(chunks)} entries, expected {expected_count}")
-        rows: dict[str, bytes] = {}
-        entries = [b"".join(entry_chunks) for entry_chunks in chunks.values()]
-        for entry in entries:
-            _apply_writes(rows, _entry_decoder.decode(entry))
-        self._snapshot_bytes, self._log_bytes = sum(map(len, entries[:1])), sum(map(len, entries[1:]))
-        return rows
+        for sequence, entry_chunks in enumerate(chunks.values(), head.first_sequence):
+            self._apply_writes(_entry_decoder.decode(b"".join(entry_chunks)), sequence)
+
+    def _apply_writes(self, writes: Mapping[str, bytes | None], sequence: int) -> None:
+        rows, sequences = self._rows, self._sequences
+        for key, value in writes.items():
+            sequences.pop(key, None)
+            if value is None:
+                rows.pop(key, None)
+            else:
+                rows[key], sequences[key] = value, sequence
+
+    def _select_oldest_rows(self, min_bytes: float, sequence: int) -> dict[str, bytes]:
+        """Return rows of entries before `sequence`: at least `min_bytes`, and one entry's quota."""
+        selected: dict[str, bytes] = {}
+        min_count = len(self._rows) / _MAX_LOG_ENTRY_COUNT
+        for key, written_in in self._sequences.items():
+            if written_in == sequence or (min_bytes <= 0 and len(selected) >= min_count):
+                break
+            selected[key] = value = self._rows[key]
+            min_bytes -= len(key) + len(value)
+        return selected
 
     async def _write_head(
         self, first_sequence: int, last_sequence: int, operations: Sequence[Mapping[str, Any]]
@@ -224,9 +255,8 @@ class EtcdLease:
             if self._head_value is None
             else {"key": self._head_key, "target": "VALUE", "value": self._head_value}
         )
-        fence_comparison = {"key": self._leader_key, "target": "CREATE", "create_revision": self._fence}
         transaction = {
-            "compare": [fence_comparison, head_comparison],
+            "compare": [*self._fence_comparisons, head_comparison],
             "success": operations,
             "failure": [{"request_range": {"key": self._head_key}}],
         }
@@ -247,11 +277,3 @@ class EtcdLease:
     async def _call(self, method: str, request: dict[str, Any], timeout_s: float = 1.0) -> dict[str, Any]:
         deadline = asyncio.get_running_loop().time() + _REQUEST_DEADLINE_S
         return await self._gateway.call_until(deadline, method, request, timeout_s)
-
-
-def _apply_writes(rows: dict[str, bytes], writes: Mapping[str, bytes | None]) -> None:
-    for key, value in writes.items():
-        if value is None:
-            rows.pop(key, None)
-        else:
-            rows[key] = value
