@@ -1,6 +1,8 @@
 """The import rules of docs/architecture.md. Deferred and type-only imports count too."""
 
 import ast
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -27,7 +29,8 @@ ALLOWED_IMPORTS = {
     "client": FOUNDATION,
     "testing.workloads": FOUNDATION | {"checkers"},
     "coordinator": CORE | {"core.leader", "net"},
-    "agent": CORE | {"core.agent", "net", "coordinator.client", "coordinator.wire"},
+    "agent": CORE
+    | {"core.agent", "net", "coordinator.band_plan_file", "coordinator.client", "coordinator.wire"},
     "testing.simulator": CORE | {"core", "search", "checkers", "testing.workloads", "net.conditions"},
     "testing.launcher": FOUNDATION
     | {
@@ -42,7 +45,15 @@ ALLOWED_IMPORTS = {
     },
 }
 """For each package or module, what it may import besides itself. `cli` may import anything."""
-UNRESTRICTED = {"cli", "__main__", "__init__", "core.__init__", "testing.__init__", "testing.next_release"}
+UNRESTRICTED = {
+    "cli",
+    "__main__",
+    "__init__",
+    "core.__init__",
+    "testing.__init__",
+    "testing.injection",
+    "testing.next_release",
+}
 SANS_IO_PACKAGES = ("search", "protocol", "core")
 IO_MODULES = {
     "aiohttp",
@@ -102,3 +113,15 @@ def test_sans_io_packages_import_no_clock_file_or_socket_module(imports):
     imported = {(module, name) for module, name in imports if is_within(module, SANS_IO_PACKAGES)}
     assert imported
     assert {(module, name) for module, name in imported if is_within(name, IO_MODULES)} == set()
+
+
+def test_production_commands_import_no_test_machinery():
+    program = """
+import sys
+from chanmesh.cli.main import COMMANDS, TEST_COMMANDS, main
+assert all(main.get_command(None, name) for name in COMMANDS.keys() - TEST_COMMANDS.keys())
+print(*sys.modules)
+"""
+    modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
+    assert "chanmesh.coordinator.replica" in modules
+    assert [name for name in modules if is_within(name, ["chanmesh.testing"])] == []

@@ -2,6 +2,7 @@ import pytest
 import uvloop
 
 from chanmesh.testing.launcher.etcd import LocalEtcdCluster
+from tests.coordinator.shell import Shell
 
 
 def run_etcd(directory):
@@ -24,3 +25,9 @@ def etcd(tmp_path_factory):
 def private_etcd(tmp_path_factory):
     """For tests that kill members or measure the whole database."""
     yield from run_etcd(tmp_path_factory.mktemp("etcd"))
+
+
+@pytest.fixture
+def shell(tmp_path):
+    with Shell(tmp_path) as shell:
+        yield shell

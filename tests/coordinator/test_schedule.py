@@ -2,12 +2,13 @@
 
 import time
 from datetime import datetime
-from zoneinfo import ZoneInfo
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import pytest
 
 from chanmesh.coordinator.admin import Settings
 from chanmesh.coordinator.schedule import Schedule, find_next_run
+from chanmesh.core.leader.status import EpochSummary
 from chanmesh.errors import InputError
 from tests.coordinator.helpers import Cooperative, wait_for_solution
 from tests.net.helpers import run_async
@@ -37,6 +38,30 @@ def test_run_is_due_once_across_leaders():
         assert not Schedule(stored, {}, now).take_due_run(now)
     after_outage = Schedule(stored, stored, 5 * DAY_S)
     assert [after_outage.take_due_run(5 * DAY_S) for _ in range(2)] == [True, False]
+
+
+def test_clock_that_was_ahead_postpones_no_run_and_silences_no_alert():
+    stored, now = {}, 5 * 3600
+    schedule = Schedule({}, stored, now)
+    assert schedule.take_due_run(now + 30 * DAY_S)
+    schedule.record_decisions([EpochSummary(1, "solved", "nightly", 1, 1, 0.1)], now + 30 * DAY_S)
+    for corrected in (Schedule(dict(stored), {}, now + 10), schedule):
+        assert not corrected.take_due_run(now + 10)
+        assert corrected.last_run_at == now + 10 and corrected.get_decision_times() == {1: now + 10}
+        assert corrected.take_due_run(DAY_S + 2 * 3600)
+
+
+def test_missing_timezone_data_falls_back_to_utc(monkeypatch):
+    def fail_lookup(name):
+        raise ZoneInfoNotFoundError(name)
+
+    stored = {}
+    Schedule({}, stored, now=0).change_settings({"timezone": "Europe/Oslo"}, now=0)
+    monkeypatch.setattr("chanmesh.coordinator.schedule.ZoneInfo", fail_lookup)
+    schedule = Schedule(stored, {}, now=0)
+    assert schedule.next_run_at == 2 * 3600
+    schedule.change_settings({"nightly_time": "03:00"}, now=0)
+    assert schedule.take_due_run(3 * 3600)
 
 
 def test_new_time_starts_no_run_for_the_past():

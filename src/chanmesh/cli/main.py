@@ -6,8 +6,7 @@ import click
 
 from chanmesh.errors import ChanmeshError
 
-COMMANDS = {
-    # Operators
+OPERATOR_COMMANDS = {
     "join": "membership:join_command",
     "leave": "membership:leave_command",
     "agent": "agent:agent_command",
@@ -28,20 +27,27 @@ COMMANDS = {
     "page": "operator.inspection:page_command",
     "backup": "agent:backup_command",
     "restore": "agent:restore_command",
-    # The cooperative
+}
+COOPERATIVE_COMMANDS = {
     "cooperative": "cooperative:cooperative_command",
     "coordinator": "coordinator:coordinator_command",
     "audit": "cooperative.audit:audit_command",
-    # Test clusters
+}
+TEST_COMMANDS = {
     "run": "run:run_command",
     "cluster": "cluster:cluster_command",
     "simulate": "simulate:simulate_command",
     "chaos": "chaos:chaos_command",
-    # Scenarios
     "generate": "scenarios:generate_command",
     "import": "scenarios:import_command",
     "verify": "scenarios:verify_command",
 }
+SECTIONS = {
+    "Commands for an operator": OPERATOR_COMMANDS,
+    "Commands for the cooperative": COOPERATIVE_COMMANDS,
+    "Commands for tests and benchmarks": TEST_COMMANDS,
+}
+COMMANDS = OPERATOR_COMMANDS | COOPERATIVE_COMMANDS | TEST_COMMANDS
 
 
 class LazyGroup(click.Group):
@@ -54,6 +60,19 @@ class LazyGroup(click.Group):
         module_name, attribute = COMMANDS[cmd_name].split(":")
         command: click.Command = getattr(import_module(f"chanmesh.cli.{module_name}"), attribute)
         return command
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        name_width = max(map(len, COMMANDS))
+        help_width = formatter.width - name_width - 4
+        for title, names in SECTIONS.items():
+            with formatter.section(title):
+                formatter.write_dl(
+                    [
+                        (name.ljust(name_width), command.get_short_help_str(help_width))
+                        for name in names
+                        if (command := self.get_command(ctx, name)) and not command.hidden
+                    ]
+                )
 
     def invoke(self, ctx: click.Context) -> object:
         try:

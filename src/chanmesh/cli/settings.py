@@ -23,7 +23,7 @@ SEARCH_PRESETS = {"default": SearchOptions(), "textbook": SearchOptions.textbook
 """The choices of `--search`."""
 
 
-class AddressType(click.ParamType[str]):
+class AddressType(click.types.StringParamType):
     name = "host:port"
 
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> str:

@@ -10,13 +10,16 @@ import msgspec
 
 from chanmesh.coordinator.enrolment import hash_authority
 from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Registry
-from chanmesh.coordinator.tables import CORE_PREFIX, INVITATION_TABLE
+from chanmesh.coordinator.tables import CORE_PREFIX, INVITATION_TABLE, MEMBER_TABLE, REVOCATION_TABLE
 from chanmesh.core.leader.ledger import RESTORED_KEY
 from chanmesh.errors import ConflictError, InputError
+from chanmesh.files import write_private_file
 from chanmesh.net.pki import Authority
 
 _RESTORE_ADDRESS = "restore.invalid:1"
 """Published as the leader's address during a restore. The name is reserved and never resolves."""
+_SIGNATURE = b"\x84\xaeformat_version"
+"""The start of a decompressed backup, so that another large archive is refused without reading it."""
 
 
 class Backup(msgspec.Struct, frozen=True):
@@ -25,19 +28,51 @@ class Backup(msgspec.Struct, frozen=True):
     created_at: float
     rows: dict[str, bytes]
 
+    def list_operators(self) -> set[str]:
+        """Return the members and the revoked names. An intact registry never loses one."""
+        keys = (key.partition("/") for key in self.rows)
+        return {name for table, _, name in keys if table in (MEMBER_TABLE, REVOCATION_TABLE)}
+
 
 def encode_backup(rows: dict[str, bytes], authority: Authority) -> bytes:
     backup = Backup(FORMAT_VERSION, hash_authority(authority.certificate_pem), time.time(), rows)
     return gzip.compress(msgspec.msgpack.encode(backup), compresslevel=1)
 
 
-def read_backup(path: Path, authority: Authority) -> Backup:
+def write_backup(path: Path, content: bytes) -> None:
+    """Write the encoded backup `content`. An existing file must be a backup that `content` supersedes."""
+    if path.exists() and path.stat().st_size:
+        advice = "delete it or choose another path"
+        try:
+            existing = _decode_file(path)
+        except InputError as error:
+            raise InputError(f"{path} exists and is not a backup of a registry; {advice}") from error
+        backup = msgspec.msgpack.decode(gzip.decompress(content), type=Backup)
+        if existing.authority_hash != backup.authority_hash:
+            raise InputError(f"{path} is a backup of another cooperative; {advice}")
+        if missing := existing.list_operators() - backup.list_operators():
+            raise InputError(
+                f"{path} holds operators that the running registry has lost ({len(missing)}, such as "
+                f"{min(missing)!r}); restore it, {advice}"
+            )
+    write_private_file(path, content)
+
+
+def _decode_file(path: Path) -> Backup:
     try:
-        backup = msgspec.msgpack.decode(gzip.decompress(path.read_bytes()), type=Backup)
+        with gzip.open(path) as file:
+            if file.read(len(_SIGNATURE)) != _SIGNATURE:
+                raise msgspec.DecodeError("the file has another format")
+            backup = msgspec.msgpack.decode(_SIGNATURE + file.read(), type=Backup)
     except (OSError, EOFError, zlib.error, msgspec.DecodeError) as error:
         raise InputError(f"{path}: not a complete registry backup: {error}") from error
     if backup.format_version != FORMAT_VERSION:
         raise InputError(f"{path}: format version is {backup.format_version}, expected {FORMAT_VERSION}")
+    return backup
+
+
+def read_backup(path: Path, authority: Authority) -> Backup:
+    backup = _decode_file(path)
     if backup.authority_hash != hash_authority(authority.certificate_pem):
         raise InputError(f"{path}: the backup belongs to another cooperative")
     return backup

@@ -1,8 +1,9 @@
 """The cooperative's settings, the nightly schedule, and the wall-clock times of epochs."""
 
+import logging
 import re
 from collections.abc import Mapping, Sequence
-from datetime import datetime, time, timedelta
+from datetime import UTC, datetime, time, timedelta, tzinfo
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import msgspec
@@ -12,6 +13,11 @@ from chanmesh.coordinator.tables import Table
 from chanmesh.coordinator.wire import validate_addresses
 from chanmesh.core.leader.status import EpochSummary
 from chanmesh.errors import InputError
+
+logger = logging.getLogger(__name__)
+
+_CLOCK_TOLERANCE_S = 600
+"""A clock that is set back by less than this does not repeat a nightly run."""
 
 
 def parse_time_of_day(text: str) -> time:
@@ -32,7 +38,13 @@ def find_next_run(settings: Settings, after: float) -> float | None:
     """Return the first nightly time after `after`. A day with a daylight saving change has exactly one."""
     if settings.nightly_time is None:
         return None
-    zone, time_of_day = load_timezone(settings.timezone), parse_time_of_day(settings.nightly_time)
+    try:
+        zone: tzinfo = load_timezone(settings.timezone)
+    except InputError:
+        # Another replica validated the name. Without a leader, the setting could not be corrected.
+        logger.error("no data for the timezone; scheduling in UTC", extra={"timezone": settings.timezone})
+        zone = UTC
+    time_of_day = parse_time_of_day(settings.nightly_time)
     today = datetime.fromtimestamp(after, zone).date()
     runs = (datetime.combine(today + timedelta(days), time_of_day, zone).timestamp() for days in range(-1, 3))
     return next(run_at for run_at in runs if run_at > after)
@@ -57,7 +69,8 @@ class Schedule:
             settings = msgspec.convert({**msgspec.structs.asdict(self.settings), **changes}, Settings)
         except msgspec.ValidationError as error:
             raise InputError(f"invalid settings: {error}") from error
-        load_timezone(settings.timezone)
+        if "timezone" in changes:
+            load_timezone(settings.timezone)
         validate_addresses(settings.addresses)
         find_next_run(settings, now)
         self.settings = self._settings["current"] = settings
@@ -66,6 +79,7 @@ class Schedule:
 
     def take_due_run(self, now: float) -> bool:
         """Return whether a run is due. Several that were missed during an outage count as one."""
+        self._correct_future_times(now)
         if self.next_run_at is None or now < self.next_run_at:
             return False
         self._skip_runs_until(now)
@@ -85,6 +99,15 @@ class Schedule:
 
     def get_decision_times(self) -> dict[int, float]:
         return {int(key): decided_at for key, decided_at in self._decision_times.items()}
+
+    def _correct_future_times(self, now: float) -> None:
+        """Replace the times that were stored while a leader's clock was ahead."""
+        latest = now + _CLOCK_TOLERANCE_S
+        if self._times["checked_at"] > latest:
+            logger.warning("the clock went back", extra={"difference_s": self._times["checked_at"] - now})
+            self._skip_runs_until(now)
+        for table in (self._times, self._decision_times):
+            table.update({key: now for key, stored_at in table.items() if stored_at > latest})
 
     def _skip_runs_until(self, now: float) -> None:
         self._times["checked_at"] = now

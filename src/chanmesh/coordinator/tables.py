@@ -10,6 +10,8 @@ Row = TypeVar("Row")
 CORE_PREFIX = "core/"
 """The rows of `core.Leader`, which are opaque here."""
 INVITATION_TABLE = "invitation"
+MEMBER_TABLE = "member"
+REVOCATION_TABLE = "revocation"
 
 
 class Table(MutableMapping[str, Row]):

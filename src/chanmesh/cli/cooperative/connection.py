@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import sys
 from collections.abc import Callable, Coroutine
 from datetime import UTC, datetime
 from pathlib import Path
@@ -13,6 +14,7 @@ from chanmesh.cli.parameters import DIRECTORY, Command
 from chanmesh.cli.settings import add_setting
 from chanmesh.coordinator.api_client import CooperativeClient
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.errors import InputError
 
 add_directory_option = add_setting(
     "--data-dir",
@@ -62,6 +64,13 @@ def pass_client(command: Callable[..., Coroutine[Any, Any, None]]) -> Command:
         asyncio.run(call_command())
 
     return run_command
+
+
+def confirm_action(consequence: str) -> None:
+    """Return only if the user accepts `consequence` at a terminal."""
+    if not sys.stdin.isatty():
+        raise InputError(f"{consequence}; pass --yes to continue")
+    click.confirm(f"{consequence}. Continue?", abort=True, err=True)
 
 
 def format_time(timestamp: float | None) -> str | None:

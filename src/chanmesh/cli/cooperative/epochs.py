@@ -7,7 +7,7 @@ from typing import Literal
 import click
 import msgspec
 
-from chanmesh.cli.cooperative.connection import format_time, pass_client
+from chanmesh.cli.cooperative.connection import confirm_action, format_time, pass_client
 from chanmesh.cli.operator.output import format_count, format_names, print_json, print_line, print_table
 from chanmesh.cli.parameters import add_json_option, create_timeout_option
 from chanmesh.coordinator.admin import CooperativeStatus
@@ -124,18 +124,29 @@ async def epochs_command(client: CooperativeClient, is_watching: bool, is_json: 
 
 @click.command()
 @click.option("--cold", "is_cold", is_flag=True, help="Start from no values. This retunes most cells.")
+@click.option("--yes", "is_confirmed", is_flag=True, help="For --cold: do not ask for confirmation.")
 @click.option("--wait", "is_waiting", is_flag=True, help="Wait for the verdict.")
 @create_timeout_option("For --wait. The solve continues after a timeout.")
 @add_json_option
 @pass_client
 async def solve_command(
-    client: CooperativeClient, is_cold: bool, is_waiting: bool, timeout_s: float, is_json: bool
+    client: CooperativeClient,
+    is_cold: bool,
+    is_confirmed: bool,
+    is_waiting: bool,
+    timeout_s: float,
+    is_json: bool,
 ) -> None:
     """Start a nightly run now: recheck everything and keep what is valid.
 
     Exit code with --wait: 0 solved, 3 unsatisfiable, 4 timeout.
     """
     kind: Literal["cold", "nightly"] = "cold" if is_cold else "nightly"
+    if is_cold and not is_confirmed and (status := await client.get_status()).epoch:
+        confirm_action(
+            f"A cold solve can retune most cells of all {format_count(status.member_count, 'member')}, "
+            "and cannot be undone"
+        )
     receipt = await client.request_solve(kind)
     if not is_waiting:
         click.echo(msgspec.json.encode(receipt) if is_json else f"Requested a {kind} solve.")

@@ -15,13 +15,13 @@ from chanmesh.cli.operator.output import print_json, print_line
 from chanmesh.cli.parameters import DIRECTORY, EXISTING_FILE, FILE, add_json_option
 from chanmesh.cli.settings import ADDRESS
 from chanmesh.coordinator.api_client import CooperativeClient
-from chanmesh.coordinator.backup import read_backup, restore_backup
+from chanmesh.coordinator.backup import read_backup, restore_backup, write_backup
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.registry.etcd_certificates import create_etcd_certificates
 from chanmesh.coordinator.registry.selection import open_registry
 from chanmesh.coordinator.wire import validate_addresses
 from chanmesh.errors import InputError
-from chanmesh.net.pki import write_private_file
+from chanmesh.files import write_private_file
 
 
 @click.command()
@@ -97,10 +97,7 @@ async def backup_command(client: CooperativeClient, output_path: Path) -> None:
     """Write a consistent copy of the running registry to FILE. It does not hold the authority's key."""
     content = await client.download_backup()
     try:
-        # A backup starts with gzip's two-byte signature, unlike the registry and the authority's key.
-        if output_path.exists() and output_path.read_bytes()[:2] not in (b"", content[:2]):
-            raise InputError(f"{output_path} exists and is not a backup; delete it or choose another path")
-        write_private_file(output_path, content)
+        write_backup(output_path, content)
     except OSError as error:
         raise InputError(f"{output_path}: {error.strerror}") from error
     print_line(f"Wrote {len(content)} bytes to {output_path}.")

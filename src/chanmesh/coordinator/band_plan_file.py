@@ -1,0 +1,52 @@
+"""A member's copy of the band plan, with which its agent checks documents even while it is offline."""
+
+import functools
+from pathlib import Path
+
+import msgspec
+
+from chanmesh.errors import ChanmeshError
+from chanmesh.files import write_private_file
+from chanmesh.model.band_plan import BandPlan
+
+BAND_PLAN_FILE = "band-plan.json"
+
+
+class VersionedBandPlan(msgspec.Struct, frozen=True):
+    version: int = 0
+    """The time of publication in microseconds, so that an old or empty registry replaces no later plan."""
+    plan: BandPlan | None = None
+    """None if the cooperative has published no plan, or has removed it."""
+
+
+@functools.lru_cache(maxsize=2)
+def _decode_file(content: bytes) -> VersionedBandPlan:
+    return msgspec.json.decode(content, type=VersionedBandPlan)
+
+
+def _read_file(directory: Path) -> VersionedBandPlan:
+    try:
+        return _decode_file((directory / BAND_PLAN_FILE).read_bytes())
+    except FileNotFoundError:
+        return VersionedBandPlan()
+
+
+def read_band_plan(directory: Path) -> BandPlan | None:
+    """Return the plan that the operator with the data directory `directory` last received."""
+    try:
+        return _read_file(directory).plan
+    except (OSError, msgspec.DecodeError) as error:
+        raise ChanmeshError(
+            f"{directory / BAND_PLAN_FILE}: {error}; delete it and restart the agent to receive it again"
+        ) from error
+
+
+def save_band_plan(directory: Path, published: VersionedBandPlan) -> bool:
+    """Write `published` to `directory` if it is newer than the copy there, and return whether it was."""
+    try:
+        if _read_file(directory).version >= published.version:
+            return False
+    except msgspec.DecodeError:
+        pass
+    write_private_file(directory / BAND_PLAN_FILE, msgspec.json.encode(published) + b"\n")
+    return True
