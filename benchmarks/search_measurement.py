@@ -16,8 +16,8 @@ from chanmesh.core.leader.status import LeaderStatus
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.document import Document
+from chanmesh.search.abt.nogood_rows import decode_nogood_row
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
-from chanmesh.search.nogood_rows import decode_nogood_row
 from chanmesh.search.options import SearchOptions
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.cluster import Timing

@@ -95,7 +95,7 @@ def test_cells_that_an_abandoned_choice_displaced_return_to_their_channels(max_r
 
 def test_without_priority_notices_both_ends_of_a_conflict_wait_for_the_other(monkeypatch):
     """Each believes the other to be lower, because an unknown priority is the lowest."""
-    monkeypatch.setattr(Outbox, "tell_priority", lambda self, peer: None)
+    monkeypatch.setattr(Outbox, "send_priority", lambda self, peer: None)
     assert run_forced_hub_move()[1] == "deadlock"
 
 

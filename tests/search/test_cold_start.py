@@ -33,12 +33,3 @@ def test_a_change_is_not_delayed():
     committed = {"first": {}, "second": {"c": 1}}
     network = SearchNetwork(PAIR, SearchOptions(cold_start_window_s=1_000), committed=committed)
     assert network.start(["first"]).run(1) == "solved"
-
-
-def test_an_agent_that_hears_of_breakout_before_its_first_values_takes_part():
-    network = SearchNetwork(PAIR, SearchOptions(cold_start_window_s=1_000)).start()
-    engine = network.engines["first"]
-    engine.receive("second", (1, 1, 2), [])
-    engine.step(0.0)
-    assert engine.values is not None
-    assert engine.counters["breakout_phase_count"] == 1

@@ -5,16 +5,17 @@ from msgspec.structs import replace
 
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Separation
+from chanmesh.search.abt.messages import Backtrack, Eviction, LiteralValues, Subscribe
+from chanmesh.search.abt.nogood_rows import decode_nogood_row
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import BoundConstraint
-from chanmesh.search.messages import Backtrack, Eviction, Nogood, Notice, Subscribe, Truths
-from chanmesh.search.nogood_rows import decode_nogood_row
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.sealing import LiteralCipher
+from chanmesh.search.wire_types import Nogood
 from tests.search.network import ATTEMPT_TAG, create_context
 
 LINK_KEY = bytes(32)
-PRIORITY = (0, 1, 0)
+PRIORITY = (0, 1)
 
 
 def seal_channel(cell, channel):
@@ -41,7 +42,7 @@ def receive_items(engine, *items):
 def test_old_token_reveals_nothing_about_a_cell_that_is_no_longer_shared():
     subscribe = Subscribe(0, 0, (seal_channel("x", 1), seal_channel("y", 1)), b"")
     output = receive_items(create_engine(), subscribe)
-    assert [item for _, _, item in output.items] == [Truths(0, 2, b"\x01")]
+    assert [item for _, _, item in output.items] == [LiteralValues(0, 2, b"\x01")]
 
 
 def test_nogood_is_inherited_unless_it_assumes_an_offline_operator():
@@ -55,17 +56,6 @@ def test_nogood_is_inherited_unless_it_assumes_an_offline_operator():
         assert (None in output.writes.values()) == bool(offline)
 
 
-def test_author_of_a_duplicate_nogood_sends_its_phase_to_the_holder():
-    engine = create_engine()
-    engine.set_document(Document("a", {"x": Cell((1,), ("b",))}))
-    engine.set_view("b", {"x": 1})
-    engine.begin_attempt(create_context(preferred={"x": 1}), 0.0)
-    for phase, expected_type in [(0, Backtrack), (3, Notice)]:
-        engine.receive("b", (20, 9, 0), [])
-        engine.receive("stranger", (0, 1, phase), [])
-        assert [type(item) for peer, _, item in engine.step(0.0).items if peer == "b"] == [expected_type]
-
-
 def test_inherited_nogood_waits_for_the_truths_and_priorities_of_this_attempt():
     token = bytes(88)
     nogood = Nogood(bytes(16), "b", ((("a", seal_channel("x", 1)),), (("c", token),)))
@@ -75,7 +65,7 @@ def test_inherited_nogood_waits_for_the_truths_and_priorities_of_this_attempt():
     engine = create_engine(inherited=rows)
     (subscribe,) = [item for peer, _, item in receive_items(engine, Eviction()).items if peer == "c"]
     assert (engine.values["x"], subscribe.tokens, subscribe.truths) == (1, (token,), b"")
-    engine.receive("c", (9, 9, 0), [Truths(subscribe.generation, 1, b"\x01")])
+    engine.receive("c", (9, 9), [LiteralValues(subscribe.generation, 1, b"\x01")])
     engine.step(0.0)
     assert engine.values["x"] == 2
 
@@ -91,7 +81,7 @@ def test_nogoods_of_one_step_share_a_row_and_a_row_of_one_nogood_still_loads():
 
 
 def test_nogood_that_arrives_again_during_an_eviction_stays(monkeypatch):
-    monkeypatch.setattr("chanmesh.search.exchange._MAX_STEP_EVICTION_COUNT", 1)
+    monkeypatch.setattr("chanmesh.search.abt.exchange._MAX_STEP_EVICTION_COUNT", 1)
     items = [
         Backtrack(Nogood(bytes([channel] * 16), "b", ((("a", seal_channel("x", channel)),),)), {})
         for channel in range(5, 10)

@@ -10,13 +10,14 @@ from chanmesh.checkers.central_sat import solve_with_cadical
 from chanmesh.checkers.problem import build_problem
 from chanmesh.core.agent.step_review import StepReview
 from chanmesh.model.parsing import apply_patch, parse_document
+from chanmesh.search.abt.messages import Backtrack, LiteralValues, Subscribe
+from chanmesh.search.abt.nogood_rows import decode_nogood_row
+from chanmesh.search.abt.store import Literal
+from chanmesh.search.abt.subscriptions import Subscriber
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
-from chanmesh.search.messages import Backtrack, BridgeRequest, Subscribe, Truths
-from chanmesh.search.nogood_rows import decode_nogood_row
+from chanmesh.search.learning.messages import BridgeRequest
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import Peer
-from chanmesh.search.store import Literal
-from chanmesh.search.subscriptions import Subscriber
 from chanmesh.testing.workloads.contradictions import CONTRADICTION_KINDS, add_contradiction
 from chanmesh.testing.workloads.generate import generate_workload
 from tests.search.network import ATTEMPT_TAG, SearchNetwork
@@ -117,7 +118,7 @@ def check_derivations(network):
 )
 @pytest.mark.parametrize(
     "options",
-    [EAGER, replace(EAGER, max_unpinned_nogoods=2), replace(EAGER, term_width=16, wide_term_threshold=0)],
+    [EAGER, replace(EAGER, max_unpinned_nogoods=2)],
 )
 def test_generalized_nogoods_are_implied_and_give_the_central_verdict(build_instance, counter, options):
     totals = Counter()
@@ -178,11 +179,10 @@ def test_bridges_of_any_rank_are_composed_on_request():
     assert network.run(timeout_s=10) == "timeout"
 
 
-@pytest.mark.parametrize(("term_width", "is_revealed"), [(SearchOptions().term_width, False), (16, True)])
-def test_token_beside_a_readable_literal_never_has_a_known_truth(term_width, is_revealed):
+def test_token_beside_a_readable_literal_never_has_a_known_truth():
     """The receiver's own literal in a term shows the channel that the term's other tokens stand for."""
     documents = add_contradiction(generate_workload("medium", 20, 3), "clique", 3, span=12)
-    network = SearchNetwork(documents, replace(EAGER, term_width=term_width, wide_term_threshold=0)).start()
+    network = SearchNetwork(documents, EAGER).start()
     labelled, followed = set(), set()
 
     def record_frame(sender, receiver, items):
@@ -199,7 +199,7 @@ def test_token_beside_a_readable_literal_never_has_a_known_truth(term_width, is_
     network.on_frame = record_frame
     assert network.run() == "unsatisfiable"
     assert labelled and followed
-    assert bool(labelled & followed) == is_revealed
+    assert not labelled & followed
 
 
 def test_satisfiable_clique_starts_no_elimination():
@@ -208,10 +208,10 @@ def test_satisfiable_clique_starts_no_elimination():
     assert network.get_total("clique_nogood_count") == 0
 
 
-@pytest.mark.parametrize(("term_width", "step_count"), [(1, 1_024), (16, 1_024), (1, 1)])
-def test_eviction_bounds_the_stored_nogoods_and_keeps_completeness(term_width, step_count, monkeypatch):
-    monkeypatch.setattr("chanmesh.search.exchange._MAX_STEP_EVICTION_COUNT", step_count)
-    options = SearchOptions(term_width=term_width, has_clique_elimination=False, max_unpinned_nogoods=4)
+@pytest.mark.parametrize("step_count", [1_024, 1])
+def test_eviction_bounds_the_stored_nogoods_and_keeps_completeness(step_count, monkeypatch):
+    monkeypatch.setattr("chanmesh.search.abt.exchange._MAX_STEP_EVICTION_COUNT", step_count)
+    options = SearchOptions(has_clique_elimination=False, max_unpinned_nogoods=4)
     network = SearchNetwork(build_clique(list("abcdef"), 5), options).start()
     stored_counts, deadline_s = [], 0.0
     while network.run(deadline_s := deadline_s + 0.1) == "timeout" and deadline_s < 600:
@@ -237,5 +237,5 @@ def test_truths_for_an_earlier_start_are_ignored():
         subscriber = Subscriber(seed)
         subscriber.follow_literal(Literal(("a", b"token"), owner, True))
         generations += [item.generation for _, item in subscriber.take_items()]
-    assert subscriber.find_flipped_literals(owner, Truths(generations[0], 1, b"")) == []
-    assert len(subscriber.find_flipped_literals(owner, Truths(generations[1], 1, b""))) == 1
+    assert subscriber.find_flipped_literals(owner, LiteralValues(generations[0], 1, b"")) == []
+    assert len(subscriber.find_flipped_literals(owner, LiteralValues(generations[1], 1, b""))) == 1

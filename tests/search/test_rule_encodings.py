@@ -56,7 +56,9 @@ def test_a_conflict_under_a_partial_assignment_has_no_completion(rule_type):
 
 @pytest.mark.parametrize("rule_type", RULE_TYPES)
 def test_the_sat_encoding_has_a_model_exactly_when_the_rule_has_a_solution(rule_type, monkeypatch):
-    monkeypatch.setattr("chanmesh.search.repair.Repair.repair_conflicts", lambda self, conflicts: False)
+    monkeypatch.setattr(
+        "chanmesh.search.local_solver.ejection_chain.Repair.repair_conflicts", lambda self, conflicts: False
+    )
     random = Random(3)
     verdicts = set()
     for _ in range(300):

@@ -2,9 +2,9 @@
 
 from itertools import combinations
 
+from chanmesh.search.local_solver.restrictions import Layout
+from chanmesh.search.local_solver.sat import LocalSolver
 from chanmesh.search.problem import LocalProblem
-from chanmesh.search.restrictions import Layout
-from chanmesh.search.solver import LocalSolver
 from tests.search.scenarios import build_documents
 
 

@@ -36,14 +36,8 @@ def create_documents(seed):
 
 
 def select_options(seed):
-    """Every second seed starts inference, breakout, wide terms and eliminations at once."""
+    """Every second seed starts composition and eliminations at once."""
     eager = SearchOptions(
-        max_disturbance_ratio=0.005,
-        first_breakout_s=0.1,
-        min_hub_neighbour_count=3,
-        alternatives_weight_ratio=1.0,
-        term_width=16,
-        wide_term_threshold=0,
         composition_threshold=0,
         clique_threshold=0,
     )
@@ -233,8 +227,6 @@ def test_no_message_or_registry_row_holds_a_private_name_or_channel():
         "Vote",
         "Refuted",
         "Audited",
-        "Alternatives",
-        "Proposals",
         "mail",
         "bound",
     ):

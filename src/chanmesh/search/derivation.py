@@ -14,8 +14,8 @@ import msgspec
 from msgspec import Struct
 
 from chanmesh.model.channel_sets import ChannelSet
-from chanmesh.search.messages import NOGOOD_ID_BYTES, Nogood, SealedLiteral, SealedTerm
 from chanmesh.search.sealing import LiteralCipher, hash_cell_name
+from chanmesh.search.wire_types import NOGOOD_ID_BYTES, Nogood, SealedLiteral, SealedTerm
 
 LOG_PREFIX = "log/"
 

@@ -9,9 +9,9 @@ from chanmesh.search.messages import SearchItem
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.priority import compute_weight
 from chanmesh.search.problem import LocalProblem
+from chanmesh.search.scope import AttemptScope
 
 _COUNTER_NAMES = (
-    "breakout_phase_count",
     "clique_nogood_count",
     "composed_nogood_count",
     "dead_end_count",
@@ -19,7 +19,6 @@ _COUNTER_NAMES = (
     "evicted_nogood_count",
     "forwarded_nogood_count",
     "inherited_nogood_count",
-    "inference_phase_count",
     "move_count",
     "nogood_count",
     "promotion_count",
@@ -42,12 +41,10 @@ class SearchEngine:
 
     @property
     def priority(self) -> Priority:
-        return (0, self._weight, 0) if self._attempt is None else self._attempt.priority
+        return (0, self._weight) if self._attempt is None else self._attempt.priority
 
     @property
     def is_consistent(self) -> bool:
-        if self._attempt is not None and self._attempt.expects_moves:
-            return False
         return self.values is not None and not (self._problem.violated_arcs or self._problem.unchecked_cells)
 
     def set_document(self, document: Document) -> None:
@@ -72,7 +69,9 @@ class SearchEngine:
     def begin_attempt(self, context: AttemptContext, now: float) -> None:
         self.end_attempt()
         self._attempt = AttemptSearch(
-            self._operator, self._problem, self._weight, context, self._options, self.counters, self._seed
+            AttemptScope(
+                self._operator, self._problem, self._weight, context, self._options, self.counters, self._seed
+            )
         )
 
     def end_attempt(self) -> None:

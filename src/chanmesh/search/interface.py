@@ -43,18 +43,18 @@ class AttemptContext:
     """The committed channels, to be kept where possible. May name deleted cells and withdrawn channels."""
     offline: Set[str]
     """Peers fixed at their view for the whole attempt. Nothing is sent to them or received from them."""
-    is_provisional: bool
+    saved: Mapping[str, bytes]
+    """After a restart: the surviving rows of this attempt, except those whose key starts with "log/"."""
+    is_provisional: bool = False
     """This agent joined below its saved revision, so its nogoods list it as provisional."""
-    may_derive: Callable[[], bool]
+    may_derive: Callable[[], bool] = lambda: True
     """Whether the leader has confirmed the attempt to this agent. No nogood is derived before."""
-    is_current: Callable[[str], bool]
+    is_current: Callable[[str], bool] = lambda _: True
     """Whether the link to a peer may justify a nogood. It stays true once true.
 
     Both callbacks start the exchange that makes them true when they return false, and the core steps the
     search again when it completes. Call them only when a nogood is needed.
     """
-    saved: Mapping[str, bytes]
-    """After a restart: the rows written in this attempt, except those whose key starts with "log/"."""
     inherited: Mapping[str, bytes] | None = None
     """In a generation's later attempts: its rows with `INHERITED_PREFIXES`, which `saved` then omits.
 
@@ -84,6 +84,8 @@ class SearchOutput:
 
     Log rows are durable before this step's frames leave, and all rows before its input is acknowledged.
     """
+    disclosed: list[tuple[str, str, tuple[int, ...]]] = field(default_factory=list)
+    """(peer, own cell, channels) that `items` show a neighbour beyond `Search.values`."""
     refutation: Refutation | None = None
     wake_at: float | None = None
     """When to step again without new input. `now` continues a bounded slice of local solving."""
@@ -101,10 +103,7 @@ class Search(Protocol):
 
     @property
     def is_consistent(self) -> bool:
-        """Whether `values` satisfies every rule, and every constraint against the known views. O(1).
-
-        It is also false, for a bounded time, while the search expects to replace `values` regardless.
-        """
+        """Whether `values` satisfies every rule, and every constraint against the known views. O(1)."""
 
     def set_document(self, document: Document) -> None:
         """Replace cells and rules, between attempts. Links that name a removed cell are replaced next."""

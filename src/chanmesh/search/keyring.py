@@ -3,9 +3,9 @@
 from collections.abc import Iterable
 
 from chanmesh.model.channel_sets import ChannelSet
-from chanmesh.search.messages import Nogood, SealedLiteral
 from chanmesh.search.problem import Cell, LocalProblem, Peer
 from chanmesh.search.sealing import PSEUDONYM_BYTES, LiteralCipher, derive_pseudonym, hash_cell_name
+from chanmesh.search.wire_types import Nogood, SealedLiteral
 
 _CACHE_LIMIT = 20_000
 

@@ -2,26 +2,32 @@
 
 from collections.abc import Hashable
 
+from chanmesh.search.abt.messages import PriorityUpdate
 from chanmesh.search.interface import SearchOutput
-from chanmesh.search.messages import Notice, SearchItem
+from chanmesh.search.messages import SearchItem
 from chanmesh.search.problem import Peer
 
-_NOTICE = Notice()
+_PRIORITY_UPDATE = PriorityUpdate()
 
 
 class Outbox:
     def __init__(self) -> None:
         self.output = SearchOutput()
-        self.told: set[Peer] = set()
+        self.notified_peers: set[Peer] = set()
         """The agents that were sent a frame since the last promotion."""
 
     def send_item(self, peer: Peer, key: Hashable, item: SearchItem) -> None:
-        self.told.add(peer)
+        self.notified_peers.add(peer)
         self.output.items.append((peer.name, key, item))
 
-    def tell_priority(self, peer: Peer) -> None:
-        if peer not in self.told:
-            self.send_item(peer, "notice", _NOTICE)
+    def send_priority(self, peer: Peer) -> None:
+        if peer not in self.notified_peers:
+            self.send_item(peer, "priority", _PRIORITY_UPDATE)
+
+    def request_step(self, at: float) -> None:
+        """Ask for a step at `at` or earlier. The request lasts until the next step."""
+        if self.output.wake_at is None or at < self.output.wake_at:
+            self.output.wake_at = at
 
     def take_output(self) -> SearchOutput:
         output, self.output = self.output, SearchOutput()

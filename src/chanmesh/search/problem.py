@@ -9,8 +9,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from chanmesh.model.channel_sets import ChannelSet
 from chanmesh.model.document import Document
 from chanmesh.model.rules import BaseRule, Constraint, Rule
-from chanmesh.search.domains import compute_mask, prune_domains
 from chanmesh.search.interface import BoundConstraint, Priority
+from chanmesh.search.local_solver.arc_consistency import compute_mask, prune_domains
 from chanmesh.search.priority import UNKNOWN_PRIORITY, compute_rank, compute_tie_break
 
 _MAX_RULE_MASK_COUNT = 2_048
@@ -117,7 +117,7 @@ class LocalProblem:
         self.unchecked_cells: dict[Cell, None] = {}
         """The cells that have no value, or whose value may violate a rule."""
         self.touched_cells: dict[Cell, None] = {}
-        """The cells whose costs changed since breakout last visited them."""
+        """The cells whose views changed since the local searches last took them."""
         self.initial_masks: dict[Arc, int] | None = None
         """Unless None: the mask that each arc had before its peer's cell first moved in this attempt."""
         self._removed_cells: dict[str, Cell] = {}

@@ -2,11 +2,10 @@
 
 from operator import itemgetter
 
+from chanmesh.search.local_solver.restrictions import Exclusion, Reason, Restrictions
+from chanmesh.search.local_solver.sat import Core
 from chanmesh.search.priority import TOP_RANK
 from chanmesh.search.problem import Arc, Cell, Peer
-from chanmesh.search.restrictions import Exclusion, Reason, Restrictions
-from chanmesh.search.solver import Core
-from chanmesh.search.store import Literal
 
 
 class DeadEnd:
@@ -59,10 +58,6 @@ class DeadEnd:
             for literal in term.literals
             if literal.is_true and literal.owner is term.witness and term.rank > restrictions.own_rank
         ]
-
-    def watch_literals(self, literals: list[Literal]) -> None:
-        """The nogood that was sent also needs `literals`, so it is violated only while they are true."""
-        self._literals += literals
 
     def is_valid(self, own_rank: int) -> bool:
         """Whether the reasons are hard because of the same values, so that the nogood is still violated."""

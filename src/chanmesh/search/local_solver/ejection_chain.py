@@ -8,8 +8,8 @@ proves nothing: the SAT solver decides.
 from collections.abc import Mapping, Sequence
 from operator import itemgetter
 
+from chanmesh.search.local_solver.restrictions import CONFLICT_COST, Restrictions
 from chanmesh.search.problem import Cell, LocalProblem, iterate_bits
-from chanmesh.search.restrictions import CONFLICT_COST, Restrictions
 
 _NODE_BUDGET = 24
 _MAX_EJECTED_COUNT = 3

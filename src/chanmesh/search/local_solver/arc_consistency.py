@@ -28,7 +28,7 @@ def prune_domains(document: Document) -> dict[str, list[int]]:
 
     No domain is emptied: the local solver finds that contradiction, and derives its nogood.
     """
-    domains = {name: sorted(set(cell.channels)) for name, cell in document.cells.items()}
+    domains = {name: sorted(set(cell.domain)) for name, cell in document.cells.items()}
     parts = [part for rule in document.rules.values() for part in rule.split()]
     queue = deque((part, index) for part in parts for index in range(len(part.cells)))
     dependents: dict[str, list[tuple[BaseRule, int]]] | None = None

@@ -8,25 +8,15 @@ from collections.abc import Callable, Iterable, Mapping
 
 from chanmesh import limits
 from chanmesh.errors import PeerProtocolError
-from chanmesh.search.interface import CONTACT_PREFIX, AttemptContext, Priority
-from chanmesh.search.keyring import Keyring
-from chanmesh.search.messages import (
-    Backtrack,
-    Eviction,
-    Nogood,
-    SealedLiteral,
-    SealedTerm,
-    Subscribe,
-    Truths,
-    decode_bitmap,
-    encode_bitmap,
-)
-from chanmesh.search.nogood_rows import NogoodRows
-from chanmesh.search.outbox import Outbox
+from chanmesh.search.abt.messages import Backtrack, Eviction, LiteralValues, Subscribe
+from chanmesh.search.abt.nogood_rows import NogoodRows
+from chanmesh.search.abt.store import Literal, NogoodStore, StoredNogood, Term, is_clause_violated
+from chanmesh.search.abt.subscriptions import Publisher, Subscriber
+from chanmesh.search.interface import CONTACT_PREFIX, AttemptContext
 from chanmesh.search.priority import TOP_RANK
-from chanmesh.search.problem import LocalProblem, Peer
-from chanmesh.search.store import Literal, NogoodStore, StoredNogood, Term, is_clause_violated
-from chanmesh.search.subscriptions import Publisher, Subscriber
+from chanmesh.search.problem import Peer
+from chanmesh.search.scope import AttemptScope
+from chanmesh.search.wire_types import Nogood, SealedLiteral, SealedTerm, decode_bitmap, encode_bitmap
 
 _MAX_UNOPENED_COUNT = 10_000
 _CONTACTS_PER_QUOTA = 256
@@ -64,26 +54,16 @@ def _add_key(keys: set[bytes], key: bytes) -> bool:
 
 
 class NogoodExchange:
-    def __init__(
-        self,
-        operator: str,
-        problem: LocalProblem,
-        keyring: Keyring,
-        outbox: Outbox,
-        counters: dict[str, int],
-        learn_priority: Callable[[str, Priority], Peer],
-        context: AttemptContext,
-        seed: int,
-    ) -> None:
-        """`learn_priority` records a lower bound of an operator's priority, and returns its `Peer`."""
-        self._operator = operator
-        self._problem = problem
-        self._keyring = keyring
-        self._outbox = outbox
-        self._counters = counters
-        self._learn_priority = learn_priority
-        self._subscriber = Subscriber(seed)
-        self._publisher = Publisher(keyring)
+    def __init__(self, scope: AttemptScope) -> None:
+        context = scope.context
+        self._operator = scope.operator
+        self._problem = scope.problem
+        self._keyring = scope.keyring
+        self._outbox = scope.outbox
+        self._counters = scope.counters
+        self._learn_priority = scope.learn_priority
+        self._subscriber = Subscriber(scope.seed)
+        self._publisher = Publisher(scope.keyring)
         self.store = NogoodStore(self._subscriber.follow_literal)
         self._contacts: dict[Peer, None] = {}
         """The agents that sent a nogood or subscribed. They are told of a restart and of an eviction."""
@@ -98,7 +78,7 @@ class NogoodExchange:
         self._forwarded: dict[Peer, set[bytes]] = {}
         self._has_forgotten = False
         """Whether deduplication was reset since the last forwarding."""
-        self._rows = NogoodRows(outbox)
+        self._rows = NogoodRows(scope.outbox)
         if context.inherited:
             self._inherit_rows(context.inherited)
         for item in self._rows.load_nogoods(context.saved):
@@ -177,7 +157,7 @@ class NogoodExchange:
         self._add_contact(sender)
         self._publisher.add_subscription(sender, item)
 
-    def receive_truths(self, sender: Peer, item: Truths) -> None:
+    def receive_truths(self, sender: Peer, item: LiteralValues) -> None:
         for literal in self._subscriber.find_flipped_literals(sender, item):
             self.store.set_truth(literal, not literal.is_true)
 
@@ -286,11 +266,11 @@ class NogoodExchange:
             self._counters["forwarded_nogood_count"] += 1
             self.send_nogood(target, self._describe_nogood(stored, state))
         # Without this, holders with stale priorities could each wait for the next one to move.
-        told = self._outbox.told
+        told = self._outbox.notified_peers
         for term in stored.terms:
             for literal in term.literals:
                 if literal.is_true and literal.owner not in told and literal.owner.rank != TOP_RANK:
-                    self._outbox.tell_priority(literal.owner)
+                    self._outbox.send_priority(literal.owner)
 
     def evict_nogoods(self, max_unpinned_count: int) -> None:
         """A hub removes the selected nogoods over several steps, but tells its contacts at the start.

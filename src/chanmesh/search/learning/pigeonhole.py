@@ -19,14 +19,14 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from chanmesh import limits
-from chanmesh.search.analysis import DeadEnd
-from chanmesh.search.draft import Draft
+from chanmesh.search.abt.analysis import DeadEnd
+from chanmesh.search.abt.nogood_builder import NogoodBuilder
+from chanmesh.search.abt.store import Binary, Literal, StoredNogood, Term, list_binaries
 from chanmesh.search.keyring import Keyring
+from chanmesh.search.local_solver.restrictions import Layout
+from chanmesh.search.local_solver.sat import LocalSolver
 from chanmesh.search.priority import TOP_RANK
 from chanmesh.search.problem import Cell, Peer, iterate_bits
-from chanmesh.search.restrictions import Layout
-from chanmesh.search.solver import LocalSolver
-from chanmesh.search.store import Binary, Literal, StoredNogood, Term, list_binaries
 
 _MAX_GROUP_COUNT = 32
 _MAX_SUBSET_COUNT = 1_000
@@ -58,7 +58,7 @@ class _Usage(NamedTuple):
     """The term "another member of the group has a channel that excludes this one from an own cell"."""
 
     literals: list[Literal]
-    support: Draft
+    support: NogoodBuilder
     """Holds the links and the binary nogoods that justify it."""
 
 
@@ -125,7 +125,7 @@ class CliqueEliminator:
     def has_pending_work(self) -> bool:
         return any(elimination.pending for elimination in self._eliminations.values())
 
-    def derive_first_draft(self, dead_end: DeadEnd, own_rank: int) -> Draft | None:
+    def derive_first_draft(self, dead_end: DeadEnd, own_rank: int) -> NogoodBuilder | None:
         """Return "the neighbours use all channels of the cell", if they may be a clique with it."""
         cell = dead_end.cell
         if cell is None:
@@ -141,7 +141,7 @@ class CliqueEliminator:
         self._starts[cell] = own_rank if len(cell.arcs) > size + _MAX_SPARE_ARC_COUNT else 0
         return self._build_first_draft(cell)
 
-    def _build_first_draft(self, cell: Cell) -> Draft | None:
+    def _build_first_draft(self, cell: Cell) -> NogoodBuilder | None:
         arc_counts = Counter(arc.peer for arc in cell.arcs)
         bridges = list_binaries(self._bridges, cell)
         authors = {stored.nogood.author for stored, _, _ in bridges}
@@ -180,7 +180,7 @@ class CliqueEliminator:
                 premises[channels] = premise
                 elimination.pending[subset] = None
 
-    def derive_drafts(self) -> Iterator[Draft]:
+    def derive_drafts(self) -> Iterator[NogoodBuilder]:
         """Try a bounded number of the pending subsets of the latest group that has any."""
         if self._has_new_bridges:
             self._has_new_bridges = False
@@ -211,13 +211,13 @@ class CliqueEliminator:
                 draft.receiver = elimination.receiver
                 yield draft
 
-    def _remove_own_literals(self, group: _Group, elimination: _Elimination) -> Iterator[Draft]:
+    def _remove_own_literals(self, group: _Group, elimination: _Elimination) -> Iterator[NogoodBuilder]:
         """This agent is outside the clique. Pass the premises on if the other owners may still be one."""
         premises = {each.stored: each for by_set in elimination.premises.values() for each in by_set.values()}
         for stored, premise in premises.items() if len(premises) <= _STEP_SUBSET_COUNT else ():
             terms = [[each for each in term.literals if each.owner in group.owners] for term in stored.terms]
             if min(map(len, terms)) >= len(premise.terms):
-                draft = Draft(self._keyring, is_clique_step=True)
+                draft = NogoodBuilder(self._keyring, is_clique_step=True)
                 draft.premises[stored] = None
                 for literals in terms:
                     draft.add_term(literals)
@@ -237,7 +237,7 @@ class CliqueEliminator:
         return owners
 
     def _build_usage(self, cell: Cell, channel: int, owners: set[Peer]) -> _Usage:
-        support, value = Draft(self._keyring, is_clique_step=True), cell.find_value(channel)
+        support, value = NogoodBuilder(self._keyring, is_clique_step=True), cell.find_value(channel)
         literals = [
             support.seal_literal(owner, arc.peer_cell, conflicts)
             for owner in sorted(owners, key=_get_rank)
@@ -267,8 +267,8 @@ class CliqueEliminator:
 
     def _build_draft(
         self, subset: Channels, premises: list[_Premise], owners: set[Peer], usages: dict[int, list[_Usage]]
-    ) -> Draft:
-        draft = Draft(self._keyring, is_clique_step=True)
+    ) -> NogoodBuilder:
+        draft = NogoodBuilder(self._keyring, is_clique_step=True)
         draft.premises.update((premise.stored, None) for premise in premises)
         for channel in subset:
             for term in {term: None for premise in premises for term in premise.terms[channel]}:

@@ -9,11 +9,12 @@ from collections.abc import Iterable, Iterator
 
 from chanmesh import limits
 from chanmesh.errors import PeerProtocolError
+from chanmesh.search.abt.messages import LiteralValues, Subscribe
+from chanmesh.search.abt.store import Literal
 from chanmesh.search.keyring import Keyring
-from chanmesh.search.messages import Subscribe, Truths, decode_bitmap, encode_bitmap
 from chanmesh.search.priority import TOP_RANK
 from chanmesh.search.problem import Peer, iterate_bits
-from chanmesh.search.store import Literal
+from chanmesh.search.wire_types import decode_bitmap, encode_bitmap
 
 _SEQUENCE_BITS = 22
 _START_ID_LIMIT = 2**40
@@ -58,14 +59,14 @@ class Subscriber:
             for literal in literals:
                 self.follow_literal(literal)
 
-    def find_flipped_literals(self, owner: Peer, item: Truths) -> list[Literal]:
+    def find_flipped_literals(self, owner: Peer, item: LiteralValues) -> list[Literal]:
         """Record `item`, and return the literals whose truth it inverts."""
         followed = self._lists.get(owner)
         if followed is None or followed.generation != item.generation:
             return []
         if item.count > followed.sent_count:
             raise PeerProtocolError(
-                f"Truths.count is {item.count}; {followed.sent_count} tokens are followed"
+                f"LiteralValues.count is {item.count}; {followed.sent_count} tokens are followed"
             )
         flipped = (decode_bitmap(item.truths) ^ followed.truths) & (1 << item.count) - 1
         followed.truths ^= flipped
@@ -137,7 +138,7 @@ class Publisher:
         else:
             self._incomplete.pop(subscriber, None)
 
-    def take_items(self, state: int) -> Iterator[tuple[Peer, Truths]]:
+    def take_items(self, state: int) -> Iterator[tuple[Peer, LiteralValues]]:
         """Yield a bitmap for each subscriber whose belief differs from the truths under `state`."""
         if moved := state ^ self._state:
             self._state = state
@@ -150,6 +151,6 @@ class Publisher:
                 subscription.believed = truths
                 yield (
                     subscriber,
-                    Truths(subscription.generation, len(subscription.masks), encode_bitmap(truths)),
+                    LiteralValues(subscription.generation, len(subscription.masks), encode_bitmap(truths)),
                 )
         self._changed = {}

@@ -8,8 +8,8 @@ from collections.abc import Iterator, Mapping
 
 import msgspec
 
+from chanmesh.search.abt.messages import Backtrack
 from chanmesh.search.interface import NOGOOD_PREFIX
-from chanmesh.search.messages import Backtrack
 from chanmesh.search.outbox import Outbox
 
 _BATCH_PREFIX = NOGOOD_PREFIX + "batch/"

@@ -12,14 +12,14 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from chanmesh.model.channel_sets import ChannelSet, unite_sets
-from chanmesh.search.analysis import DeadEnd
-from chanmesh.search.draft import Draft
+from chanmesh.search.abt.analysis import DeadEnd
+from chanmesh.search.abt.nogood_builder import NogoodBuilder
+from chanmesh.search.abt.store import Literal, NogoodStore, StoredNogood
 from chanmesh.search.keyring import Keyring
+from chanmesh.search.local_solver.sat import LocalSolver
 from chanmesh.search.priority import TOP_RANK
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.sealing import PSEUDONYM_BYTES
-from chanmesh.search.solver import LocalSolver
-from chanmesh.search.store import Literal, NogoodStore, StoredNogood
 
 _MAX_CASE_COUNT = 40
 """For each side. It is below `limits.MAX_TERM_LITERAL_COUNT`, because one term may list them all."""
@@ -41,7 +41,7 @@ class _Case(NamedTuple):
 
 def compose_relations(
     dead_end: DeadEnd, store: NogoodStore, keyring: Keyring, get_solver: Callable[[], LocalSolver]
-) -> Iterator[Draft]:
+) -> Iterator[NogoodBuilder]:
     """Yield the composition, or nothing unless `dead_end` has two small sides and unary nogoods only."""
     unary = [stored for stored in dead_end.premises if stored.binary is None]
     if any(len(stored.terms) != 1 or stored.terms[0].literals for stored in unary):
@@ -49,16 +49,16 @@ def compose_relations(
     sides = _find_sides(dead_end)
     if len(sides) != 2 or sides[0].owner.rank == TOP_RANK:
         return
-    yield from _compose_sides(sides, dead_end.cell, unary, store, partial(Draft, keyring), get_solver)
+    yield from _compose_sides(sides, dead_end.cell, unary, store, partial(NogoodBuilder, keyring), get_solver)
 
 
 def compose_bridge(
     cell: Cell, store: NogoodStore, keyring: Keyring, get_solver: Callable[[], LocalSolver]
-) -> Iterator[Draft]:
+) -> Iterator[NogoodBuilder]:
     """Yield the clique steps of a *bridge*: a cell with two arcs, to peers of any rank with current links."""
     sides = [_Side(arc.peer, arc.peer_cell) for arc in cell.arcs]
     if sides[0] != sides[1]:
-        yield from _compose_sides(sides, cell, [], store, partial(Draft, keyring, True), get_solver)
+        yield from _compose_sides(sides, cell, [], store, partial(NogoodBuilder, keyring, True), get_solver)
 
 
 def _compose_sides(
@@ -66,9 +66,9 @@ def _compose_sides(
     cell: Cell | None,
     unary: list[StoredNogood],
     store: NogoodStore,
-    create_draft: Callable[[], Draft],
+    create_draft: Callable[[], NogoodBuilder],
     get_solver: Callable[[], LocalSolver],
-) -> Iterator[Draft]:
+) -> Iterator[NogoodBuilder]:
     """A dead end is the whole domain of `cell` excluded, or without `cell` a proof by the solver."""
     cases = [
         _list_arc_cases(owner, key) if isinstance(key, str) else _list_token_cases(owner, key, store)
@@ -159,7 +159,7 @@ def _find_dead_ends(
         yield higher_cases, list(row)
 
 
-def _add_term(draft: Draft, side: _Side, cases: list[_Case]) -> None:
+def _add_term(draft: NogoodBuilder, side: _Side, cases: list[_Case]) -> None:
     literals = []
     for _, condition, premises in cases:
         draft.premises.update(dict.fromkeys(premises))

@@ -8,10 +8,10 @@ from itertools import combinations
 from operator import itemgetter
 from typing import NamedTuple
 
+from chanmesh.search.abt.store import Clause
+from chanmesh.search.local_solver.ejection_chain import get_move_cost
+from chanmesh.search.local_solver.restrictions import JointClause, Layout, Restrictions
 from chanmesh.search.problem import Cell, LocalProblem, iterate_bits
-from chanmesh.search.repair import get_move_cost
-from chanmesh.search.restrictions import JointClause, Layout, Restrictions
-from chanmesh.search.store import Clause
 
 _SLICE_CONFLICT_COUNT = 1_000
 _STEP_CONFLICT_COUNT = 1_500

@@ -8,8 +8,8 @@ from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Set
 from typing import NamedTuple
 
+from chanmesh.search.abt.store import Clause, StoredNogood
 from chanmesh.search.problem import Arc, Cell, LocalProblem, iterate_bits
-from chanmesh.search.store import Clause, StoredNogood
 
 Reason = Arc | StoredNogood
 

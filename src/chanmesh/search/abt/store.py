@@ -14,9 +14,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from chanmesh.search.messages import Nogood, SealedLiteral, SealedTerm
 from chanmesh.search.priority import TOP_RANK
 from chanmesh.search.problem import Cell, Peer
+from chanmesh.search.wire_types import Nogood, SealedLiteral, SealedTerm
 
 Clause = tuple[int, ...]
 """Wide masks. It is violated when the values intersect every one of them."""

@@ -4,15 +4,15 @@ from collections.abc import Iterable, Sequence
 from operator import attrgetter
 
 from chanmesh.model.channel_sets import ChannelSet, has_channel
+from chanmesh.search.abt.store import Literal, StoredNogood
 from chanmesh.search.keyring import Keyring
-from chanmesh.search.messages import SealedLiteral, SealedTerm
 from chanmesh.search.problem import Peer
-from chanmesh.search.store import Literal, StoredNogood
+from chanmesh.search.wire_types import SealedLiteral, SealedTerm
 
 _get_rank = attrgetter("rank")
 
 
-class Draft:
+class NogoodBuilder:
     def __init__(self, keyring: Keyring, is_clique_step: bool = False) -> None:
         self.is_clique_step = is_clique_step
         self.receiver: Peer | None = None

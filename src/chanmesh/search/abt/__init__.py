@@ -1,0 +1,1 @@
+"""Asynchronous backtracking: the complete search, and the only source of `Search.values`."""

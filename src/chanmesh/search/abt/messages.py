@@ -1,0 +1,54 @@
+"""The search items of backtracking. Their tags are 0 to 19."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from chanmesh import limits
+from chanmesh.search.wire_types import Bitmap, Counter, Nogood, OperatorName, Token
+
+
+class PriorityUpdate(Struct, frozen=True, array_like=True, tag=0, gc=False):
+    """No payload. It makes the link layer send a frame, which carries the sender's priority."""
+
+
+class Backtrack(Struct, frozen=True, array_like=True, tag=1, gc=False):
+    """A nogood that is violated in the sender's view, for its lowest-priority owner."""
+
+    nogood: Nogood
+    priorities: Annotated[
+        dict[OperatorName, tuple[Counter, Counter]], Meta(max_length=limits.MAX_NOGOOD_TERM_COUNT)
+    ]
+    """Lower bounds of the owners' priorities."""
+    false_literals: Bitmap = b""
+    """Over the literals of all terms, in order: those that are false in the sender's view."""
+    is_clique_step: bool = False
+    """It is a step in refuting a clique and need not be violated. It is resolved, but never followed."""
+
+
+class Subscribe(Struct, frozen=True, array_like=True, tag=2, gc=False):
+    """Appends the receiver's `tokens` at index `start` of the list that the sender follows.
+
+    Another `generation` starts a new list, which ends every earlier subscription.
+    """
+
+    generation: Counter
+    start: Counter
+    tokens: Annotated[tuple[Token, ...], Meta(max_length=limits.MAX_SUBSCRIPTION_COUNT)]
+    truths: Bitmap
+    """What the sender assumes about `tokens`. The receiver answers only where that is wrong."""
+
+
+class LiteralValues(Struct, frozen=True, array_like=True, tag=3, gc=False):
+    """The truth of the first `count` tokens of the receiver's list."""
+
+    generation: Counter
+    count: Counter
+    truths: Bitmap
+
+
+class Eviction(Struct, frozen=True, array_like=True, tag=4, gc=False):
+    """The sender has evicted nogoods, so the receiver sends again those that are still violated."""
+
+
+BacktrackingItem = PriorityUpdate | Backtrack | Subscribe | LiteralValues | Eviction

@@ -1,0 +1,46 @@
+"""The budget for showing a neighbour channels of a cell beyond the cell's values.
+
+A link starts with none, and earns it through dead ends, where textbook ABT would be enumerating the list.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from chanmesh.search.outbox import Outbox
+from chanmesh.search.problem import Cell, Peer, iterate_bits
+
+
+class DisclosureBudget:
+    def __init__(self, outbox: Outbox, dead_ends_per_channel: int) -> None:
+        self._outbox = outbox
+        self._dead_ends_per_channel = dead_ends_per_channel
+        self._dead_end_counts: Counter[str] = Counter()
+        self._disclosed: dict[tuple[str, str], set[int]] = {}
+        """The channels that were charged to the budget, by (peer, own cell)."""
+
+    def record_dead_end(self, peers: Iterable[Peer]) -> None:
+        """Count one dead end, of this agent or of the peer, on the link to each of `peers`."""
+        self._dead_end_counts.update(peer.name for peer in peers)
+
+    def get_dead_end_count(self, peer: Peer) -> int:
+        return self._dead_end_counts[peer.name]
+
+    def get_shown_mask(self, peer: Peer, cell: Cell) -> int:
+        """Return the channels of `cell` that `peer` already knows, which cost nothing."""
+        return cell.value | sum(map(cell.find_value, self._disclosed.get((peer.name, cell.name), ())))
+
+    def get_allowance(self, peer: Peer, cell: Cell) -> int:
+        """Return how many more channels of `cell` may be shown to `peer`."""
+        earned_count = self._dead_end_counts[peer.name] // self._dead_ends_per_channel
+        return earned_count - len(self._disclosed.get((peer.name, cell.name), ()))
+
+    def try_disclose(self, peer: Peer, cell: Cell, mask: int) -> bool:
+        """Return whether `peer` may be shown the channels in `mask`, and if so charge and report them."""
+        mask &= ~self.get_shown_mask(peer, cell)
+        if mask.bit_count() > self.get_allowance(peer, cell):
+            return False
+        if mask:
+            channels = tuple([cell.channels[index] for index in iterate_bits(mask)])
+            self._disclosed.setdefault((peer.name, cell.name), set()).update(channels)
+            self._outbox.output.disclosed.append((peer.name, cell.name, channels))
+        return True

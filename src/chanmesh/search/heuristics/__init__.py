@@ -1,0 +1,1 @@
+"""Local searches beside backtracking. They may only suggest values."""

@@ -1,0 +1,1 @@
+"""Derives nogoods ahead of backtracking. It may only add implied, logged nogoods."""

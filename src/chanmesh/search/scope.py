@@ -1,0 +1,94 @@
+"""What backtracking, learning and the local searches of one agent share within one attempt."""
+
+from chanmesh.search.disclosure import DisclosureBudget
+from chanmesh.search.interface import AttemptContext, Priority
+from chanmesh.search.keyring import Keyring
+from chanmesh.search.local_solver.restrictions import Layout
+from chanmesh.search.local_solver.sat import LocalSolver
+from chanmesh.search.options import SearchOptions
+from chanmesh.search.outbox import Outbox
+from chanmesh.search.priority import (
+    TOP_RANK,
+    UNKNOWN_PRIORITY,
+    compute_rank,
+    compute_tie_break,
+)
+from chanmesh.search.problem import LocalProblem, Peer
+
+
+class AttemptScope:
+    def __init__(
+        self,
+        operator: str,
+        problem: LocalProblem,
+        weight: int,
+        context: AttemptContext,
+        options: SearchOptions,
+        counters: dict[str, int],
+        seed: int,
+    ) -> None:
+        self.operator = operator
+        self.problem = problem
+        self.weight = weight
+        self.context = context
+        self.options = options
+        self.counters = counters
+        self.seed = seed
+        self.preferred = context.preferred
+        """The channel that each cell keeps unless it is retuned."""
+        self.outbox = Outbox()
+        self.keyring = Keyring(operator, problem, context.tag)
+        self.disclosure = DisclosureBudget(self.outbox, options.dead_ends_per_channel)
+        self.dead_end_count = 0
+        self.priority: Priority = UNKNOWN_PRIORITY
+        self.rank = 0
+        self._known_peers: dict[Peer, None] = {}
+        self.promoted_peers: dict[Peer, None] = {}
+        """The peers whose rank rose since backtracking last took them."""
+        self._layout: Layout | None = None
+        self.solver: LocalSolver | None = None
+        for name in sorted(context.offline):
+            self.learn_priority(name, ())
+
+    def raise_priority(self, priority: Priority) -> bool:
+        """Return whether `priority` is above this agent's own, which it then replaces."""
+        if priority <= self.priority:
+            return False
+        self.rank, self.priority = compute_rank(priority, compute_tie_break(self.operator)), priority
+        return True
+
+    def learn_priority(self, name: str, priority: Priority) -> Peer:
+        """Record a lower bound of an operator's priority. An empty `priority` says nothing."""
+        peer = self.problem.get_peer(name)
+        rank = compute_rank(priority, peer.tie_break) if priority and priority != peer.priority else 0
+        if peer not in self._known_peers:
+            self._known_peers[peer] = None
+            if name in self.context.offline:
+                rank, priority = TOP_RANK, UNKNOWN_PRIORITY
+        if rank > peer.rank:
+            peer.rank, peer.priority, peer.last_weight = rank, priority, priority[1]
+            violated_arcs = self.problem.violated_arcs
+            for arc in peer.arcs:
+                if arc in violated_arcs:
+                    self.problem.changed_arcs[arc] = None
+            self.promoted_peers[peer] = None
+        return peer
+
+    def get_layout(self) -> Layout:
+        if self._layout is None:
+            self._layout = Layout(self.problem)
+        return self._layout
+
+    def get_solver(self) -> LocalSolver:
+        if self.solver is None:
+            self.counters["solver_count"] += 1
+            self.solver = LocalSolver(self.problem, self.get_layout())
+        return self.solver
+
+    def close(self) -> None:
+        self.problem.initial_masks = None
+        for peer in self._known_peers:
+            peer.priority = UNKNOWN_PRIORITY
+            peer.rank = compute_rank(UNKNOWN_PRIORITY, peer.tie_break)
+            if peer.key is None:
+                self.problem.peers.pop(peer.name, None)
