@@ -7,7 +7,7 @@ import inspect
 from chanmesh.agent.host import Host, HostSettings
 from chanmesh.coordinator import wire
 from chanmesh.coordinator.api_client import CooperativeClient
-from chanmesh.coordinator.client import ControlClient
+from chanmesh.coordinator.client import ControlClient, ControlListener
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.registry.etcd import EtcdRegistry
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
@@ -50,7 +50,7 @@ def create_document(operator, neighbour):
     return parse_document({"operator": operator, "cells": cells, "constraints": {"k1": constraint}})
 
 
-class RecordingHost:
+class RecordingHost(ControlListener):
     """A `ControlClient` whose operators send one `Sync` per session."""
 
     def __init__(self, credentials, address, coordinators):
@@ -167,7 +167,9 @@ class Cooperative(contextlib.AsyncExitStack):
 
 
 async def receive_frame(connection):
-    return wire.replica_frame_decoder.decode(await asyncio.wait_for(connection.receive(), 60))
+    """Return the next frame that is not a policy."""
+    frame = wire.replica_frame_decoder.decode(await asyncio.wait_for(connection.receive(), 60))
+    return await receive_frame(connection) if isinstance(frame, wire.PolicyChanged) else frame
 
 
 async def wait_for_solution(services, after=0):

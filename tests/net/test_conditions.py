@@ -1,10 +1,12 @@
 import random
 import statistics
+from functools import partial
 
 import pytest
 
 from chanmesh.errors import InputError
-from chanmesh.net.conditions import DelayQueue, NetworkConditions
+from chanmesh.net.conditions import NetworkConditions
+from chanmesh.testing.injection import DelayQueue
 from tests.net.helpers import run_async, wait_until
 
 
@@ -35,10 +37,10 @@ def test_out_of_range_condition_is_named(arguments):
 async def test_each_flow_keeps_its_order_and_overtakes_the_others():
     delivered = []
     conditions = NetworkConditions(rtt_ms=2, jitter_ms=20, loss_percent=1, reorder_percent=20)
-    queue = DelayQueue(conditions, delivered.append, seed=3)
+    queue = DelayQueue(conditions, seed=3)
     items = [(flow, index) for index in range(5) for flow in range(40)]
     for item in items:
-        queue.push(item[0], item)
+        queue.push(item[0], partial(delivered.append, item))
     assert not delivered
     await wait_until(lambda: len(delivered) == len(items))
     assert delivered != items
@@ -48,6 +50,6 @@ async def test_each_flow_keeps_its_order_and_overtakes_the_others():
 
 @run_async
 async def test_queue_is_bounded():
-    queue = DelayQueue(NetworkConditions(rtt_ms=1000), print, max_items=2)
-    assert [queue.push(0, index) for index in range(3)] == [True, True, False]
-    queue.clear()
+    queue = DelayQueue(NetworkConditions(rtt_ms=1000), max_items=2)
+    assert [queue.push(0, list) for _ in range(3)] == [True, True, False]
+    queue.close()

@@ -9,7 +9,6 @@ import pytest
 from chanmesh.errors import InputError, PeerProtocolError
 from chanmesh.net import pki
 from chanmesh.net.connection import (
-    PREFACE,
     ConnectionOptions,
     Listener,
     connect,
@@ -18,6 +17,7 @@ from chanmesh.net.connection import (
 )
 from chanmesh.net.framing import FrameDecoder
 from chanmesh.net.monitor import ConnectionMonitor
+from chanmesh.net.preface import encode_preface
 from chanmesh.net.tls import TlsContext
 from tests.net.helpers import create_identity, run_async, wait_until
 
@@ -160,15 +160,17 @@ async def test_tls_1_2_is_refused(server, client):
 
 
 @run_async
-async def test_version_1_peer_is_refused_and_learns_this_version(server, client, caplog):
-    async with run_echo_server(server) as listener:
+async def test_version_2_peer_is_refused_and_learns_this_version(server, client):
+    refused = []
+    async with run_echo_server(server, on_version_mismatch=refused.append) as listener:
         reader, writer = await asyncio.open_connection(
             *parse_address(listener.address), ssl=create_ssl_context(client, ssl.PROTOCOL_TLS_CLIENT)
         )
-        writer.write(encode_frames([b"chanmesh/1", b"hello"]))
-        assert await reader.read() == encode_frames([b"chanmesh/2"])
+        writer.write(encode_frames([b"chanmesh/2", b"hello"]))
+        assert await reader.read() == encode_frames([encode_preface()])
         writer.close()
-    assert "protocol is b'chanmesh/1', expected b'chanmesh/2'" in caplog.records[0].error
+        await wait_until(lambda: refused)
+    assert refused[0].peer_build.max_level == 2
 
 
 @run_async
@@ -215,7 +217,7 @@ async def test_heartbeats_keep_a_live_peer_and_close_a_silent_one(server, client
     silent_writers = []
 
     def send_preface_only(_, writer):
-        writer.write(encode_frames([PREFACE]))
+        writer.write(encode_frames([encode_preface()]))
         silent_writers.append(writer)
 
     context = create_ssl_context(server, ssl.PROTOCOL_TLS_SERVER)

@@ -2,9 +2,9 @@ import asyncio
 
 from chanmesh.net import dialling
 from chanmesh.net.dialling import DialLimiter
-from chanmesh.net.peer_host import MeshOptions
+from chanmesh.net.mesh_options import MeshOptions
 from tests.net.helpers import run_async, wait_until
-from tests.net.test_mesh import Network
+from tests.net.network import Network
 
 
 async def start_dial(limiter):

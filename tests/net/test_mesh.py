@@ -1,76 +1,14 @@
 import asyncio
-import contextlib
 import random
 
 import msgspec
 import pytest
 
-from chanmesh.net import pki
-from chanmesh.net.conditions import NetworkConditions
 from chanmesh.net.connection import connect
-from chanmesh.net.mesh import Mesh
-from chanmesh.net.peer_host import MeshOptions
+from chanmesh.net.mesh_options import MeshOptions
 from chanmesh.protocol.control import Presence
 from tests.net.helpers import create_identity, run_async, wait_until
-
-OPTIONS = MeshOptions(dial_delay_s=0.05, max_redial_delay_s=0.05, sweep_interval_s=0.3)
-
-
-class Node:
-    """A mesh that records its callbacks."""
-
-    def __init__(self, network, identity, options):
-        self.identity = identity
-        self.messages, self.reconnections, self.presence, self.watched = [], [], {}, set()
-        self.mesh = Mesh(identity, self, self.watch_directory, NetworkConditions(), options)
-        self._network = network
-
-    def watch_directory(self, names):
-        self.watched.update(names)
-        for name in names:
-            asyncio.get_running_loop().call_soon(self.update_entry, name)
-
-    def update_entry(self, name):
-        self.mesh.update_entry(name, *self._network.directory.get(name, ("", b"", Presence.ABSENT)))
-
-    def get_metric(self, name):
-        return self.mesh.get_metrics()[name]
-
-    def on_peer_message(self, *envelope):
-        self.messages.append(envelope)
-
-    def on_presence_changed(self, operator, peer, presence):
-        self.presence[operator, peer] = presence
-
-    def on_peer_reconnected(self, operator, peer):
-        self.reconnections.append((operator, peer))
-
-
-class Network(contextlib.ExitStack):
-    """Hosts with an in-memory directory."""
-
-    def __init__(self, path):
-        super().__init__()
-        self.authority, self.path, self.directory, self.nodes = pki.Authority.create(), path, {}, []
-
-    async def add_node(self, *operators, identity=None, address="127.0.0.1:0", options=OPTIONS):
-        node = Node(self, identity or create_identity(self.authority, self.path, operators[0]), options)
-        node.address = await node.mesh.listen(address)
-        self.nodes.append(node)
-        self.callback(node.mesh.close)
-        for operator in operators:
-            self.publish(operator, node.address, node.identity.host_id, Presence.ONLINE)
-        return node
-
-    def stop_node(self, node):
-        node.mesh.close()
-        self.nodes.remove(node)
-
-    def publish(self, operator, *entry):
-        self.directory[operator] = entry
-        for node in self.nodes:
-            if operator in node.watched:
-                node.update_entry(operator)
+from tests.net.network import Network
 
 
 @pytest.fixture
@@ -131,7 +69,7 @@ async def test_message_is_not_sent_to_another_key_at_the_directory_address(netwo
         sender, receiver, other = [await network.add_node(name) for name in ("a", "b", "c")]
         network.publish("b", other.address, receiver.identity.host_id, Presence.ONLINE)
         sender.mesh.send("a", "b", b"secret")
-        await wait_until(lambda: sender.get_metric("peer_dial_failure_count") >= 2)
+        await wait_until(lambda: sender.get_metric("peer_dial_failure_count") and receiver.messages)
         assert other.messages == []
         assert other.get_metric("held_message_bytes") == 0
 

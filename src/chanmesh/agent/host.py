@@ -5,10 +5,9 @@ import contextlib
 import logging
 import os
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from functools import partial
 from pathlib import Path
 
 from aiohttp import web
@@ -21,15 +20,16 @@ from chanmesh.agent.scheduler import Scheduler
 from chanmesh.agent.service import AgentService
 from chanmesh.agent.store import Store
 from chanmesh.coordinator.client import ControlClient
-from chanmesh.coordinator.wire import DirectoryEntry
+from chanmesh.coordinator.wire import DirectoryEntry, Policy
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError
+from chanmesh.model.connectivity import Connectivity
 from chanmesh.net import pki
-from chanmesh.net.conditions import DelayQueue, NetworkConditions
 from chanmesh.net.connection import translate_bind_errors
 from chanmesh.net.http_server import start_http_server
 from chanmesh.net.mesh import Mesh
-from chanmesh.net.peer_host import MeshOptions
+from chanmesh.net.mesh_options import MeshOptions
+from chanmesh.net.relay.client import Relay
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
 
 logger = logging.getLogger(__name__)
@@ -44,7 +44,6 @@ class HostSettings:
     api_listen: str = "127.0.0.1:0"
     coordinators: tuple[str, ...] = ()
     """In order of preference. If empty, the addresses in the data directory."""
-    conditions: NetworkConditions = field(default_factory=NetworkConditions)
     agent: AgentOptions = field(default_factory=AgentOptions)
     mesh: MeshOptions = field(default_factory=MeshOptions)
 
@@ -68,6 +67,17 @@ class Host:
 
     async def __aexit__(self, *exception: object) -> None:
         await self._resources.aclose()
+
+    @property
+    def policy(self) -> Policy | None:
+        """The cooperative's latest, once a coordinator has sent it."""
+        return self._control.policy
+
+    def get_connectivity(self, operator: str) -> Connectivity:
+        feature_level = None if self.policy is None else self.policy.feature_level
+        return Connectivity(
+            *self._control.get_state(operator), feature_level, *self._mesh.describe_paths(operator)
+        )
 
     def get_metrics(self) -> dict[str, float]:
         """Return totals over the process. Names that end in `_count` or `_seconds` are counters."""
@@ -93,7 +103,7 @@ class Host:
         self._mesh.send(sender, receiver, payload)
 
     def send_control(self, operator: str, message: AgentMessage) -> None:
-        self._to_leader.push(operator, (operator, message))
+        self._control.send(operator, message)
 
     def watch_peers(self, operator: str, peers: Iterable[str]) -> None:
         self._mesh.watch(operator, peers)
@@ -113,20 +123,38 @@ class Host:
     def on_peer_reconnected(self, operator: str, peer: str) -> None:
         self.runners[operator].on_peer_reconnected(peer)
 
+    def watch_directory(self, names: list[str]) -> None:
+        self._control.watch(names)
+
+    def request_connection(self, peer: str) -> None:
+        self._control.request_connection(peer)
+
+    def list_relays(self) -> list[Relay]:
+        return self._control.list_relays()
+
     # client.ControlListener
 
     def on_session_opened(self, operator: str) -> None:
-        self._from_leader.push(operator, self.runners[operator].on_control_connected)
+        self.runners[operator].on_control_connected()
 
     def on_session_lost(self, operator: str) -> None:
-        self._from_leader.push(operator, self.runners[operator].on_control_lost)
+        self.runners[operator].on_control_lost()
 
     def on_leader_message(self, operator: str, message: LeaderMessage) -> None:
-        self._from_leader.push(operator, partial(self.runners[operator].receive_control, message))
+        self.runners[operator].receive_control(message)
 
     def on_directory_changed(self, changes: dict[str, DirectoryEntry]) -> None:
         for peer, entry in changes.items():
             self._mesh.update_entry(peer, entry.address, entry.host_id, entry.presence)
+
+    def on_connection_requested(self, peer: str) -> None:
+        self._mesh.handle_connection_request(peer)
+
+    def on_policy_changed(self, policy: Policy) -> None:
+        self._mesh.set_feature_level(policy.feature_level)
+
+    def on_revocations_changed(self) -> None:
+        self._mesh.disconnect_revoked_hosts()
 
     def on_identity_changed(self) -> None:
         self._mesh.reconnect_all()
@@ -135,17 +163,11 @@ class Host:
         settings, resources = self._settings, self._resources
         directories = find_operator_directories(settings.data_directory)
         credentials = [pki.Credentials.load(directory.path) for directory in directories]
-        self._control = control = ControlClient(credentials, self, settings.conditions, settings.coordinators)
-        self._to_leader: DelayQueue[tuple[str, AgentMessage]] = DelayQueue(
-            settings.conditions, lambda item: control.send(*item)
-        )
-        self._from_leader: DelayQueue[Callable[[], None]] = DelayQueue(
-            settings.conditions, lambda notify: notify()
-        )
+        self._control = control = ControlClient(credentials, self, settings.coordinators)
         scheduler, metrics = Scheduler(), Counter[str]()
         commit_pool = resources.enter_context(contextlib.closing(CommitPool(scheduler, metrics)))
         self._runtime = Runtime(self, scheduler, commit_pool, settings.agent, metrics)
-        self._mesh = Mesh(control.identity, self, control.watch, settings.conditions, settings.mesh)
+        self._mesh = Mesh(control.identity, control.revocations, self, settings.mesh)
         resources.callback(self._mesh.close)
         resources.push_async_callback(self._close_runners)
         await self._start_runners(credentials)

@@ -74,9 +74,14 @@ def agent_command(
     from chanmesh.agent.host import Host, HostSettings
 
     options = AgentOptions(search=SEARCH_PRESETS[search])
-    settings = HostSettings(data_directory, listen, advertise, api_listen, coordinators, conditions, options)
+    settings = HostSettings(data_directory, listen, advertise, api_listen, coordinators, options)
     raise_open_file_limit()
-    uvloop.run(_run_host(Host(settings)))
+    if conditions.is_enabled:
+        from chanmesh.testing.injection import InjectingHost
+
+        uvloop.run(_run_host(InjectingHost(settings, conditions)))
+    else:
+        uvloop.run(_run_host(Host(settings)))
 
 
 async def _run_host(host: "Host") -> None:

@@ -27,8 +27,13 @@ from chanmesh.net.descriptors import raise_open_file_limit
 @click.command()
 @add_config_option
 @add_directory_option
-@add_setting("--listen", type=ADDRESS, default="0.0.0.0:7410", help="For agents and other replicas.")
+@add_setting("--listen", type=ADDRESS, default="0.0.0.0:7410", help="For agents.")
 @add_setting("--advertise", type=ADDRESS, help="Where other replicas reach this one.  [default: --listen]")
+@add_setting(
+    "--replica-port",
+    type=click.IntRange(0, 65535),
+    help="A separate port for other replicas.  [default: 7412 beside 7410, otherwise a free port]",
+)
 @add_api_options("127.0.0.1:7411")
 @add_etcd_options
 @add_setting("--nightly/--no-nightly", default=True, help="Start the scheduled nightly run while leading.")
@@ -38,6 +43,7 @@ def coordinator_command(
     data_directory: Path,
     listen: str,
     advertise: str | None,
+    replica_port: int | None,
     api_listen: str,
     etcd_urls: tuple[str, ...],
     etcd_tls_directory: Path | None,
@@ -46,7 +52,7 @@ def coordinator_command(
 ) -> None:
     """Run a coordinator replica until SIGTERM or SIGINT."""
     directory = CooperativeDirectory(data_directory)
-    options = ReplicaOptions(listen, advertise, LeaderOptions(is_held=hold), nightly)
+    options = ReplicaOptions(listen, advertise, LeaderOptions(is_held=hold), nightly, replica_port)
 
     async def serve_until_signal() -> None:
         is_stopping = asyncio.Event()

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import random
 import time
 from collections.abc import Iterable, Sequence
@@ -10,96 +9,113 @@ from dataclasses import replace
 from typing import Protocol
 
 from chanmesh import limits
+from chanmesh.backoff import Backoff
 from chanmesh.coordinator import wire
+from chanmesh.coordinator.load_report import LoadMeter
+from chanmesh.coordinator.member_files import MemberFiles
+from chanmesh.coordinator.policy import Policy
+from chanmesh.coordinator.refusals import reject_build, reject_expired
 from chanmesh.coordinator.wire import DirectoryEntry
-from chanmesh.errors import InputError
+from chanmesh.model.connectivity import CoordinatorState
 from chanmesh.net import pki
-from chanmesh.net.conditions import DelayQueue, NetworkConditions
-from chanmesh.net.connection import Connection, ConnectionOptions, connect
+from chanmesh.net.connection import Connection, ConnectionOptions, connect, describe_error
+from chanmesh.net.preface import VersionMismatchError
+from chanmesh.net.relay.client import Relay
 from chanmesh.protocol.control import AgentMessage, LeaderMessage
+from chanmesh.versions import Build, get_build
 
 logger = logging.getLogger(__name__)
 
 _FAILOVER_OPTIONS = ConnectionOptions(heartbeat_interval_s=2, heartbeat_timeout_s=2, handshake_timeout_s=4)
 _SINGLE_REPLICA_OPTIONS = ConnectionOptions(heartbeat_interval_s=2, heartbeat_timeout_s=8)
-_NO_CONDITIONS = NetworkConditions()
-_MAX_RECONNECT_DELAY_S = 3.0
+_ROUND_BACKOFF = Backoff(0.1, 3.0)
+"""Between two rounds over all replicas."""
+_NEXT_REPLICA_DELAY_S = 0.05
+_INCOMPATIBLE_BACKOFF = Backoff(1.0, 30.0)
 _MAX_HANDSHAKE_TIMEOUT_S = 60
-_AGENTS_PER_EXTRA_SECOND = 100
-"""A full garbage collection pauses a host without warning, for a time that grows with its agents."""
 _LEADERLESS_TIMEOUT_S = 8.0
 """A replica that opens no session for one to two times this long may be partitioned, so another is tried."""
 _REGISTER_RETRY_DELAY_S = 2.0
 _RENEWAL_CHECK_INTERVAL_S = 3_600.0
-_RENEWAL_MARGIN_S = pki.CERTIFICATE_LIFETIME_S / 2
-_BUSY_LAG_S = 0.2
-_BUSY_CPU_S = 0.3
-"""A host is busy if a one-second timer fires this late, or if it used this much CPU time meanwhile."""
-_LAG_DECAY = 0.8
-_FLUSH_INTERVAL_PER_AGENT_S = 2e-5
-_MAX_FLUSH_INTERVAL_S = 0.02
-"""Co-hosted agents' messages share frames, because a frame costs both ends more than a message in it."""
-_FLUSH_BURST_COUNT = 16
-"""Frames that leave at once after a pause, so that a single change never waits for the interval."""
 
 
 class ControlListener(Protocol):
-    def on_session_opened(self, operator: str) -> None: ...
+    """A subclass ignores the events whose methods it does not override."""
 
-    def on_session_lost(self, operator: str) -> None: ...
+    def on_session_opened(self, operator: str) -> None:
+        """The leader has accepted `operator`."""
+        return
 
-    def on_leader_message(self, operator: str, message: LeaderMessage) -> None: ...
+    def on_session_lost(self, operator: str) -> None:
+        """Messages of `operator` are dropped until its next session."""
+        return
 
-    def on_directory_changed(self, changes: dict[str, DirectoryEntry]) -> None: ...
+    def on_leader_message(self, operator: str, message: LeaderMessage) -> None:
+        """`operator` has a session."""
+        return
+
+    def on_directory_changed(self, changes: dict[str, DirectoryEntry]) -> None:
+        """`changes` are already in `ControlClient.entries`."""
+        return
+
+    def on_connection_requested(self, peer: str) -> None:
+        """The host of `peer` cannot dial this one. Its directory entry has been reported."""
+        return
+
+    def on_policy_changed(self, policy: Policy) -> None:
+        """The first policy arrives before the first session."""
+        return
+
+    def on_revocations_changed(self) -> None:
+        """`ControlClient.revocations` has new entries."""
+        return
 
     def on_identity_changed(self) -> None:
         """The host id changed, so peers no longer accept the existing connections."""
+        return
 
 
 class ControlClient:
     """Carries the control messages and directory lookups of all operators of one host process.
 
-    `conditions` delays directory traffic only. `coordinators` overrides the stored and the published
-    addresses, and is tried in order instead of at random. Create the client inside the event loop.
+    `coordinators` overrides the stored and the published addresses, and is tried in order instead of at
+    random. Create the client inside the event loop.
     """
 
     def __init__(
         self,
         credentials: Sequence[pki.Credentials],
         listener: ControlListener,
-        conditions: NetworkConditions = _NO_CONDITIONS,
         coordinators: Sequence[str] = (),
     ) -> None:
         self.entries: dict[str, DirectoryEntry] = {}
         """The directory's last answer for each watched operator."""
         self.rejections: dict[str, str] = {}
-        """Why the coordinator refuses an operator's certificate."""
+        """Why the coordinator refuses an operator's certificate for good."""
+        self.policy: Policy | None = None
         self.replica_address: str | None = None
+        self.files = MemberFiles(credentials, coordinators)
+        self.identity = self.files.identity
+        self.revocations = self.files.revocations
         self._listener = listener
-        self._credentials: dict[str, pki.Credentials] = {}
-        for entry in credentials:
-            if self._credentials.setdefault(entry.operator, entry) is not entry:
-                raise InputError(f"{entry.directory}: operator {entry.operator!r} appears twice")
-        primary = self._choose_primary() or credentials[0]
-        self.identity = pki.HostIdentity(primary)
-        self._coordinators = tuple(coordinators or pki.read_coordinators(primary.directory))
-        self._is_overridden = bool(coordinators)
         self._loop = asyncio.get_running_loop()
+        self._generator = random.Random()
         self._task: asyncio.Task[None] | None = None
         self._connection: Connection | None = None
+        self._connection_error = ""
+        self._required_build: Build | None = None
+        """The levels that the coordinator accepts, while this build supports none of them."""
+        self._last_rejections: dict[str, wire.Rejected] = {}
         self._peer_address = ""
         self._challenge = b""
         self._sessions: set[str] = set()
         self._watched: set[str] = set()
         self._unsent_messages: list[tuple[str, AgentMessage]] = []
         self._unsent_watches: list[str] = []
-        self._changes: dict[str, DirectoryEntry] = {}
         self._is_flush_scheduled = False
-        self._watch_queue = DelayQueue(conditions, self._queue_watch)
-        self._entry_queue = DelayQueue(conditions, self._queue_entry)
-        self._lag_s = self._cpu_time_s = self._tick_due_at = 0.0
+        self._load_meter = LoadMeter()
         self._extra_timeout_s = 0
-        self._failover_at = self._renewal_check_at = self._next_flush_at = 0.0
+        self._failover_at = self._renewal_check_at = 0.0
 
     def start(self, peer_address: str) -> None:
         """Connect, and publish `peer_address` as the address of this host's operators."""
@@ -113,7 +129,7 @@ class ControlClient:
             await asyncio.wait([self._task])
 
     def send(self, operator: str, message: AgentMessage) -> None:
-        """Queue `message` for the leader, or drop it if `operator` has no session."""
+        """Send `message` to the leader in this event loop iteration, unless `operator` has no session."""
         if operator in self._sessions:
             self._unsent_messages.append((operator, message))
             self._schedule_flush()
@@ -121,61 +137,83 @@ class ControlClient:
     def watch(self, names: Iterable[str]) -> None:
         """Keep `entries` current for `names`, across reconnections."""
         for name in names:
-            if name not in self._watched and len(self._watched) < limits.MAX_WATCH_COUNT:
+            if len(name) > limits.MAX_OPERATOR_NAME_LENGTH:
+                self._loop.call_soon(self._update_entries, {name: DirectoryEntry()})
+            elif name not in self._watched and len(self._watched) < limits.MAX_WATCH_COUNT:
                 self._watched.add(name)
-                if len(name) <= limits.MAX_OPERATOR_NAME_LENGTH:
-                    self._watch_queue.push(name, name)
-                else:
-                    self._queue_entry((name, DirectoryEntry()))
+                self._unsent_watches.append(name)
+                self._schedule_flush()
 
-    def _choose_primary(self) -> pki.Credentials | None:
-        """Return the credentials of the first operator whose certificate is usable in TLS."""
-        now = time.time()
-        for operator, credentials in self._credentials.items():
-            if operator not in self.rejections and credentials.identity.expires_at > now:
-                return credentials
-        return None
+    def request_connection(self, peer: str) -> None:
+        """Ask the host of `peer` to connect to this one. The request is lost without a session."""
+        if self._sessions:
+            self._send_frame(wire.RequestConnection(peer))
+
+    def list_relays(self) -> list[Relay]:
+        """Replicas are listed only while one is connected, so that after an outage sessions come first."""
+        entries = (self.entries.get(name) for name in (self.policy.relays if self.policy else ()))
+        relays = [Relay(entry.address, entry.host_id) for entry in entries if entry and entry.host_id]
+        return relays + [Relay(address) for address in self.files.coordinators if self.replica_address]
+
+    def get_state(self, operator: str) -> tuple[CoordinatorState, str]:
+        """Return whether `operator` has a session, and the reason if it has none."""
+        if operator in self._sessions:
+            return "connected", ""
+        rejection = self._last_rejections.get(operator)
+        if (identity := self.files.credentials[operator].identity).expires_at < time.time():
+            rejection = reject_expired(identity)
+        elif self._required_build is not None:
+            rejection = reject_build(operator, get_build(), self._required_build)
+        if rejection is not None:
+            return rejection.kind, rejection.reason
+        if self.replica_address is not None:
+            return "no_leader", f"the coordinator at {self.replica_address} has no answer from a leader"
+        return ("unreachable" if self._connection_error else "connecting"), self._connection_error
 
     async def _maintain_connection(self) -> None:
         failure_count = 0
         address = None
         candidates: list[str] = []
-        while len(self.rejections) < len(self._credentials):
+        while len(self.rejections) < len(self.files.credentials):
             if not candidates:
-                candidates = list(self._coordinators)
-                if not self._is_overridden:
-                    random.shuffle(candidates)
+                candidates = list(self.files.coordinators)
+                if not self.files.is_overridden:
+                    self._generator.shuffle(candidates)
                 candidates.sort(key=lambda candidate: candidate == address)
             address = candidates.pop(0)
+            self._update_primary()
             connected_at = self._loop.time()
             try:
                 await self._serve_connection(address, failure_count)
             except OSError as error:
-                level = logging.WARNING if failure_count % 20 == 0 else logging.DEBUG
-                fields = {"replica": address, "error": str(error) or "timeout"}
-                logger.log(level, "no connection to the coordinator", extra=fields)
+                self._record_failure(address, error, is_logged=failure_count % 20 == 0)
             was_stable = self.replica_address is not None and self._loop.time() - connected_at > 2
             self.replica_address = None
             failure_count = 0 if was_stable else failure_count + 1
-            round_count = min(failure_count // len(self._coordinators), 10)
-            delay_s = min(0.1 * 2**round_count, _MAX_RECONNECT_DELAY_S) if not candidates else 0.05
-            await asyncio.sleep(delay_s * random.uniform(0.5, 1))
+            backoff = _ROUND_BACKOFF if self._required_build is None else _INCOMPATIBLE_BACKOFF
+            round_count = 1 + failure_count // len(self.files.coordinators)
+            if candidates:
+                await asyncio.sleep(_NEXT_REPLICA_DELAY_S * self._generator.uniform(0.5, 1))
+            else:
+                await asyncio.sleep(backoff.get_delay_s(round_count, self._generator))
 
     async def _serve_connection(self, address: str, failure_count: int) -> None:
-        """Return or raise OSError when the connection has ended."""
-        options = _FAILOVER_OPTIONS if len(self._coordinators) > 1 else _SINGLE_REPLICA_OPTIONS
+        """Raise OSError when the connection has ended."""
+        options = _FAILOVER_OPTIONS if len(self.files.coordinators) > 1 else _SINGLE_REPLICA_OPTIONS
         # The replicas may be overloaded by handshakes, which a constant timeout would keep repeating.
-        timeout_s = min(options.handshake_timeout_s * 2 ** min(failure_count, 3), _MAX_HANDSHAKE_TIMEOUT_S)
-        options = replace(options, handshake_timeout_s=timeout_s)
-        context = self.identity.context
-        connection = await connect(address, context, options, pki.COORDINATOR_SERVER_NAME)
+        timeout_s = Backoff(options.handshake_timeout_s, _MAX_HANDSHAKE_TIMEOUT_S).get_delay_s(
+            failure_count + 1
+        )
+        options = replace(options, handshake_timeout_s=int(timeout_s))
+        connection = await connect(address, self.identity.context, options, pki.COORDINATOR_SERVER_NAME)
         is_closed = asyncio.Event()
         self._connection, self.replica_address, self._challenge = connection, address, b""
         self._extra_timeout_s = 0
         self._reset_failover_timeout()
         try:
             connection.start(self._handle_frame, is_closed.set)
-            connection.on_tick, self._tick_due_at = self._check_timers, self._loop.time()
+            connection.on_tick = self._check_timers
+            self._load_meter.restart_ticks(self._loop.time())
             self._check_timers()
             await is_closed.wait()
         finally:
@@ -184,33 +222,42 @@ class ControlClient:
             self._end_sessions()
         raise ConnectionError(connection.close_reason)
 
+    def _record_failure(self, address: str, error: OSError, is_logged: bool) -> None:
+        if isinstance(error, VersionMismatchError):
+            self._required_build = error.peer_build
+        self._connection_error = f"no connection to the coordinator at {address}: {describe_error(error)}"
+        if is_logged:
+            fields = {"replica": address, "error": describe_error(error)}
+            logger.warning("no connection to the coordinator", extra=fields)
+
+    def _update_primary(self) -> None:
+        """Present another operator's certificate in TLS if the present one is refused or has expired."""
+        primary = self.files.choose_primary(self.rejections)
+        if primary is not None and primary is not self.identity.credentials:
+            self.identity.use_credentials(primary)
+            self._listener.on_identity_changed()
+
     def _reset_failover_timeout(self) -> None:
-        self._failover_at = self._loop.time() + _LEADERLESS_TIMEOUT_S * random.uniform(1, 2)
+        self._failover_at = self._loop.time() + _LEADERLESS_TIMEOUT_S * self._generator.uniform(1, 2)
 
     def _check_timers(self) -> None:
         """Report the event loop's lag, leave a replica without a leader, and renew certificates."""
         assert self._connection is not None
         now = self._loop.time()
-        self._lag_s = max(now - self._tick_due_at, self._lag_s * _LAG_DECAY)
-        self._tick_due_at = now + 1
-        cpu_time_s, self._cpu_time_s = self._cpu_time_s, time.process_time()
-        is_busy = self._lag_s > _BUSY_LAG_S or self._cpu_time_s - cpu_time_s > _BUSY_CPU_S
-        cohosting_s = len(self._sessions) // _AGENTS_PER_EXTRA_SECOND
-        extra_timeout_s = 2 + cohosting_s + math.ceil(4 * self._lag_s) if is_busy else 0
-        extra_timeout_s = min(extra_timeout_s, limits.MAX_EXTRA_HEARTBEAT_TIMEOUT_S)
+        extra_timeout_s = self._load_meter.measure_extra_timeout_s(now, len(self._sessions))
         if extra_timeout_s != self._extra_timeout_s:
             self._extra_timeout_s = extra_timeout_s
             self._send_frame(wire.Load(extra_timeout_s))
-        if not self._sessions and now > self._failover_at and len(self._coordinators) > 1:
+        expects_session = not self._sessions and self._required_build is None
+        if expects_session and now > self._failover_at and len(self.files.coordinators) > 1:
             self._connection.close("the replica has no leader")
         if self._sessions and now > self._renewal_check_at:
             self._renewal_check_at = now + _RENEWAL_CHECK_INTERVAL_S
             self._renew_certificates(self._sessions)
 
     def _renew_certificates(self, operators: Iterable[str]) -> None:
-        threshold = time.time() + _RENEWAL_MARGIN_S
         for operator in operators:
-            if self._credentials[operator].identity.expires_at < threshold:
+            if self.files.is_renewal_due(operator):
                 self._send_frame(wire.Renew(operator))
 
     def _handle_frame(self, data: bytes) -> None:
@@ -220,29 +267,38 @@ class ControlClient:
                     if operator in self._sessions:
                         self._listener.on_leader_message(operator, message)
             case wire.DirectoryChanges(entries):
-                for item in entries.items():
-                    self._entry_queue.push(item[0], item)
-                self._flush()
+                self._update_entries(entries)
             case wire.Opened(operators):
-                self._sessions.update(operators)
-                for operator in operators:
-                    self._listener.on_session_opened(operator)
-                self._renew_certificates(operators)
+                self._open_sessions(operators)
             case wire.LeaderLost():
                 self._end_sessions()
-            case wire.Challenge(nonce):
-                self._challenge = nonce
-                self._register([name for name in self._credentials if name not in self.rejections], nonce)
-                self._unsent_watches = [
-                    name for name in self._watched if len(name) <= limits.MAX_OPERATOR_NAME_LENGTH
-                ]
-                self._schedule_flush()
+            case wire.Challenge() as challenge:
+                self._answer_challenge(challenge)
+            case wire.ConnectionRequested(peer, entry):
+                self.watch([peer])
+                self._update_entries({peer: entry})
+                self._listener.on_connection_requested(peer)
             case wire.Rejected() as rejection:
                 self._handle_rejection(rejection)
             case wire.Renewed(operator, certificate):
-                self._save_certificate(operator, certificate)
-            case wire.Addresses(coordinators):
-                self._save_coordinators(coordinators)
+                if self.files.save_certificate(operator, certificate):
+                    self._register([operator], self._challenge)
+            case wire.PolicyChanged(policy):
+                self._apply_policy(policy)
+            case wire.Revocations(entries):
+                self.files.save_revocations(entries)
+                self._listener.on_revocations_changed()
+
+    def _answer_challenge(self, challenge: wire.Challenge) -> None:
+        """Revocations go first, so that a replica that has lost some has them before it opens a session."""
+        self._challenge = challenge.nonce
+        if challenge.revocation_digest != self.revocations.digest:
+            self._send_frame(wire.Revocations(self.revocations.entries))
+        self._register(
+            [name for name in self.files.credentials if name not in self.rejections], self._challenge
+        )
+        self._unsent_watches = list(self._watched)
+        self._schedule_flush()
 
     def _register(self, operators: list[str], challenge: bytes) -> None:
         """Sign one frame of claims per event loop iteration, so that the replica can verify meanwhile."""
@@ -250,17 +306,41 @@ class ControlClient:
             return
         claims = []
         for operator in operators[: wire.MAX_CLAIMS_PER_FRAME]:
-            credentials = self._credentials[operator]
+            credentials = self.files.credentials[operator]
             proof = credentials.sign_proof(challenge, self.identity.host_id)
             claims.append(wire.Claim(operator, credentials.certificate, proof))
         self._send_frame(wire.Register(self._peer_address, claims))
         self._loop.call_soon(self._register, operators[wire.MAX_CLAIMS_PER_FRAME :], challenge)
+
+    def _open_sessions(self, operators: list[str]) -> None:
+        # A renewal registers its operator again, which must not cause another renewal.
+        self._renew_certificates(set(operators) - self._sessions)
+        self._sessions.update(operators)
+        for operator in operators:
+            self._last_rejections.pop(operator, None)
+            self._listener.on_session_opened(operator)
+
+    def _apply_policy(self, policy: Policy) -> None:
+        """A build that does not support the feature level gets the policy, but no session."""
+        level = policy.feature_level
+        self._required_build = None if get_build().supports_level(level) else Build("", level, level)
+        if policy == self.policy:
+            return
+        if self._required_build is not None:
+            reason = reject_build("", get_build(), self._required_build).reason
+            logger.error("the coordinator refuses this release", extra={"reason": reason})
+        self.policy = policy
+        self.files.apply_policy(policy)
+        self.watch(policy.relays)
+        self._listener.on_policy_changed(policy)
+        self._renew_certificates(self._sessions)
 
     def _handle_rejection(self, rejection: wire.Rejected) -> None:
         operator = rejection.operator
         level = logging.ERROR if rejection.is_permanent else logging.WARNING
         fields = {"operator": operator, "reason": rejection.reason}
         logger.log(level, "the coordinator refused an operator", extra=fields)
+        self._last_rejections[operator] = rejection
         if operator in self._sessions:
             self._sessions.remove(operator)
             self._listener.on_session_lost(operator)
@@ -270,31 +350,6 @@ class ControlClient:
         self.rejections[operator] = rejection.reason
         if operator == self.identity.credentials.operator and self._connection is not None:
             self._connection.close(rejection.reason)
-            if (primary := self._choose_primary()) is not None:
-                self.identity.use_credentials(primary)
-                self._listener.on_identity_changed()
-
-    def _save_certificate(self, operator: str, certificate: bytes) -> None:
-        credentials = self._credentials[operator]
-        try:
-            credentials.replace_certificate(certificate)
-        except OSError as error:
-            logger.error("cannot save the certificate", extra={"operator": operator, "error": str(error)})
-            return
-        if credentials is self.identity.credentials:
-            self.identity.use_credentials(credentials)
-        logger.info("renewed the certificate", extra={"operator": operator})
-
-    def _save_coordinators(self, coordinators: tuple[str, ...]) -> None:
-        if self._is_overridden or not coordinators or coordinators == self._coordinators:
-            return
-        self._coordinators = coordinators
-        logger.info("coordinator addresses changed", extra={"coordinators": coordinators})
-        for credentials in self._credentials.values():
-            try:
-                pki.write_coordinators(credentials.directory, coordinators)
-            except OSError as error:
-                logger.error("cannot save the coordinator addresses", extra={"error": str(error)})
 
     def _end_sessions(self) -> None:
         if self._sessions:
@@ -304,26 +359,18 @@ class ControlClient:
         for operator in operators:
             self._listener.on_session_lost(operator)
 
-    def _queue_watch(self, name: str) -> None:
-        if self._connection is not None:
-            self._unsent_watches.append(name)
-            self._schedule_flush()
-
-    def _queue_entry(self, item: tuple[str, DirectoryEntry]) -> None:
-        self._changes[item[0]] = item[1]
-        self._schedule_flush()
+    def _update_entries(self, entries: dict[str, DirectoryEntry]) -> None:
+        if changes := {name: entry for name, entry in entries.items() if self.entries.get(name) != entry}:
+            self.entries.update(changes)
+            self._listener.on_directory_changed(changes)
 
     def _schedule_flush(self) -> None:
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
-            self._loop.call_later(max(self._next_flush_at - self._loop.time(), 0), self._flush)
+            self._loop.call_soon(self._flush)
 
     def _flush(self) -> None:
         self._is_flush_scheduled = False
-        interval_s = min(len(self._sessions) * _FLUSH_INTERVAL_PER_AGENT_S, _MAX_FLUSH_INTERVAL_S)
-        now = self._loop.time()
-        earliest = now - _FLUSH_BURST_COUNT * interval_s
-        self._next_flush_at = min(max(self._next_flush_at, earliest), now) + interval_s
         messages, self._unsent_messages = self._unsent_messages, []
         names, self._unsent_watches = self._unsent_watches, []
         for start in range(0, len(messages), wire.MAX_ITEMS_PER_FRAME):
@@ -332,11 +379,6 @@ class ControlClient:
             self._send_frame(wire.Watch(names[start : start + wire.MAX_ITEMS_PER_FRAME]))
         if self._connection is not None:
             self._connection.flush()
-        changes = {name: entry for name, entry in self._changes.items() if self.entries.get(name) != entry}
-        self._changes.clear()
-        if changes:
-            self.entries.update(changes)
-            self._listener.on_directory_changed(changes)
 
     def _send_frame(self, frame: wire.HostFrame) -> None:
         if self._connection is not None:

@@ -18,6 +18,8 @@ from chanmesh.errors import ChanmeshError, InputError, PeerProtocolError, Undeci
 from chanmesh.net import pki
 from chanmesh.net.connection import Connection, ConnectionOptions, format_address, parse_address
 from chanmesh.net.rate_limit import RateLimit
+from chanmesh.net.sockets import WILDCARD_HOSTS
+from chanmesh.versions import get_build
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +61,13 @@ class HostServer:
             self.router.remove_host(session.host)
 
         connection.start(session.handle_frame, handle_close)
+
+    def report_version_mismatch(self, connection: Connection) -> None:
+        """Tell the leader which member failed the handshake for its protocol versions."""
+        if connection.peer_certificate:
+            identity = pki.parse_identity(connection.peer_certificate)
+            if identity.role is pki.Role.OPERATOR and not self.router.revocations.is_revoked(identity):
+                self.router.report_refused_build(identity.name, connection.peer_build, get_build())
 
     def accept_anonymous(self, connection: Connection) -> None:
         """Answer one request of a client without a certificate."""
@@ -135,7 +144,7 @@ class HostSession:
         self._unverified_count = 0
         host.connection.set_options(HOST_OPTIONS)
         self._router.hosts.add(host)
-        host.send(wire.Challenge(self._challenge))
+        host.send(wire.Challenge(self._challenge, self._router.revocations.digest))
 
     def handle_frame(self, data: bytes) -> None:
         host = self.host
@@ -150,6 +159,12 @@ class HostSession:
                     raise PeerProtocolError(f"the limit is {limits.MAX_WATCH_COUNT} watched operators")
             case wire.Register() as registration:
                 self._queue_registration(registration)
+            case wire.RequestConnection(peer):
+                self._enforce_rate_limit(1)
+                self._router.request_connection(host, peer)
+            case wire.Revocations(entries):
+                self._enforce_rate_limit(limits.MAX_CONTROL_MESSAGE_RATE)
+                self._router.merge_member_revocations(host, entries)
             case wire.Load(extra_timeout_s):
                 self._enforce_rate_limit(1)
                 timeout_s = HOST_OPTIONS.heartbeat_timeout_s + extra_timeout_s
@@ -181,7 +196,7 @@ class HostSession:
             try:
                 self._router.add_claim(host, self._verify_claim(claim), registration.address)
             except pki.CertificateError as error:
-                self._router.refuse_claim(host, wire.Rejected(claim.operator, str(error), True))
+                self._router.refuse_claim(host, wire.Rejected(claim.operator, "invalid", str(error)))
         self._limit.rate = limits.MAX_CONTROL_MESSAGE_RATE * max(len(host.claims), 1)
 
     def _queue_registration(self, registration: wire.Register) -> None:
@@ -193,7 +208,7 @@ class HostSession:
             raise PeerProtocolError("the host is leaving")
         try:
             address_host, port = parse_address(registration.address)
-            if address_host in ("0.0.0.0", "::"):
+            if address_host in WILDCARD_HOSTS:
                 registration.address = format_address(self.host.connection.peer_host, port)
             wire.validate_addresses([registration.address])
         except InputError as error:

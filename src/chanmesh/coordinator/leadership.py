@@ -15,7 +15,9 @@ import msgspec
 
 from chanmesh.coordinator import admin, uplink
 from chanmesh.coordinator.epoch_marker import EpochMarker
-from chanmesh.coordinator.membership import REVOKED_REASON, Membership, MembershipChanges
+from chanmesh.coordinator.membership import Membership, MembershipChanges
+from chanmesh.coordinator.policy import Policy
+from chanmesh.coordinator.refusals import reject_duplicate, reject_revoked
 from chanmesh.coordinator.registry.interface import Lease
 from chanmesh.coordinator.schedule import Schedule
 from chanmesh.coordinator.tables import CORE_PREFIX
@@ -45,6 +47,8 @@ class ReplicaLink:
     attachments: dict[str, int] = field(default_factory=dict)
     """Operator to attachment id."""
     publication: uplink.Publication = field(default_factory=uplink.Publication)
+    policy: Policy | None = None
+    """The last one that was published to the replica."""
 
 
 class Leadership:
@@ -145,11 +149,13 @@ class Leadership:
         self._counters["leader_step_microseconds"] += int((stepped_at - now) * 1e6)
         self._counters["registry_wait_microseconds"] += int((time.monotonic() - stepped_at) * 1e6)
         await self._answer_queries()
-        addresses = self._schedule.settings.addresses
+        policy = Policy(self._schedule.settings.addresses)
         empty = uplink.Publication()
         for link, publication in publications:
+            if link.policy != policy:
+                link.policy = publication.policy = policy
             if publication != empty:
-                link.publication, publication.addresses = uplink.Publication(), addresses
+                link.publication = uplink.Publication()
                 link.downlink.publish(publication)
         return min(self._maintenance_at, self._maintenance_at if output.wake_at is None else output.wake_at)
 
@@ -202,16 +208,22 @@ class Leadership:
                     self._links.append(link)
                     self._membership.merge_revocations(revocations)
                     self._end_revoked_sessions()
+                case uplink.Revocations(generations):
+                    self._membership.merge_revocations(generations)
+                    self._end_revoked_sessions()
+                case uplink.ConnectionRequest(_, receiver):
+                    if receiver in self._routes:
+                        self._routes[receiver].publication.connection_requests.append(event)
                 case None:
                     self._remove_link(link)
 
     def _attach_operator(self, link: ReplicaLink, claim: uplink.Attach) -> None:
         operator = claim.operator
         if not self._membership.admit(claim):
-            link.publication.rejected.append((claim.attachment_id, Rejected(operator, REVOKED_REASON, True)))
+            link.publication.rejected.append((claim.attachment_id, reject_revoked(operator)))
             return
         self._end_revoked_sessions()
-        self._remove_route(operator, Rejected(operator, "another host registered this operator", False))
+        self._remove_route(operator, reject_duplicate(operator))
         self._routes[operator], link.attachments[operator] = link, claim.attachment_id
         link.publication.accepted.append((operator, claim.attachment_id))
 
@@ -231,7 +243,7 @@ class Leadership:
         changes = self._membership.changes
         while changes.rekeyed:
             operator = changes.rekeyed.pop()
-            self._end_session(operator, Rejected(operator, REVOKED_REASON, True))
+            self._end_session(operator, reject_revoked(operator))
         while changes.removed:
             operator = changes.removed.pop()
             self._core.remove_member(operator)
@@ -268,8 +280,6 @@ class Leadership:
                 case admin.ChangeSettings():
                     self._schedule.change_settings(request.changes, now)
                     result = self._schedule.settings
-                    for other in self._links:
-                        other.publication.addresses = result.addresses
                 case _:
                     self._queries.append((link, call))
                     return

@@ -2,24 +2,24 @@
 
 import asyncio
 import itertools
-import logging
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
-from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
 from chanmesh.coordinator import admin, uplink, wire
-from chanmesh.coordinator.membership import REVOKED_REASON
+from chanmesh.coordinator.policy import Policy
+from chanmesh.coordinator.refusals import reject_build, reject_duplicate, reject_revoked
 from chanmesh.coordinator.relay_queue import RelayQueue
+from chanmesh.coordinator.replica_revocations import ReplicaRevocations
 from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.net.connection import Connection
-from chanmesh.net.pki import Identity, write_private_file
+from chanmesh.net.pki import Identity
+from chanmesh.net.revocations import Revocation
 from chanmesh.protocol.control import AgentMessage, LeaderMessage
-
-logger = logging.getLogger(__name__)
+from chanmesh.versions import Build, get_build
 
 Result = TypeVar("Result")
 
@@ -40,24 +40,25 @@ class Host:
     watched: set[str] = field(default_factory=set)
     is_member: bool = False
     """Whether a leader has accepted one of its operators. Until then the directory is withheld."""
+    has_stale_revocations: bool = False
+    policy: Policy | None = None
+    """The last one that the host was sent."""
 
     def send(self, frame: wire.ReplicaFrame) -> None:
         wire.send_frame(self.connection, frame)
 
 
 class Router:
-    def __init__(self, revocations_path: Path, counters: Counter[str]) -> None:
+    def __init__(self, revocations: ReplicaRevocations, counters: Counter[str]) -> None:
         self.hosts: set[Host] = set()
         self.routes: dict[str, Host] = {}
-        self.addresses: tuple[str, ...] = ()
+        self.policy = Policy()
+        self.revocations = revocations
         self.has_leader = asyncio.Event()
+        self.on_revocation: Callable[[], None] = lambda: None
+        self.on_rotation: Callable[[bytes], None] = lambda _: None
+        """Gets `Publication.rotation`, before hosts get that publication's policy."""
         self._counters = counters
-        self._revocations_path = revocations_path
-        try:
-            content = revocations_path.read_bytes() if revocations_path.exists() else b"{}"
-            self._revocations = msgspec.json.decode(content, type=dict[str, int])
-        except (OSError, msgspec.DecodeError) as error:
-            raise InputError(f"{revocations_path}: {error}") from error
         self._send_event: Callable[[uplink.Event], None] | None = None
         self._relay_queue = RelayQueue(self._relay_event)
         self._directory: dict[str, wire.DirectoryEntry] = {}
@@ -65,11 +66,15 @@ class Router:
         self._calls: dict[int, asyncio.Future[uplink.Reply | None]] = {}
         self._identifiers = itertools.count()
 
+    @property
+    def addresses(self) -> tuple[str, ...]:
+        return self.policy.addresses
+
     # The leader's side
 
     def open_uplink(self, address: str, send_event: Callable[[uplink.Event], None]) -> None:
         self._send_event = send_event
-        send_event(uplink.Hello(address, dict(self._revocations)))
+        send_event(uplink.Hello(address, self.revocations.get_generations(), get_build()))
 
     def close_uplink(self) -> None:
         """End all sessions. The directory stays, so a change of leader marks nobody offline."""
@@ -90,24 +95,26 @@ class Router:
         self._relay_queue.acknowledge_relays(publication.relay_count)
         if publication.revocations:
             self._merge_revocations(publication.revocations)
-        if publication.addresses != self.addresses:
-            self.addresses = publication.addresses
-            for host in self.hosts:
-                if host.is_member:
-                    host.send(wire.Addresses(self.addresses))
+        if publication.rotation:
+            self.on_rotation(publication.rotation)
+            self._broadcast_revocations(self.revocations.update_signatures())
+        if publication.policy is not None and publication.policy != self.policy:
+            self._apply_policy(publication.policy)
         directory = publication.directory
         if publication.is_snapshot:
             directory = dict.fromkeys(self._directory, _UNKNOWN_ENTRY) | directory
             self.has_leader.set()
             for host in self.hosts:
                 for claim in host.claims.values():
-                    self._send_event(claim)
+                    self._forward_claim(host, claim)
         self._update_directory(directory)
         self._open_sessions(publication.accepted)
         for attachment_id, rejection in publication.rejected:
             if (claimant := self._find_claimant(rejection.operator, attachment_id)) is not None:
                 self._remove_claim(claimant, rejection)
         self._deliver_messages(publication.messages)
+        for request in publication.connection_requests:
+            self._deliver_connection_request(request)
         for reply in publication.replies:
             future = self._calls.get(reply.call_id)
             if future is not None and not future.done():
@@ -135,31 +142,46 @@ class Router:
 
     # The hosts' side
 
-    def is_revoked(self, identity: Identity) -> bool:
-        return identity.generation < self._revocations.get(identity.name, 0)
-
     def add_claim(self, host: Host, identity: Identity, address: str) -> None:
         """Route the operator of a verified certificate to `host`, and ask the leader for its session."""
         operator = identity.name
-        if self.is_revoked(host.identity):
+        if self.revocations.is_revoked(host.identity):
             self._disconnect_revoked_host(host)
-        elif self.is_revoked(identity):
-            self.refuse_claim(host, wire.Rejected(operator, REVOKED_REASON, True))
+        elif self.revocations.is_revoked(identity):
+            self.refuse_claim(host, reject_revoked(operator))
         else:
             previous = self.routes.get(operator)
             if previous is not None and previous is not host:
-                rejection = wire.Rejected(operator, "another host registered this operator", False)
-                self._remove_claim(previous, rejection)
+                self._remove_claim(previous, reject_duplicate(operator))
             self.routes[operator] = host
             host.claims[operator] = claim = uplink.Attach(
-                operator,
+                identity,
                 next(self._identifiers),
-                identity.public_key,
-                identity.generation,
                 address,
                 host.identity.public_key,
+                host.connection.peer_build,
             )
-            self._relay_event(claim)
+            if self.has_leader.is_set():
+                self._forward_claim(host, claim)
+
+    def report_refused_build(self, operator: str, build: Build, required: Build) -> None:
+        self._counters["refused_claims"] += 1
+        self._relay_event(uplink.Refusal(operator, reject_build(operator, build, required).kind, build))
+
+    def merge_member_revocations(self, host: Host, entries: Mapping[str, Revocation]) -> None:
+        """Adopt those of `entries` that this replica lacks. `host` gets the whole list with its session."""
+        host.has_stale_revocations = True
+        if generations := self.revocations.verify_new_entries(entries):
+            self._merge_revocations(generations)
+            if self._send_event is not None:
+                self._send_event(uplink.Revocations(generations))
+
+    def request_connection(self, host: Host, peer: str) -> None:
+        if host.sessions:
+            self._counters["connection_requests"] += 1
+            request = uplink.ConnectionRequest(next(iter(host.sessions)), peer)
+            if not self._deliver_connection_request(request):
+                self._relay_event(request)
 
     def refuse_claim(self, host: Host, rejection: wire.Rejected) -> None:
         self._counters["refused_claims"] += 1
@@ -194,6 +216,40 @@ class Router:
         if self._send_event is not None and self.has_leader.is_set():
             self._send_event(event)
 
+    def _forward_claim(self, host: Host, claim: uplink.Attach) -> None:
+        """A host whose build does not support the feature level stays connected, and gets no session."""
+        level = self.policy.feature_level
+        self._send_policy(host)
+        if claim.build.supports_level(level):
+            self._relay_event(claim)
+        else:
+            self.report_refused_build(claim.operator, claim.build, Build("", level, level))
+
+    def _send_policy(self, host: Host) -> None:
+        if host.policy is not self.policy:
+            host.policy = self.policy
+            host.send(wire.PolicyChanged(self.policy))
+
+    def _apply_policy(self, policy: Policy) -> None:
+        self.policy = policy
+        for host in self.hosts:
+            if host.policy is not None:
+                supports_level = host.connection.peer_build.supports_level
+                was_supported = supports_level(host.policy.feature_level)
+                self._send_policy(host)
+                if was_supported != supports_level(policy.feature_level):
+                    host.connection.close(f"the feature level is now {policy.feature_level}")
+
+    def _deliver_connection_request(self, request: uplink.ConnectionRequest) -> bool:
+        """Return whether the receiver has a session at this replica."""
+        host = self.routes.get(request.receiver)
+        if host is None or request.receiver not in host.sessions:
+            return False
+        host.send(
+            wire.ConnectionRequested(request.sender, self._directory.get(request.sender, _UNKNOWN_ENTRY))
+        )
+        return True
+
     def _find_claimant(self, operator: str, attachment_id: int) -> Host | None:
         host = self.routes.get(operator)
         return host if host and host.claims[operator].attachment_id == attachment_id else None
@@ -204,23 +260,23 @@ class Router:
         self.refuse_claim(host, rejection)
 
     def _disconnect_revoked_host(self, host: Host) -> None:
-        self.refuse_claim(host, wire.Rejected(host.identity.name, REVOKED_REASON, True))
+        self.refuse_claim(host, reject_revoked(host.identity.name))
         host.connection.close("the certificate was revoked")
 
-    def _merge_revocations(self, revocations: Mapping[str, int]) -> None:
-        raised = {
-            name: value for name, value in revocations.items() if value > self._revocations.get(name, 0)
-        }
-        if not raised:
-            return
-        self._revocations |= raised
-        try:
-            write_private_file(self._revocations_path, msgspec.json.encode(self._revocations))
-        except OSError as error:
-            logger.error("cannot save the copy of the revocations", extra={"error": str(error)})
-        for host in self.hosts:
-            if self.is_revoked(host.identity):
-                self._disconnect_revoked_host(host)
+    def _merge_revocations(self, generations: Mapping[str, int]) -> None:
+        if raised := self.revocations.raise_generations(generations):
+            for host in self.hosts:
+                if self.revocations.is_revoked(host.identity):
+                    self._disconnect_revoked_host(host)
+            self._broadcast_revocations(raised)
+            self.on_revocation()
+
+    def _broadcast_revocations(self, entries: dict[str, Revocation]) -> None:
+        for host in self.hosts if entries else ():
+            if host.is_member:
+                host.send(wire.Revocations(entries))
+            else:
+                host.has_stale_revocations = True
 
     def _open_sessions(self, accepted: Iterable[tuple[str, int]]) -> None:
         opened: defaultdict[Host, list[str]] = defaultdict(list)
@@ -230,9 +286,9 @@ class Router:
         for host, operators in opened.items():
             if not host.is_member:
                 host.is_member = True
+                if host.has_stale_revocations:
+                    host.send(wire.Revocations(self.revocations.entries))
                 self._start_watches(host, list(host.watched))
-                if self.addresses:
-                    host.send(wire.Addresses(self.addresses))
             host.sessions.update(operators)
             host.send(wire.Opened(operators))
 

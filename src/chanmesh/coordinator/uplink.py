@@ -6,8 +6,12 @@ import msgspec
 from msgspec import Struct
 
 from chanmesh.coordinator.admin import AnyRequest
+from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.wire import DirectoryEntry, Rejected
+from chanmesh.model.connectivity import RefusalKind
+from chanmesh.net.pki import Identity
 from chanmesh.protocol.control import AgentMessage, LeaderMessage
+from chanmesh.versions import Build
 
 
 class Hello(Struct, array_like=True, tag=0):
@@ -16,18 +20,30 @@ class Hello(Struct, array_like=True, tag=0):
     address: str
     revocations: dict[str, int]
     """The replica's own copy, which restores revocations that the registry has lost."""
+    build: Build
 
 
 class Attach(Struct, frozen=True, array_like=True, tag=1, gc=False):
     """A host proved that it holds the key of a certificate that the authority issued."""
 
-    operator: str
+    identity: Identity
     attachment_id: int
     """Unique within the replica, so that a verdict is not applied to a later claim of the same name."""
-    public_key: bytes
-    generation: int
     address: str
     host_id: bytes
+    build: Build
+
+    @property
+    def operator(self) -> str:
+        return self.identity.name
+
+    @property
+    def public_key(self) -> bytes:
+        return self.identity.public_key
+
+    @property
+    def generation(self) -> int:
+        return self.identity.generation
 
 
 class Detach(Struct, frozen=True, array_like=True, tag=2, gc=False):
@@ -43,7 +59,28 @@ class Call(Struct, array_like=True, tag=4):
     request: AnyRequest
 
 
-Event = Hello | Attach | Detach | Relay | Call
+class ConnectionRequest(Struct, frozen=True, array_like=True, tag=5, gc=False):
+    """The host of `sender` asks the host of `receiver`, which is at another replica, to connect to it."""
+
+    sender: str
+    receiver: str
+
+
+class Refusal(Struct, frozen=True, array_like=True, tag=6):
+    """The replica refused the holder of a valid certificate for its build."""
+
+    operator: str
+    kind: RefusalKind
+    build: Build
+
+
+class Revocations(Struct, array_like=True, tag=7):
+    """Revocations that the replica lacked and a member has returned."""
+
+    generations: dict[str, int]
+
+
+Event = Hello | Attach | Detach | Relay | Call | ConnectionRequest | Refusal | Revocations
 
 
 class Reply(Struct, array_like=True):
@@ -63,12 +100,16 @@ class Publication(Struct, array_like=True):
     relay_count: int = 0
     """How many of this replica's `Relay` events the step handled."""
     revocations: dict[str, int] = {}
-    addresses: tuple[str, ...] = ()
+    rotation: bytes = b""
+    """The state of a rotation of the authority, for replicas only. Empty if it is unchanged."""
+    policy: Policy | None = None
+    """None if it is unchanged."""
     directory: dict[str, DirectoryEntry] = {}
     accepted: list[tuple[str, int]] = []
     """(operator, attachment id)."""
     rejected: list[tuple[int, Rejected]] = []
     messages: list[tuple[str, LeaderMessage]] = []
+    connection_requests: list[ConnectionRequest] = []
     replies: list[Reply] = []
 
 

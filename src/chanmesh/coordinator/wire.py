@@ -13,8 +13,12 @@ import msgspec
 from msgspec import Meta, Struct
 
 from chanmesh import limits
+from chanmesh.coordinator.policy import Policy as Policy
 from chanmesh.errors import InputError
+from chanmesh.model.connectivity import RefusalKind
 from chanmesh.net.connection import Connection, parse_address
+from chanmesh.net.revocations import Revocation
+from chanmesh.net.sockets import WILDCARD_HOSTS
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
 
 Name = Annotated[str, Meta(max_length=limits.MAX_OPERATOR_NAME_LENGTH)]
@@ -82,11 +86,29 @@ class Enrol(Struct, array_like=True, tag=7):
     public_key: PublicKey
 
 
-HostFrame = Register | Send | Watch | Load | Renew | Leave | FetchAuthority | Enrol
+class RequestConnection(Struct, array_like=True, tag=8):
+    """The sender cannot dial the host of `peer`, and asks it to connect."""
+
+    peer: Name
+
+
+class Revocations(Struct, array_like=True, tag=9):
+    """From a host: all that it holds, if its digest differs from the `Challenge`'s.
+
+    From a replica: all that it holds in answer to that, and then each new one.
+    """
+
+    entries: dict[Name, Revocation]
+
+
+HostFrame = (
+    Register | Send | Watch | Load | Renew | Leave | FetchAuthority | Enrol | RequestConnection | Revocations
+)
 
 
 class Challenge(Struct, array_like=True, tag=0):
     nonce: Annotated[bytes, Meta(min_length=32, max_length=32)]
+    revocation_digest: bytes
 
 
 class Opened(Struct, array_like=True, tag=1):
@@ -101,9 +123,13 @@ class LeaderLost(Struct, array_like=True, tag=2):
 
 class Rejected(Struct, array_like=True, tag=3):
     operator: str
+    kind: RefusalKind
     reason: str
-    is_permanent: bool
-    """Whether the certificate is refused. Otherwise the host may register the operator again."""
+
+    @property
+    def is_permanent(self) -> bool:
+        """Whether the certificate is refused. Otherwise the host may register the operator again."""
+        return self.kind in ("revoked", "expired", "invalid")
 
 
 class Deliver(Struct, array_like=True, tag=4):
@@ -119,10 +145,17 @@ class Renewed(Struct, array_like=True, tag=6):
     certificate: bytes
 
 
-class Addresses(Struct, array_like=True, tag=7):
-    """The coordinator addresses that the cooperative has published."""
+class PolicyChanged(Struct, array_like=True, tag=7):
+    """Sent before a host's first session. Its tag never changes, so that an outdated host can read it."""
 
-    coordinators: tuple[Address, ...]
+    policy: Policy
+
+
+class ConnectionRequested(Struct, array_like=True, tag=10):
+    """The host of `peer` sent a `RequestConnection` for one of the receiver's operators."""
+
+    peer: str
+    entry: DirectoryEntry
 
 
 class Answer(Struct, array_like=True, tag=8):
@@ -134,7 +167,17 @@ class Answer(Struct, array_like=True, tag=8):
 
 
 ReplicaFrame = (
-    Challenge | Opened | LeaderLost | Rejected | Deliver | DirectoryChanges | Renewed | Addresses | Answer
+    Challenge
+    | Opened
+    | LeaderLost
+    | Rejected
+    | Deliver
+    | DirectoryChanges
+    | Renewed
+    | PolicyChanged
+    | Answer
+    | Revocations
+    | ConnectionRequested
 )
 
 encode_frame = msgspec.msgpack.Encoder().encode
@@ -148,7 +191,7 @@ def validate_addresses(addresses: Sequence[str]) -> None:
         raise InputError(f"there are {len(addresses)} addresses, expected at most {_MAX_ADDRESS_COUNT}")
     for address in addresses:
         host, port = parse_address(address)
-        if not port or host in ("0.0.0.0", "::") or len(host) > 253 or not _HOST.fullmatch(host):
+        if not port or host in WILDCARD_HOSTS or len(host) > 253 or not _HOST.fullmatch(host):
             raise InputError(f"address {address!r} is not a host and port that agents can connect to")
 
 

@@ -1,6 +1,6 @@
 """Length-prefixed frames over mutual TLS 1.3, with heartbeats and bounded buffers.
 
-Each side's first frame is `PREFACE`, which names the protocol version. Frames that are sent during one
+Each side's first frame is its preface, which names its protocol versions. Frames that are sent during one
 event loop iteration leave in one write. TLS runs over memory buffers on a plain transport, which
 lets handshakes run in time slices and costs less CPU time per small frame (journal/transport.md).
 """
@@ -8,8 +8,9 @@ lets handshakes run in time slices and costs less CPU time per small frame (jour
 import asyncio
 import contextlib
 import logging
+import os
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from ipaddress import ip_address
 from typing import cast
@@ -17,16 +18,17 @@ from typing import cast
 from chanmesh.errors import ChanmeshError, InputError, PeerProtocolError
 from chanmesh.net.framing import HEADER, PING, PONG, FrameDecoder
 from chanmesh.net.monitor import ConnectionMonitor
+from chanmesh.net.preface import VersionMismatchError, decode_preface, encode_preface, negotiate_version
+from chanmesh.net.sockets import get_peer_host, open_transport, start_server
 from chanmesh.net.tls import TlsContext
+from chanmesh.versions import Build
 
 logger = logging.getLogger(__name__)
 
-PROTOCOL_VERSION = 2
-PREFACE = b"chanmesh/%d" % PROTOCOL_VERSION
+CertificateCheck = Callable[[bytes], object]
+"""Gets the peer's DER certificate after TLS has verified it. Raises ChanmeshError to fail the handshake."""
 
 _MAX_UNREAD_FRAMES = 65536
-_TCP_CONNECT_TIMEOUT_S = 10
-"""The kernel doubles its interval between attempts, so a longer wait would delay recovery."""
 _UNCONNECTED = asyncio.Transport()
 
 
@@ -50,6 +52,13 @@ def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
+def describe_error(error: Exception) -> str:
+    """Return the cause of a failed connection, without Python's error number."""
+    if isinstance(error, OSError) and error.errno is not None and error.errno > 0:
+        return os.strerror(error.errno).lower()
+    return str(error) or "timeout"
+
+
 @contextlib.contextmanager
 def translate_bind_errors(address: str) -> Iterator[None]:
     try:
@@ -69,8 +78,14 @@ class ConnectionOptions:
     """Silence after which an idle connection is pinged. One with unanswered frames is pinged after 2 s."""
     heartbeat_timeout_s: int = 4
     handshake_timeout_s: int = 30
+    connect_timeout_s: float = 10
+    """For TCP. The kernel doubles its interval between attempts, so a longer wait would delay recovery."""
+    is_handshake_urgent: bool = False
+    """The handshake does not queue behind others."""
     is_deferrable: bool = False
     """When many connections have input, this one's waits for a time slice, behind control and clients."""
+    service: str = ""
+    """Requested in the preface, from a server that offers several on one port."""
 
 
 class Connection(asyncio.Protocol):
@@ -84,8 +99,12 @@ class Connection(asyncio.Protocol):
         on_close: Callable[["Connection"], None],
         is_server: bool,
         server_hostname: str | None = None,
+        check_certificate: CertificateCheck | None = None,
     ) -> None:
-        self.peer_host = ""
+        self.peer_host = self.peer_service = ""
+        self.peer_build = Build()
+        self.protocol_version = 0
+        """The highest that both ends support."""
         self.is_established = False
         self.close_reason: str | None = None
         self.on_drain: Callable[[], None] | None = None
@@ -100,8 +119,9 @@ class Connection(asyncio.Protocol):
         self._on_frame: Callable[[bytes], None] | None = None
         self._tls = context.create_session(is_server, server_hostname)
         self._is_server = is_server
+        self._check_certificate = check_certificate
         self._is_handshaking = True
-        self._has_started_handshake = not is_server
+        self._has_started_handshake = not is_server or options.is_handshake_urgent
         self._decoder = FrameDecoder(options.max_frame_bytes)
         self._unread: deque[bytes] | None = deque()
         self._waiter: asyncio.Future[None] | None = None
@@ -117,6 +137,15 @@ class Connection(asyncio.Protocol):
     @property
     def is_closed(self) -> bool:
         return self.close_reason is not None
+
+    @property
+    def has_version_mismatch(self) -> bool:
+        return bool(self.peer_build.max_level) and not self.protocol_version
+
+    @property
+    def buffered_bytes(self) -> int:
+        """What `send` has accepted and the socket has not."""
+        return 0 if self.is_closed else self._unsent_bytes + self._transport.get_write_buffer_size()
 
     @property
     def peer_certificate(self) -> bytes:
@@ -188,6 +217,12 @@ class Connection(asyncio.Protocol):
         if self.close_reason is None:
             self._transport.set_write_buffer_limits(high=options.max_buffer_bytes)
 
+    def send_ping(self) -> None:
+        """Start the heartbeat timeout of an established connection, unless it is running."""
+        if not self._ping_ticks:
+            self._ping_ticks = 1
+            self._queue_write(PING)
+
     def check_liveness(self) -> None:
         """Advance the heartbeat by one tick."""
         self._silent_ticks += 1
@@ -201,15 +236,14 @@ class Connection(asyncio.Protocol):
             if self._ping_ticks > options.heartbeat_timeout_s:
                 self.close(f"no heartbeat reply within {options.heartbeat_timeout_s} s")
         elif self._silent_ticks >= (2 if self._has_sent else options.heartbeat_interval_s):
-            self._ping_ticks = 1
-            self._queue_write(PING)
+            self.send_ping()
         if self.on_tick is not None and self.close_reason is None:
             self.on_tick()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(high=self._options.max_buffer_bytes)
-        self.peer_host = (transport.get_extra_info("peername") or ("",))[0]
+        self.peer_host = get_peer_host(transport)
         if self.is_closed:
             transport.close()
             return
@@ -284,8 +318,11 @@ class Connection(asyncio.Protocol):
         if not self._tls.continue_handshake():
             self._write_ciphertext()
             return False
+        if self._check_certificate is not None:
+            self._check_certificate(self.peer_certificate)
         self._is_handshaking = False
-        self._write_plaintext(HEADER.pack(len(PREFACE)) + PREFACE)
+        preface = encode_preface(self._options.service)
+        self._queue_write(len(preface), preface)
         return True
 
     def _queue_frames(self, frames: list[bytes]) -> None:
@@ -294,12 +331,8 @@ class Connection(asyncio.Protocol):
         if len(self._unread) > _MAX_UNREAD_FRAMES:
             raise PeerProtocolError(f"more than {_MAX_UNREAD_FRAMES} frames before the opening exchange")
         if self._unread and not self.is_established:
-            preface = self._unread.popleft()
-            if preface != PREFACE:
-                raise PeerProtocolError(
-                    f"the peer's protocol is {preface[:32]!r}, expected {PREFACE!r}; "
-                    "all agents and coordinators must run releases with the same protocol version"
-                )
+            self.peer_build, self.peer_service = decode_preface(self._unread.popleft())
+            self.protocol_version = negotiate_version(self.peer_build)
             self.is_established = True
             self._on_established(self)
         self._wake_receiver()
@@ -324,12 +357,14 @@ class Connection(asyncio.Protocol):
             self._transport.write(data)
 
     def _handle_error(self, error: Exception) -> None:
-        if isinstance(error, OSError):
+        if isinstance(error, PeerProtocolError):
+            logger.warning("closing connection", extra={"peer": self.peer_host, "error": str(error)})
+        elif isinstance(error, ChanmeshError | VersionMismatchError) and not self.is_established:
+            logger.debug("refusing connection", extra={"peer": self.peer_host, "error": str(error)})
+        elif isinstance(error, OSError):
             # OpenSSL forbids further writes after a fatal error, but has queued an alert for the peer.
             self._unsent = []
             self._write_ciphertext()
-        elif isinstance(error, PeerProtocolError):
-            logger.warning("closing connection", extra={"peer": self.peer_host, "error": str(error)})
         else:
             logger.error("frame handler failed", exc_info=error, extra={"peer": self.peer_host})
         self.close(str(error))
@@ -340,16 +375,40 @@ async def connect(
     context: TlsContext,
     options: ConnectionOptions = ConnectionOptions(),
     server_hostname: str | None = None,
+    check_certificate: CertificateCheck | None = None,
+    on_connected: Callable[[], None] | None = None,
 ) -> Connection:
-    """Return once the server has accepted our certificate and version. Raises OSError otherwise."""
-    loop = asyncio.get_running_loop()
+    """Return once the server has accepted our certificate and version. Raises OSError otherwise.
+
+    `on_connected` is called when TCP has connected, before the handshake ends.
+    """
+
+    async def attach_socket(connection: Connection) -> None:
+        async with asyncio.timeout(min(options.handshake_timeout_s, options.connect_timeout_s)):
+            await open_transport(*parse_address(address), connection)
+        if on_connected is not None:
+            on_connected()
+
+    return await run_handshake(attach_socket, context, options, False, server_hostname, check_certificate)
+
+
+async def run_handshake(
+    attach_transport: Callable[[Connection], Awaitable[None]],
+    context: TlsContext,
+    options: ConnectionOptions,
+    is_server: bool,
+    server_hostname: str | None = None,
+    check_certificate: CertificateCheck | None = None,
+) -> Connection:
+    """Return an established connection over the transport that `attach_transport` gives it."""
     settled = asyncio.Event()
-    connection = Connection(
-        context, options, lambda _: settled.set(), lambda _: settled.set(), False, server_hostname
-    )
+
+    def settle(_: Connection) -> None:
+        settled.set()
+
+    connection = Connection(context, options, settle, settle, is_server, server_hostname, check_certificate)
     try:
-        async with asyncio.timeout(min(options.handshake_timeout_s, _TCP_CONNECT_TIMEOUT_S)):
-            await loop.create_connection(lambda: connection, *parse_address(address))
+        await attach_transport(connection)
     except BaseException:
         # A cancelled `create_connection` can close the transport after `connection_made` without notice.
         connection.connection_lost(None)
@@ -359,8 +418,10 @@ async def connect(
     except asyncio.CancelledError:
         connection.close()
         raise
+    if connection.has_version_mismatch:
+        raise VersionMismatchError(connection.peer_build)
     if not connection.is_established:
-        raise ConnectionError(f"handshake with {address} failed: {connection.close_reason}")
+        raise ConnectionError(f"the handshake failed: {connection.close_reason}")
     return connection
 
 
@@ -381,6 +442,8 @@ class Listener:
         on_connection: Callable[[Connection], None],
         options: ConnectionOptions = ConnectionOptions(),
         max_connections: int = 16384,
+        check_certificate: CertificateCheck | None = None,
+        on_version_mismatch: Callable[[Connection], None] | None = None,
     ) -> None:
         self.context = context
         self.address = ""
@@ -390,13 +453,14 @@ class Listener:
         self._on_connection = on_connection
         self._options = options
         self._max_connections = max_connections
+        self._check_certificate = check_certificate
+        self._on_version_mismatch = on_version_mismatch
         self._server: asyncio.Server | None = None
 
     async def listen(self, address: str) -> None:
         """Bind `address`. With port 0, `self.address` holds the port that was chosen."""
         host, port = parse_address(address)
-        loop = asyncio.get_running_loop()
-        self._server = await loop.create_server(self._create_protocol, host, port, backlog=4096)
+        self._server = await start_server(self._create_protocol, host, port)
         self.address = format_address(host, self._server.sockets[0].getsockname()[1])
 
     def close(self) -> None:
@@ -410,7 +474,13 @@ class Listener:
             self.refused_count += 1
             return _RefusedProtocol()
         connection = Connection(
-            self.context, self._options, self._on_connection, self._remove_connection, True
+            self.context,
+            self._options,
+            self._on_connection,
+            self._remove_connection,
+            True,
+            None,
+            self._check_certificate,
         )
         self.connections.add(connection)
         return connection
@@ -422,3 +492,5 @@ class Listener:
             logger.debug(
                 "handshake failed", extra={"peer": connection.peer_host, "error": connection.close_reason}
             )
+        if connection.has_version_mismatch and self._on_version_mismatch is not None:
+            self._on_version_mismatch(connection)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 _MAX_DIAL_COUNT = 64
 _BURST_CONNECTION_COUNT = 16
@@ -23,8 +23,8 @@ class DialLimiter:
         self._accept_times.append(time.monotonic())
 
     @contextlib.asynccontextmanager
-    async def acquire_slot(self, is_urgent: bool, timeout_s: float) -> AsyncIterator[None]:
-        """Dials that a message waits for have their own slots.
+    async def acquire_slot(self, is_urgent: bool, timeout_s: float) -> AsyncIterator[Callable[[], None]]:
+        """Yield a function that releases the slot early. Dials that a message waits for have their own slots.
 
         A dial that hangs gives its slot up after `timeout_s`, so that dead peers do not hold up the others.
         """
@@ -34,7 +34,7 @@ class DialLimiter:
             slot.callback(slots.release)
             await self._wait_for_end_of_burst()
             slot.callback(asyncio.get_running_loop().call_later(timeout_s, slot.close).cancel)
-            yield
+            yield slot.close
 
     async def _wait_for_end_of_burst(self) -> None:
         """All neighbours dial a hub that restarts. If it dialled them too, it would repeat the handshakes."""

@@ -8,16 +8,19 @@ Messages may be lost. `MeshListener.on_peer_reconnected` follows whenever the me
 import asyncio
 import logging
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated, NamedTuple, Protocol
 
 import msgspec
 
 from chanmesh import limits
 from chanmesh.net import pki
-from chanmesh.net.conditions import DelayQueue, NetworkConditions
 from chanmesh.net.connection import Connection, Listener
-from chanmesh.net.peer_host import MeshOptions, PeerHost, PeerHostEnvironment, identify_peer
+from chanmesh.net.mesh_options import MeshOptions
+from chanmesh.net.peer_connector import ConnectionPath, ConnectorEnvironment
+from chanmesh.net.peer_host import PeerHost
+from chanmesh.net.relay.client import Relay, RelayClient
+from chanmesh.net.revocations import RevocationList
 from chanmesh.protocol.control import Presence
 
 logger = logging.getLogger(__name__)
@@ -40,6 +43,14 @@ class MeshListener(Protocol):
 
     def on_peer_reconnected(self, operator: str, peer: str) -> None: ...
 
+    def watch_directory(self, names: list[str]) -> None:
+        """Ask for the entries of `names`. Pass each answer, and each later change, to `Mesh.update_entry`."""
+
+    def request_connection(self, peer: str) -> None:
+        """Have `Mesh.handle_connection_request` called at the host of `peer`. The request may be lost."""
+
+    def list_relays(self) -> Sequence[Relay]: ...
+
 
 class _HeldMessage(NamedTuple):
     """A message that waits for the directory's entry of its sender or its receiver."""
@@ -51,33 +62,28 @@ class _HeldMessage(NamedTuple):
 
 
 class Mesh:
-    """`watch_directory` asks for operators' entries. The owner passes each answer to `update_entry`."""
-
     def __init__(
         self,
         identity: pki.HostIdentity,
+        revocations: RevocationList,
         listener: MeshListener,
-        watch_directory: Callable[[list[str]], None],
-        conditions: NetworkConditions,
         options: MeshOptions,
     ) -> None:
         self._identity = identity
+        self._revocations = revocations
         self._listener = listener
-        self._watch_directory = watch_directory
         self._options = options
-        self._environment = PeerHostEnvironment(
-            identity,
-            conditions,
-            options,
-            self._handle_frame,
-            self._report_recovery,
-            self._report_reachability,
-        )
+        self._relay_client = RelayClient(identity, listener.list_relays)
+        self._environment = ConnectorEnvironment(identity, options, self._identify_peer, self._relay_client)
         self._metrics = self._environment.metrics
         self._server = Listener(
-            identity.context, self._accept_connection, options.connection, options.max_connections
+            identity.context,
+            self._accept_connection,
+            options.connection,
+            options.max_connections,
+            check_certificate=self._identify_peer,
         )
-        self._arrivals = DelayQueue(conditions, self._deliver)
+        self._feature_level = 0
         self._hosts: dict[bytes, PeerHost] = {}
         self._entries: dict[str, tuple[bytes, Presence]] = {}
         self._routes: dict[str, PeerHost] = {}
@@ -96,14 +102,16 @@ class Mesh:
 
     def close(self) -> None:
         self._sweep_timer.cancel()
-        self._arrivals.clear()
         for host in self._hosts.values():
             host.close("the host is stopping")
         self._server.close()
+        self._relay_client.close_links()
 
     def get_metrics(self) -> Counter[str]:
         metrics = self._metrics.copy()
         metrics["peer_connections"] = sum(host.connection_count for host in self._hosts.values())
+        metrics["relayed_hosts"] = sum(bool(host.relay_address) for host in self._hosts.values())
+        metrics["relay_connections"] = self._relay_client.connection_count
         metrics["unreachable_hosts"] = sum(host.is_unreachable for host in self._hosts.values())
         metrics["unconnected_neighbour_hosts"] = sum(
             host.connection is None and host.has_neighbour and bool(host.online_operators)
@@ -112,6 +120,28 @@ class Mesh:
         metrics["held_message_bytes"] = self._held_bytes
         metrics["peer_refused_connection_count"] += self._server.refused_count
         return metrics
+
+    def is_relayed(self, peer: str) -> bool:
+        return peer in self._routes and bool(self._routes[peer].relay_address)
+
+    def describe_paths(self, operator: str) -> tuple[dict[str, str], dict[str, str]]:
+        """Return (relay by relayed neighbour, reason by unreachable neighbour) for `operator`."""
+        relayed, unreachable = {}, {}
+        for peer, watchers in self._watchers.items():
+            if operator not in watchers or peer not in self._entries:
+                continue
+            host, (host_id, presence) = self._routes.get(peer), self._entries[peer]
+            if not host_id and self._revocations.get_generation(peer):
+                unreachable[peer] = "it has left the cooperative, or its certificate was revoked"
+            elif not host_id:
+                unreachable[peer] = "no agent of that name has connected to the coordinator"
+            elif presence != Presence.ONLINE:
+                unreachable[peer] = "the coordinator reports that its agent is not available"
+            elif host is not None and host.is_unreachable:
+                unreachable[peer] = host.describe_failure()
+            elif host is not None and host.relay_address:
+                relayed[peer] = host.relay_address
+        return relayed, unreachable
 
     def send(self, sender: str, receiver: str, payload: bytes) -> None:
         if len(payload) + _ENVELOPE_OVERHEAD_BYTES > self._options.connection.max_frame_bytes:
@@ -134,7 +164,7 @@ class Mesh:
                 host.ensure_connection()
             self._listener.on_presence_changed(operator, peer, self._get_presence(peer))
         if unknown:
-            self._watch_directory(unknown)
+            self._listener.watch_directory(unknown)
 
     def update_entry(self, peer: str, address: str, host_id: bytes, presence: Presence) -> None:
         """`host_id` is empty if `peer` is unknown or revoked."""
@@ -161,6 +191,47 @@ class Mesh:
         """Replace every connection, because this host's id changed."""
         for host in self._hosts.values():
             host.disconnect("the host id changed")
+        self._relay_client.close_links()
+
+    def handle_connection_request(self, peer: str) -> None:
+        """Connect to the host of `peer`, which cannot dial this one. Its entry must be known."""
+        if (host := self._routes.get(peer)) is not None:
+            host.handle_connection_request()
+
+    def disconnect_revoked_hosts(self) -> None:
+        for host in self._hosts.values():
+            connection = host.connection
+            if connection and self._revocations.is_revoked(pki.parse_identity(connection.peer_certificate)):
+                host.disconnect("the peer's certificate was revoked")
+
+    def set_feature_level(self, level: int) -> None:
+        """Refuse hosts that do not support `level` from now on."""
+        self._feature_level = level
+        for host in self._hosts.values():
+            if host.connection is not None and host.connection.peer_build.max_level < level:
+                host.disconnect(f"the peer does not support feature level {level}")
+
+    # peer_host.PeerHostListener
+
+    def handle_frame(self, host: PeerHost, frame: bytes) -> None:
+        try:
+            envelope = _decode_envelope(frame)
+        except (msgspec.DecodeError, ValueError):
+            self._metrics["malformed_message_count"] += 1
+        else:
+            self._authenticate(host, envelope)
+
+    def report_reachability(self, host: PeerHost) -> None:
+        for peer in host.online_operators:
+            self._report_presence(peer)
+
+    def report_recovery(self, host: PeerHost) -> None:
+        for peer in host.operators:
+            self._report_reconnection(peer)
+
+    def request_connection(self, peer: str) -> None:
+        self._metrics["connection_request_count"] += 1
+        self._listener.request_connection(peer)
 
     def _update_route(self, peer: str, address: str, host_id: bytes, presence: Presence) -> None:
         old_host = self._routes.get(peer)
@@ -188,7 +259,7 @@ class Mesh:
 
     def _get_host(self, host_id: bytes) -> PeerHost:
         if host_id not in self._hosts:
-            self._hosts[host_id] = PeerHost(host_id, self._environment)
+            self._hosts[host_id] = PeerHost(host_id, self, self._environment)
         return self._hosts[host_id]
 
     def _remove_host(self, host: PeerHost, reason: str) -> None:
@@ -209,41 +280,37 @@ class Mesh:
         elif receiver not in self._entries:
             self._hold(receiver, envelope, None)
         elif self._entries[receiver][0] and (sender not in self._entries or self._entries[sender][0]):
-            self._arrivals.push((sender, receiver), envelope)
+            self._listener.on_peer_message(*envelope)
         else:
             self._metrics["peer_dropped_message_count"] += 1
 
+    def _identify_peer(self, certificate: bytes) -> pki.Identity:
+        identity = pki.parse_identity(certificate)
+        if identity.role != pki.Role.OPERATOR:
+            raise pki.CertificateError(f"the peer's certificate has role {identity.role}, expected operator")
+        if self._revocations.is_revoked(identity):
+            raise pki.CertificateError(f"the certificate of {identity.name!r} was revoked")
+        return identity
+
     def _accept_connection(self, connection: Connection) -> None:
-        try:
-            identity = identify_peer(connection)
-        except pki.CertificateError as error:
+        if connection.peer_build.max_level < self._feature_level:
             self._metrics["peer_refused_connection_count"] += 1
-            connection.close(str(error))
+            connection.close(f"the peer does not support feature level {self._feature_level}")
             return
+        identity = pki.parse_identity(connection.peer_certificate)
         if identity.name not in self._entries:
             # The answer arrives with the peer's first message, which would otherwise wait a round trip.
-            self._watch_directory([identity.name])
-        self._get_host(identity.public_key).add_connection(connection, is_outbound=False)
-
-    def _handle_frame(self, host: PeerHost, frame: bytes) -> None:
-        try:
-            envelope = _decode_envelope(frame)
-        except (msgspec.DecodeError, ValueError):
-            self._metrics["malformed_message_count"] += 1
-        else:
-            self._authenticate(host, envelope)
+            self._listener.watch_directory([identity.name])
+        self._get_host(identity.public_key).add_connection(connection, ConnectionPath.INBOUND)
 
     def _authenticate(self, host: PeerHost, envelope: Envelope) -> None:
         sender = envelope[0]
         if self._routes.get(sender) is host:
             host.idle_sweep_count = 0
-            self._arrivals.push(envelope[:2], envelope)
+            self._listener.on_peer_message(*envelope)
         else:
             # The sender's entry is unknown, or an update is on its way, or the host is not the sender's.
             self._hold(sender, envelope, host)
-
-    def _deliver(self, envelope: Envelope) -> None:
-        self._listener.on_peer_message(*envelope)
 
     def _hold(self, peer: str, envelope: Envelope, source: PeerHost | None) -> None:
         is_source_full = source is not None and source.unverified_bytes >= limits.MAX_PEER_BUFFER_BYTES
@@ -254,7 +321,7 @@ class Mesh:
         self._account_held_message(message, 1)
         self._held.setdefault(peer, []).append(message)
         if peer not in self._entries:
-            self._watch_directory([peer])
+            self._listener.watch_directory([peer])
 
     def _take_held_messages(self, peer: str) -> list[_HeldMessage]:
         messages = self._held.pop(peer, [])
@@ -299,11 +366,3 @@ class Mesh:
     def _report_reconnection(self, peer: str) -> None:
         for operator in self._senders.get(peer, ()):
             self._listener.on_peer_reconnected(operator, peer)
-
-    def _report_reachability(self, host: PeerHost) -> None:
-        for peer in host.online_operators:
-            self._report_presence(peer)
-
-    def _report_recovery(self, host: PeerHost) -> None:
-        for peer in host.operators:
-            self._report_reconnection(peer)

@@ -30,15 +30,18 @@ class TlsContext:
     def __init__(self, authority_pem: bytes | None, is_client_certificate_optional: bool = False) -> None:
         self._authorities = [] if authority_pem is None else x509.load_pem_x509_certificates(authority_pem)
         self._is_client_certificate_optional = is_client_certificate_optional
+        self._identity_pem: bytes | None = None
         self._context = self._create_context()
 
     def load_identity(self, path: Path) -> None:
         """Present the private key and the certificate in the PEM file `path` in later handshakes."""
-        pem = path.read_bytes()
-        context = self._create_context()  # pyOpenSSL forbids changes to a context that has been used.
-        context.use_certificate(x509.load_pem_x509_certificate(pem))
-        context.use_privatekey(serialization.load_pem_private_key(pem, None))  # type: ignore[arg-type]
-        self._context = context
+        self._identity_pem = path.read_bytes()
+        self._context = self._create_context()  # pyOpenSSL forbids changes to a context that has been used.
+
+    def load_authorities(self, authority_pem: bytes) -> None:
+        """Trust exactly the certificates in `authority_pem` in later handshakes."""
+        self._authorities = x509.load_pem_x509_certificates(authority_pem)
+        self._context = self._create_context()
 
     def create_session(self, is_server: bool, server_name: str | None = None) -> "TlsSession":
         """With `server_name`, the server's certificate must list exactly that DNS name."""
@@ -62,6 +65,9 @@ class TlsContext:
                 store.add_cert(crypto.X509.from_cryptography(certificate))
             required = 0 if self._is_client_certificate_optional else SSL.VERIFY_FAIL_IF_NO_PEER_CERT
             context.set_verify(SSL.VERIFY_PEER | required)
+        if (pem := self._identity_pem) is not None:
+            context.use_certificate(x509.load_pem_x509_certificate(pem))
+            context.use_privatekey(serialization.load_pem_private_key(pem, None))  # type: ignore[arg-type]
         return context
 
 
