@@ -1,6 +1,7 @@
 """A host process's connection to a coordinator replica, with failover to the other replicas."""
 
 import asyncio
+import contextlib
 import logging
 import random
 import time
@@ -16,6 +17,7 @@ from chanmesh.coordinator.member_files import MemberFiles
 from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.refusals import reject_build, reject_expired
 from chanmesh.coordinator.wire import DirectoryEntry
+from chanmesh.errors import InputError
 from chanmesh.model.connectivity import CoordinatorState
 from chanmesh.net import pki
 from chanmesh.net.connection import Connection, ConnectionOptions, connect, describe_error
@@ -97,6 +99,9 @@ class ControlClient:
         self.files = MemberFiles(credentials, coordinators)
         self.identity = self.files.identity
         self.revocations = self.files.revocations
+        self._enrolment_addresses: Sequence[str] = ()
+        with contextlib.suppress(InputError):
+            self._enrolment_addresses = pki.read_coordinators(self.identity.credentials.directory)
         self._listener = listener
         self._loop = asyncio.get_running_loop()
         self._generator = random.Random()
@@ -153,7 +158,10 @@ class ControlClient:
         """Replicas are listed only while one is connected, so that after an outage sessions come first."""
         entries = (self.entries.get(name) for name in (self.policy.relays if self.policy else ()))
         relays = [Relay(entry.address, entry.host_id) for entry in entries if entry and entry.host_id]
-        return relays + [Relay(address) for address in self.files.coordinators if self.replica_address]
+        # Two hosts may have been given different replicas, so the cooperative's list always counts.
+        published = (self.policy.addresses if self.policy else ()) or self._enrolment_addresses
+        addresses = {*published, *self.files.coordinators} if self.replica_address else ()
+        return relays + [Relay(address) for address in addresses]
 
     def get_state(self, operator: str) -> tuple[CoordinatorState, str]:
         """Return whether `operator` has a session, and the reason if it has none."""

@@ -351,6 +351,7 @@ class Mesh:
                 else:
                     self._count_discarded_message(message.source)
         self._sweep_index += 1
+        self._relay_client.close_idle_links()
         for host in list(self._hosts.values()):
             host.idle_sweep_count += 1
             if not host.operators and host.idle_sweep_count > 1:

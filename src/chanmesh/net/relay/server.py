@@ -23,9 +23,8 @@ class RelayLimits:
     max_host_count: int = limits.MAX_CONTROL_CONNECTION_COUNT // 2
     """A coordinator replica keeps the other half of its connections for control traffic."""
     max_circuit_count: int = limits.MAX_PEER_CONNECTION_COUNT
-    """For each host."""
+    """For each connection, like the next two."""
     max_byte_rate: int = 16 << 20
-    """Bytes per second from each host."""
     max_host_buffer_bytes: int = 2 * limits.MAX_PEER_FRAME_BYTES
     max_total_buffer_bytes: int = 512 << 20
 
@@ -59,7 +58,9 @@ class RelayServer:
         self._is_revoked = is_revoked
         self._counters = counters
         self._limits = relay_limits
-        self._sessions: dict[bytes, _Session] = {}
+        self._sessions: set[_Session] = set()
+        self._host_sessions: dict[bytes, list[_Session]] = {}
+        """Oldest first. A host has several if it knows this relay under several addresses."""
         self._waiting_ends: dict[tuple[bytes, bytes], _CircuitEnd] = {}
         """By (host id, peer's host id)."""
         self._unchecked_bytes = 0
@@ -67,11 +68,11 @@ class RelayServer:
 
     @property
     def host_count(self) -> int:
-        return len(self._sessions)
+        return len(self._host_sessions)
 
     @property
     def circuit_count(self) -> int:
-        end_count = sum(len(session.ends) for session in self._sessions.values())
+        end_count = sum(len(session.ends) for session in self._sessions)
         return (end_count - len(self._waiting_ends)) // 2
 
     def accept_connection(self, connection: Connection) -> None:
@@ -80,13 +81,15 @@ class RelayServer:
         if identity is None or identity.role is not pki.Role.OPERATOR or self._is_revoked(identity):
             self._refuse_connection(connection, "the relay serves only members")
             return
-        if (previous := self._sessions.get(identity.public_key)) is not None:
-            self._close_session(previous, "the peer reconnected to the relay")
-        elif len(self._sessions) >= self._limits.max_host_count:
+        if len(self._sessions) >= self._limits.max_host_count:
             self._refuse_connection(connection, f"the limit is {self._limits.max_host_count} hosts")
             return
         session = _Session(connection, identity, RateLimit(self._limits.max_byte_rate))
-        self._sessions[identity.public_key] = session
+        self._sessions.add(session)
+        host_sessions = self._host_sessions.setdefault(identity.public_key, [])
+        host_sessions.append(session)
+        if len(host_sessions) > limits.MAX_CONNECTIONS_PER_CERTIFICATE:
+            self._close_session(host_sessions[0], "the peer reconnected to the relay")
         connection.set_options(frames.CONNECTION_OPTIONS)
         connection.start(
             partial(self._handle_frame, session),
@@ -94,7 +97,7 @@ class RelayServer:
         )
 
     def disconnect_revoked_hosts(self) -> None:
-        for session in list(self._sessions.values()):
+        for session in list(self._sessions):
             if self._is_revoked(session.identity):
                 self._close_session(session, "the peer's certificate was revoked")
 
@@ -150,7 +153,7 @@ class RelayServer:
     def _enforce_total_buffer_limit(self) -> None:
         """Disconnect the hosts with the largest buffers until the sum is within the limit."""
         self._unchecked_bytes = 0
-        sessions = sorted(self._sessions.values(), key=lambda session: session.connection.buffered_bytes)
+        sessions = sorted(self._sessions, key=lambda session: session.connection.buffered_bytes)
         total_bytes = sum(session.connection.buffered_bytes for session in sessions)
         while total_bytes > self._limits.max_total_buffer_bytes:
             connection = sessions.pop().connection
@@ -167,7 +170,11 @@ class RelayServer:
 
     def _close_session(self, session: _Session, reason: str) -> None:
         session.connection.close(reason)
-        if self._sessions.get(session.identity.public_key) is session:
-            del self._sessions[session.identity.public_key]
+        if session in self._sessions:
+            self._sessions.remove(session)
+            host_sessions = self._host_sessions[session.identity.public_key]
+            host_sessions.remove(session)
+            if not host_sessions:
+                del self._host_sessions[session.identity.public_key]
         for end in list(session.ends.values()):
             self._close_circuit(end, reason)
