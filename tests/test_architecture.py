@@ -26,7 +26,7 @@ ALLOWED_IMPORTS = {
     "core.agent": CORE | {"search", "checkers.derivation_step"},
     "core.leader": UTILITIES | {"protocol.control", "protocol.peer", "core.io", "core.options"},
     "net": FOUNDATION | {"protocol"},
-    "client": FOUNDATION,
+    "client": FOUNDATION | {"net.http_client"},
     "testing.workloads": FOUNDATION | {"checkers"},
     "coordinator": CORE | {"core.leader", "net"},
     "agent": CORE

@@ -7,9 +7,10 @@ async with AgentClient("http://127.0.0.1:7400", "op17", token) as client:
 
 import asyncio
 import math
+import secrets
 import time
-from collections.abc import AsyncIterator, Mapping
-from typing import Self, TypeVar
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
+from typing import Self, TypeVar, cast
 
 import aiohttp
 import msgspec
@@ -22,11 +23,15 @@ from chanmesh.errors import (
     RevisionMismatchError,
     UndecidedError,
 )
+from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.consent import CellDisclosure, ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
-from chanmesh.model.explanation import Explanation
+from chanmesh.model.explanation import Explanation, NeighbourConstraint
 from chanmesh.model.parsing import validate_operator_name
 from chanmesh.model.replies import ErrorReply, WriteReply
-from chanmesh.model.result import AgentStatus, Result
+from chanmesh.model.result import AgentStatus, ConsentRequest, Result, Retuning
+from chanmesh.model.what_if import WhatIfResult
+from chanmesh.net.http_client import Reply, create_session, send_signed_request
 
 T = TypeVar("T")
 
@@ -47,6 +52,7 @@ class RateLimitError(ChanmeshError):
     """The request was refused because of a rate limit, so nothing was changed."""
 
 
+_TRANSIENT_ERRORS = (UndecidedError, AgentUnreachableError, RateLimitError)
 _ERROR_CLASSES: dict[str, type[ChanmeshError]] = {
     "invalid_input": InputError,
     "too_large": InputError,
@@ -59,17 +65,31 @@ _ERROR_CLASSES: dict[str, type[ChanmeshError]] = {
 }
 
 
+def _format_timeout(timeout_s: float) -> str:
+    return f"{max(timeout_s, 0.001):.3f}"
+
+
 class AgentClient:
-    """One operator's API. Many clients can share a `session`, which their caller then closes."""
+    """One operator's API. Many clients can share a `session`, which their caller then closes.
+
+    The token is never sent: `net.http_auth` says what is. `find_url`, if given, replaces `url` before each
+    request, so that the client follows an agent that restarts on another port.
+    """
 
     def __init__(
-        self, url: str, operator: str, token: str, session: aiohttp.ClientSession | None = None
+        self,
+        url: str,
+        operator: str,
+        token: str,
+        session: aiohttp.ClientSession | None = None,
+        find_url: Callable[[], str] | None = None,
     ) -> None:
         if not (token and token.isascii() and token.isprintable()):
             raise InputError("token must be printable ASCII text")
         self.url = url.rstrip("/")
         self.operator = validate_operator_name(operator)
-        self._authorization = f"Bearer {token}"
+        self._token = token
+        self._find_url = find_url
         self._session = session
         self._owns_session = session is None
 
@@ -84,9 +104,10 @@ class AgentClient:
             await self._session.close()
             self._session = None
 
-    async def get_document(self) -> tuple[int, Document]:
-        """Return the saved revision and document. Revision 0 is an empty document."""
-        document, headers = await self._send_request("GET", "document", Document)
+    async def get_document(self, *, in_force: bool = False) -> tuple[int, Document]:
+        """Return the saved revision, or the one in force, and its document. Revision 0 is empty."""
+        query = {"in_force": "true"} if in_force else None
+        document, headers = await self._send_request("GET", "document", Document, query=query)
         return int(headers["ETag"].strip('"')), document
 
     async def replace_document(
@@ -95,16 +116,61 @@ class AgentClient:
         *,
         if_match: int | None = None,
         idempotency_key: str | None = None,
+        force: bool = False,
     ) -> int:
-        """Return the new revision, which is durable. With `if_match`, that must be the saved revision."""
-        return await self._write_document("PUT", "application/json", document, if_match, idempotency_key)
+        """Return the new revision, which is durable. With `if_match`, that must be the saved revision.
+
+        The saved `accepted` and `declined` stay if a mapping omits them, or if a `Document` has no entries
+        there. Without `force`, a change of consent raises `ConsentChangeError`.
+        """
+        return await self._write_document("PUT", "document", document, if_match, idempotency_key, force)
 
     async def patch_document(
-        self, patch: Mapping[str, object], *, if_match: int | None = None, idempotency_key: str | None = None
+        self,
+        patch: Mapping[str, object],
+        *,
+        if_match: int | None = None,
+        idempotency_key: str | None = None,
+        force: bool = False,
     ) -> int:
         """Apply a JSON Merge Patch atomically, and return the new revision, which is durable."""
-        content_type = "application/merge-patch+json"
-        return await self._write_document("PATCH", content_type, patch, if_match, idempotency_key)
+        return await self._write_document("PATCH", "document", patch, if_match, idempotency_key, force)
+
+    async def revert_document(
+        self, *, if_match: int | None = None, idempotency_key: str | None = None, force: bool = False
+    ) -> int:
+        """Save the document in force as a new revision, and return that revision."""
+        return await self._write_document("POST", "revert", {}, if_match, idempotency_key, force)
+
+    async def accept_constraints(self, constraints: Iterable[NeighbourConstraint | ConsentRequest]) -> int:
+        """Consent to `constraints` on exactly these terms, and return the new revision."""
+        return await self._write_document(
+            "POST", "consent", {"decision": "accept", "constraints": [*constraints]}
+        )
+
+    async def decline_constraints(self, constraints: Iterable[NeighbourConstraint | ConsentRequest]) -> int:
+        """Refuse `constraints`, even if they were accepted, and return the new revision."""
+        return await self._write_document(
+            "POST", "consent", {"decision": "decline", "constraints": [*constraints]}
+        )
+
+    async def run_what_if(
+        self,
+        *,
+        document: Document | Mapping[str, object] | None = None,
+        patch: Mapping[str, object] | None = None,
+        local: bool = False,
+        timeout_s: float = POLL_TIMEOUT_S,
+    ) -> WhatIfResult:
+        """Return what saving either `document` or `patch` would do. With `local`, no neighbour is asked."""
+        body = {
+            name: value for name, value in (("document", document), ("patch", patch)) if value is not None
+        }
+        query = {"local": str(local).lower(), "timeout": _format_timeout(timeout_s)}
+        result, _ = await self._send_request(
+            "POST", "what-if", WhatIfResult, query=query, body=body, timeout_s=REQUEST_TIMEOUT_S + timeout_s
+        )
+        return result
 
     async def get_assignment(
         self,
@@ -118,7 +184,7 @@ class AgentClient:
         counters = {"epoch": epoch, "after": after, "revision": revision}
         query = {name: str(value) for name, value in counters.items() if value is not None}
         if timeout_s is not None:
-            query["timeout"] = f"{max(timeout_s, 0.001):.3f}"
+            query["timeout"] = _format_timeout(timeout_s)
         request_timeout_s = REQUEST_TIMEOUT_S + (timeout_s or 0)
         result, _ = await self._send_request(
             "GET", "assignment", Result, query=query, timeout_s=request_timeout_s
@@ -140,10 +206,10 @@ class AgentClient:
                 async with asyncio.timeout(min(remaining_s + 1, REQUEST_TIMEOUT_S)):
                     result = await self.get_assignment(
                         after=minimum_epoch - 1,
-                        revision=minimum_revision or None,
+                        revision=minimum_revision,
                         timeout_s=min(remaining_s, POLL_TIMEOUT_S),
                     )
-            except (UndecidedError, AgentUnreachableError, RateLimitError, TimeoutError) as error:
+            except (*_TRANSIENT_ERRORS, TimeoutError) as error:
                 reason = str(error) or f"no response from the agent at {self.url}"
             else:
                 if result.status == "pending":
@@ -159,29 +225,60 @@ class AgentClient:
         raise UndecidedError(f"timed out after {timeout_s:g} s: {reason}")
 
     async def watch_assignments(self, after: int | None = None) -> AsyncIterator[Result]:
-        """Yield the latest result whenever the epoch grows. Epochs in quick succession may be skipped."""
+        """Yield results with growing epochs above `after`, through any outage. None starts with the latest.
+
+        No change of `Result.channels` is skipped, so a result can be `pending` or `unsatisfiable`.
+        """
+        epoch = after or 0
         while True:
-            result = await self.wait_for_assignment(after=after)
-            after = result.epoch
-            yield result
+            try:
+                result = await self.get_assignment(after=epoch, timeout_s=POLL_TIMEOUT_S)
+            except _TRANSIENT_ERRORS:
+                await asyncio.sleep(RETRY_INTERVAL_S)
+                continue
+            if result.epoch > epoch:
+                epoch = result.epoch
+                if result.status != "pending" or result.in_force is not None:
+                    yield result
 
     async def get_status(self) -> AgentStatus:
         return (await self._send_request("GET", "status", AgentStatus))[0]
 
     async def get_explanation(self) -> Explanation:
-        """Raise `EpochUnavailableError` if the latest epoch is not unsatisfiable."""
+        """Raise `EpochUnavailableError` if this operator takes part in no refutation."""
         return (await self._send_request("GET", "explanation", Explanation))[0]
 
+    async def get_band_plan(self) -> BandPlan | None:
+        return (await self._send_request("GET", "band-plan", cast(type[BandPlan | None], BandPlan | None)))[0]
+
+    async def list_neighbour_constraints(self) -> list[IncomingConstraint]:
+        return (await self._send_request("GET", "neighbour-constraints", list[IncomingConstraint]))[0]
+
+    async def list_retunings(self) -> list[Retuning]:
+        return (await self._send_request("GET", "retunings", list[Retuning]))[0]
+
+    async def get_disclosure(self) -> dict[str, CellDisclosure]:
+        return (await self._send_request("GET", "disclosure", dict[str, CellDisclosure]))[0]
+
     async def _write_document(
-        self, method: str, content_type: str, value: object, if_match: int | None, idempotency_key: str | None
+        self,
+        method: str,
+        resource: str,
+        body: object,
+        if_match: int | None = None,
+        idempotency_key: str | None = None,
+        is_forced: bool = False,
     ) -> int:
-        headers = {"Content-Type": content_type}
+        # aiohttp repeats a PUT whose connection drops. Without a key, the repeat would be a second write.
+        headers = {
+            "Idempotency-Key": secrets.token_urlsafe(12) if idempotency_key is None else idempotency_key
+        }
         if if_match is not None:
             headers["If-Match"] = f'"{if_match}"'
-        if idempotency_key is not None:
-            headers["Idempotency-Key"] = idempotency_key
-        payload = aiohttp.BytesPayload(msgspec.json.encode(value))
-        reply, _ = await self._send_request(method, "document", WriteReply, headers=headers, payload=payload)
+        query = {"force": "true"} if is_forced else None
+        reply, _ = await self._send_request(
+            method, resource, WriteReply, query=query, headers=headers, body=body
+        )
         return reply.revision
 
     async def _send_request(
@@ -192,22 +289,28 @@ class AgentClient:
         *,
         query: Mapping[str, str] | None = None,
         headers: Mapping[str, str] | None = None,
-        payload: aiohttp.Payload | None = None,
+        body: object = None,
         timeout_s: float = REQUEST_TIMEOUT_S,
     ) -> tuple[T, Mapping[str, str]]:
         if self._session is None:
-            self._session = aiohttp.ClientSession()
+            self._session = create_session()
+        if self._find_url is not None:
+            self.url = self._find_url()
+        if body is not None:
+            content_type = "application/merge-patch+json" if method == "PATCH" else "application/json"
+            headers = {"Content-Type": content_type, **(headers or {})}
         try:
-            async with self._session.request(
+            reply = await send_signed_request(
+                self._session,
                 method,
-                f"{self.url}/v1/operators/{self.operator}/{resource}",
-                params=query,
-                data=payload,
-                headers={"Authorization": self._authorization, **(headers or {})},
-                timeout=aiohttp.ClientTimeout(total=timeout_s),
-                allow_redirects=False,
-            ) as response:
-                body = await response.read()
+                self.url,
+                f"/v1/operators/{self.operator}/{resource}",
+                self._token,
+                timeout_s=timeout_s,
+                query=query,
+                headers=headers,
+                body=None if body is None else msgspec.json.encode(body),
+            )
         except (aiohttp.InvalidURL, aiohttp.NonHttpUrlClientError):
             raise InputError(f"url is {self.url!r}; expected http://HOST:PORT") from None
         except (aiohttp.ClientError, TimeoutError) as error:
@@ -215,10 +318,15 @@ class AgentClient:
             if isinstance(error, aiohttp.ClientConnectorError):
                 reason = "cannot connect"
             raise AgentUnreachableError(f"no response from the agent at {self.url}: {reason}") from error
+        return self._decode_reply(reply, response_type), reply.headers
+
+    def _decode_reply(self, reply: Reply, response_type: type[T]) -> T:
         try:
-            if response.status == 200:
-                return msgspec.json.decode(body, type=response_type), response.headers
-            failure = msgspec.json.decode(body, type=ErrorReply)
+            if reply.status == 200:
+                return msgspec.json.decode(reply.body, type=response_type)
+            failure = msgspec.json.decode(reply.body, type=ErrorReply)
         except (msgspec.DecodeError, UnicodeError) as error:
-            raise ChanmeshError(f"unexpected HTTP {response.status} body from {self.url}: {error}") from None
+            raise ChanmeshError(f"unexpected HTTP {reply.status} body from {self.url}: {error}") from None
+        if failure.changes:
+            raise ConsentChangeError(failure.changes)
         raise _ERROR_CLASSES.get(failure.code, ChanmeshError)(failure.error)

@@ -61,7 +61,7 @@ class CommitGate:
 
 @run_async
 async def test_change_is_saved_without_a_coordinator_and_survives_a_restart(tmp_path, monkeypatch):
-    monkeypatch.setattr("chanmesh.agent.service.READ_TIMEOUT_S", 0.05)
+    monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.05)
     settings = provision_operators(tmp_path)
     async with Host(settings) as host:
         service = host.services["a"]

@@ -8,10 +8,12 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from chanmesh.agent.api import create_application
+from chanmesh.agent.consent import find_consent_changes
+from chanmesh.agent.what_if import answer_locally
 from chanmesh.errors import ConflictError, EpochUnavailableError, RevisionMismatchError
+from chanmesh.model.consent import ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
-from chanmesh.model.parsing import apply_patch
-from chanmesh.model.result import AgentStatus, Result
+from chanmesh.model.result import AgentStatus, InForce, Result
 
 DOCUMENT = {
     "operator": "alder",
@@ -36,6 +38,12 @@ class MemoryBackend:
         self.results = [Result(operator, 0, 0, "pending", saved_revision=0)]
         self.status_fields = {}
         self.explanation = None
+        self.in_force = 0, self.document
+        self.what_if = None
+        self.neighbour_constraints = []
+        self.consent_changes = []
+        self.retunings = []
+        self.disclosure = {}
         self.read_error = None
         self.write_error = None
         self.before_write = None
@@ -45,20 +53,51 @@ class MemoryBackend:
 
     def decide_epoch(self, assignment, unbound=()):
         status = "unsatisfiable" if assignment is None else "incomplete" if unbound else "solved"
+        in_force = self._get_in_force() if assignment is None else None
+        if assignment is not None:
+            self.in_force = self.revision, self.document
         self.results.append(
-            Result(self.operator, len(self.results), self.revision, status, assignment, unbound)
+            Result(
+                self.operator,
+                len(self.results),
+                self.revision,
+                status,
+                assignment,
+                unbound,
+                in_force=in_force,
+            )
         )
+
+    def _get_in_force(self):
+        channels = self.results[-1].channels
+        return None if channels is None else InForce(self.in_force[0], channels)
 
     async def get_document(self):
         return self.revision, self.document
 
-    async def replace_document(self, document, if_match, idempotency):
-        return self._save_document(lambda: document, if_match, idempotency)
+    async def get_document_in_force(self):
+        return self.in_force
 
-    async def patch_document(self, patch, if_match, idempotency):
-        return self._save_document(lambda: apply_patch(self.document, patch), if_match, idempotency)
+    async def run_what_if(self, edit, is_local, timeout_s):
+        document = edit.apply(self.document)
+        return self.what_if or answer_locally(document, {}, self.results[-1].channels or {}, 1, self.revision)
 
-    def _save_document(self, create_document, if_match, idempotency):
+    def get_band_plan(self):
+        return self.status_fields.get("band_plan")
+
+    def list_neighbour_constraints(self):
+        return self.neighbour_constraints or [
+            IncomingConstraint(item.operator, item.name, item.constraint, item.cell, "waiting", None)
+            for item in self.get_status().consent_requests
+        ]
+
+    def list_retunings(self):
+        return self.retunings
+
+    def get_disclosure(self):
+        return self.disclosure
+
+    async def edit_document(self, edit, if_match, idempotency):
         if self.before_write:
             self.before_write()
         if self.write_error:
@@ -70,7 +109,13 @@ class MemoryBackend:
             return revision
         if if_match not in (None, self.revision):
             raise RevisionMismatchError(f"the saved revision is {self.revision}")
-        self.document = create_document()
+        document = edit.apply(self.document)
+        changes = find_consent_changes(self.document, document, {}, (), edit.is_replacement)
+        if unconfirmed := [
+            item for item in (*changes, *self.consent_changes) if item.kind not in edit.confirmed
+        ]:
+            raise ConsentChangeError(unconfirmed)
+        self.document = document
         self.revision += 1
         if idempotency:
             self._idempotent_writes[idempotency[0]] = idempotency[1], self.revision
@@ -88,7 +133,7 @@ class MemoryBackend:
         self.poll_count += 1
         try:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(timeout_s):
+                async with asyncio.timeout(timeout_s or 30):
                     while (after is not None and self.results[-1].epoch <= after) or (
                         self.results[-1].revision < (revision or 0)
                     ):
@@ -98,7 +143,12 @@ class MemoryBackend:
         result = self.results[-1]
         if result.revision < self.revision:
             return Result(
-                self.operator, result.epoch, result.revision, "pending", saved_revision=self.revision
+                self.operator,
+                result.epoch,
+                result.revision,
+                "pending",
+                saved_revision=self.revision,
+                in_force=self._get_in_force(),
             )
         return result
 

@@ -4,6 +4,7 @@ import pytest
 
 from chanmesh.model.parsing import parse_document
 from tests.product.backend import DOCUMENT, MemoryBackend, serve_backends
+from tests.product.live import LiveCooperative
 
 
 @pytest.fixture(autouse=True)
@@ -25,3 +26,10 @@ def backend():
 def url(backend):
     with serve_backends({"alder": backend, "birch": MemoryBackend("birch")}) as url:
         yield url
+
+
+@pytest.fixture
+def live(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with LiveCooperative(tmp_path) as live:
+        yield live

@@ -25,8 +25,9 @@ from chanmesh.errors import (
     RevisionMismatchError,
     UndecidedError,
 )
+from chanmesh.model.consent import CellDisclosure
 from chanmesh.model.explanation import Explanation, NeighbourConstraint
-from chanmesh.model.result import ConsentRequest
+from chanmesh.model.result import ConsentRequest, Retuning
 from chanmesh.model.rules import Offset
 from tests.product.backend import DOCUMENT, serve_backends
 
@@ -96,7 +97,11 @@ def test_every_operation_succeeds_with_the_token_only(url, backend, method, temp
         "alder", 1, 1, True, document.cells, document.rules, document.constraints,
         (NeighbourConstraint("birch", "k9", constraint),), ("birch",),
     )  # fmt: skip
-    path, body = template.format(operator="alder"), None if method == "GET" else DOCUMENT
+    backend.retunings = [Retuning(1, 1.5, "north", 2, 1, ("birch/k9",))]
+    backend.disclosure = {"north": CellDisclosure(4, {"birch": 2})}
+    bodies = {"consent": {"decision": "accept", "constraints": []}, "what-if": {"document": DOCUMENT}}
+    path = template.format(operator="alder")
+    body = None if method == "GET" else bodies.get(path.rpartition("/")[2], DOCUMENT)
     foreign_tokens = ["token-of-birch"] if "{operator}" in template else []
     for token in (None, "wrong", "token-of-alde", "t\xf6ken", *foreign_tokens):
         assert send_request(url, method, path, body, token=token)[0] == (200 if path == "/healthz" else 401)

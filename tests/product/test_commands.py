@@ -18,7 +18,7 @@ from chanmesh.errors import UndecidedError
 from chanmesh.model.document import Cell
 from chanmesh.model.explanation import Explanation, NeighbourConstraint
 from chanmesh.model.parsing import apply_patch
-from chanmesh.model.result import ConsentRequest
+from chanmesh.model.result import ConsentRequest, Retuning
 from chanmesh.model.rules import Forbidden, MaxDistinct, Offset
 from chanmesh.net import pki
 from tests.product.backend import DOCUMENT
@@ -57,8 +57,8 @@ def test_add_and_remove_entries(run_command, backend):
         "add", "constraint", "k2", "south", "birch/east", "--type", "offset", "--distance", "0", "--replace"
     )
     assert backend.document.constraints["k2"] == Offset(("south", "birch/east"), 0)
-    run_command("add", "cell", "south", "--channels", "5", "--replace")
-    assert backend.document.cells["south"] == Cell((5,), ("birch",))
+    run_command("add", "cell", "south", "--channels", "3", "--replace")
+    assert backend.document.cells["south"] == Cell((3,), ("birch",))
 
     assert "rules.few names it" in run_command("remove", "cell", "south", exit_code=2)
     assert "Remove constraint: k2" in run_command("remove", "cell", "south", "--cascade")
@@ -110,13 +110,10 @@ def test_apply_merges_tables_and_replaces_documents(run_command, backend, tmp_pa
 def test_apply_of_an_older_document_withdraws_consent_only_on_request(run_command, backend):
     older = json.dumps(DOCUMENT)
     assert "Add to shared_with of core: birch" in run_command("share", "core", "birch")
-    assert "shares core with birch" in run_command("apply", "-", stdin=older, exit_code=2)
+    assert "removes birch from shared_with of 'core'" in run_command("apply", "-", stdin=older, exit_code=2)
     assert backend.document.cells["core"].shared_with == ("birch",)
     run_command("apply", "-", "--unshare", stdin=older)
     assert backend.document.cells["core"].shared_with == ()
-    # The document's own constraint keeps north shared with birch, so nothing is withdrawn.
-    run_command("patch", "-", stdin='{"cells": {"north": {"shared_with": ["cedar", "birch"]}}}')
-    run_command("apply", "-", stdin=older)
 
 
 def test_validate_needs_no_agent(tmp_path):
@@ -154,7 +151,7 @@ def test_exit_code_follows_the_result(run_command, backend, tmp_path, assignment
     assert output.encode().strip() == msgspec.json.encode(backend.results[2])
     run_command("get", exit_code=exit_code)
     run_command("export", "-o", "out.csv", exit_code=exit_code)
-    assert (tmp_path / "out.csv").exists() == (assignment is not None)
+    assert f'"north",1,2,"{backend.results[2].status}"' in (tmp_path / "out.csv").read_text()
 
 
 def test_timeout_names_whom_the_change_waits_for(run_command, backend):
@@ -167,7 +164,7 @@ def test_timeout_names_whom_the_change_waits_for(run_command, backend):
     assert "later epochs are unknown" in run_command("status")
 
 
-def test_accept_shares_only_the_requested_cells(run_command, backend):
+def test_accept_records_only_the_named_constraints(run_command, backend):
     requests = [("birch", "k8", "core"), ("birch", "k9", "nort"), ("elm", "k1\x1b[2J[red]", "core")]
     backend.status_fields = {
         "consent_requests": tuple(
@@ -178,17 +175,19 @@ def test_accept_shares_only_the_requested_cells(run_command, backend):
     assert r"k1\x1b[2J[red]" in run_command("status")
     assert "did you mean 'north'" in run_command("accept", "birch", exit_code=2)
     run_command("accept", "birch", "k8")
-    assert (backend.revision, backend.document.cells["core"].shared_with) == (2, ("birch",))
+    assert backend.document.accepted == {"birch/k8": Offset(("core", "birch/east"), 1)}
+    assert backend.document.cells["core"].shared_with == ()
 
 
 def test_diff_lists_retuned_added_and_removed_cells(run_command, backend):
     backend.decide_epoch({"north": 2, "south": 9})
     changes = json.loads(run_command("diff", "1", "--json"))["changes"]
     assert changes == {"north": [1, 2], "south": [None, 9], "core": [4, None]}
-    backend.status_fields = {"retuned": {"north": (1, 2)}, "retuned_epoch": 2}
+    backend.retunings = [Retuning(2, 0, "north", 1, 2, ("birch/k9",))]
+    assert "north moved because of birch/k9" in run_command("diff")
     assert ["north", "1", "2"] in split_rows(run_command("diff"))
     backend.decide_epoch(None)
-    run_command("diff", "1", "3", exit_code=3)
+    assert json.loads(run_command("diff", "1", "3", "--json"))["changes"] == changes
 
 
 def test_watch_skips_epochs_that_change_nothing(run_command, backend):

@@ -196,7 +196,7 @@ class Host:
             if not isinstance(result, BaseException):
                 store, token = result
                 runner = self.runners[entry.operator] = AgentRunner(entry.operator, store, self._runtime)
-                self.services[entry.operator] = AgentService(runner, token)
+                self.services[entry.operator] = AgentService(runner, token, entry.directory)
         if errors:
             raise errors[0]
 

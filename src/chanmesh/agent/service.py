@@ -1,27 +1,50 @@
 """What an operator can ask of its own agent. The HTTP API is a thin layer over `AgentService`."""
 
 import asyncio
-import contextlib
-from collections.abc import Callable
+from collections import Counter
+from itertools import islice
+from pathlib import Path
 
-from chanmesh.agent.api.backend import Idempotency
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from chanmesh.agent import consent
+from chanmesh.agent.api.backend import Edit, Idempotency
+from chanmesh.agent.reads import establish_read, read_result
 from chanmesh.agent.runner import AgentRunner
+from chanmesh.agent.what_if import add_retunings, answer_locally
+from chanmesh.coordinator.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
-from chanmesh.errors import EpochUnavailableError, InputError, RevisionMismatchError, UndecidedError
+from chanmesh.errors import ConflictError, InputError, RevisionMismatchError
+from chanmesh.model.band_plan import BandPlan, check_document, find_violations
+from chanmesh.model.consent import CellDisclosure, ConsentChange, ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.parsing import apply_patch
-from chanmesh.model.result import AgentStatus, Result
+from chanmesh.model.result import AgentStatus, Result, Retuning
+from chanmesh.model.what_if import WhatIfResult
 
-READ_TIMEOUT_S = 10.0
-"""How long a read that is no long poll waits for the registry. It covers a change of leader."""
+MAX_LISTED_VIOLATION_COUNT = 20
+
+_WITHDRAWALS_KEY = "withdrawals"
+
+
+def _load_withdrawals(core: Agent) -> set[consent.Grant]:
+    data = core.metadata.get(_WITHDRAWALS_KEY)
+    return set() if data is None else msgpack.decode(data, type=set[consent.Grant])
+
+
+def _get_committed_values(core: Agent) -> dict[str, int]:
+    return {} if core.in_force is None else core.in_force.assignment
 
 
 class AgentService:
-    def __init__(self, runner: AgentRunner, token: str) -> None:
+    def __init__(self, runner: AgentRunner, token: str, directory: Path) -> None:
         self.operator = runner.operator
         self.token = token
         self._runner = runner
+        self._directory = directory
+        self._local_what_if_lock = asyncio.Lock()
 
     @property
     def is_ready(self) -> bool:
@@ -31,8 +54,38 @@ class AgentService:
     def counters(self) -> dict[str, int]:
         return self._runner.counters
 
+    def get_band_plan(self) -> BandPlan | None:
+        return read_band_plan(self._directory)
+
+    # Reads
+
     def get_status(self) -> AgentStatus:
-        return self._runner.get_core().get_status()
+        core, plan = self._runner.get_core(), self.get_band_plan()
+        status = core.get_status()
+        violations = () if plan is None else find_violations(plan, core.document)
+        return replace(
+            status,
+            consent_requests=consent.remove_answered_requests(core.document, status.consent_requests),
+            declined=tuple(consent.find_declined(core.document, core.links, status.unbound)),
+            band_plan=plan,
+            band_plan_violations=tuple(islice(violations, MAX_LISTED_VIOLATION_COUNT)),
+        )
+
+    def list_neighbour_constraints(self) -> list[IncomingConstraint]:
+        core = self._runner.get_core()
+        counts = Counter(cause for retuning in core.list_retunings() for cause in retuning.causes)
+        return consent.list_incoming_constraints(core.document, core.links, counts)
+
+    def list_retunings(self) -> list[Retuning]:
+        return list(self._runner.get_core().list_retunings())
+
+    def get_disclosure(self) -> dict[str, CellDisclosure]:
+        core = self._runner.get_core()
+        shown = core.get_disclosure()
+        return {
+            name: CellDisclosure(len(cell.channels), dict(sorted(shown.get(name, {}).items())))
+            for name, cell in core.document.cells.items()
+        }
 
     async def get_document(self) -> tuple[int, Document]:
         """Return the latest revision and its document, once that revision is durable."""
@@ -42,115 +95,103 @@ class AgentService:
             await self._runner.wait_until_durable()
         return revision, document
 
-    async def replace_document(
-        self, document: Document, if_match: int | None = None, idempotency: Idempotency | None = None
-    ) -> int:
-        """Return the new revision, once it is durable."""
-        return await self._save_document(lambda _: document, if_match, idempotency, is_replacement=True)
-
-    async def patch_document(
-        self, patch: object, if_match: int | None = None, idempotency: Idempotency | None = None
-    ) -> int:
-        """Apply a JSON merge patch and return the new revision, once it is durable."""
-        return await self._save_document(
-            lambda document: apply_patch(document, patch), if_match, idempotency, is_replacement=False
-        )
+    async def get_document_in_force(self) -> tuple[int, Document]:
+        """Return the revision that the latest epoch puts in force, and its document. Revision 0 is empty."""
+        core = await establish_read(self._runner)
+        return (0 if core.in_force is None else core.in_force.revision), core.document_in_force
 
     async def read_assignment(
         self,
         epoch: int | None = None,
         after: int | None = None,
         revision: int | None = None,
-        timeout_s: float = 30.0,
+        timeout_s: float | None = None,
     ) -> Result:
-        """Return the result of `epoch`, or of the latest epoch.
-
-        With `after` or `revision`, wait for an epoch above `after` that covers `revision` and all that was
-        saved before this call. After `timeout_s`, return the latest result whatever it is.
-        """
-        if epoch is not None:
-            core = self._runner.get_core()
-            if epoch > core.applied_epoch:
-                core = await self._establish_read(READ_TIMEOUT_S)
-            return core.get_result(epoch)
-        if after is None and revision is None:
-            return (await self._establish_read(READ_TIMEOUT_S)).get_result()
-        if after is None:
-            return await self._poll_result(-1, revision or 0, timeout_s)
-        self._runner.change_follower_count(1)
-        try:
-            return await self._poll_result(after, revision or 0, timeout_s)
-        finally:
-            self._runner.change_follower_count(-1)
+        return await read_result(self._runner, epoch, after, revision, timeout_s)
 
     async def get_explanation(self) -> Explanation:
-        return (await self._establish_read(READ_TIMEOUT_S)).get_explanation()
+        return (await establish_read(self._runner)).get_explanation()
 
-    async def _save_document(
-        self,
-        create_document: Callable[[Document], Document],
-        if_match: int | None,
-        idempotency: Idempotency | None,
-        is_replacement: bool,
+    # Writes
+
+    async def replace_document(
+        self, document: Document, if_match: int | None = None, idempotency: Idempotency | None = None
     ) -> int:
+        return await self.edit_document(Edit(lambda _: document, is_replacement=True), if_match, idempotency)
+
+    async def patch_document(
+        self, patch: object, if_match: int | None = None, idempotency: Idempotency | None = None
+    ) -> int:
+        return await self.edit_document(Edit(lambda saved: apply_patch(saved, patch)), if_match, idempotency)
+
+    async def edit_document(
+        self, edit: Edit, if_match: int | None = None, idempotency: Idempotency | None = None
+    ) -> int:
+        """Return the new revision, once it is durable."""
         core = self._runner.get_core()
         revision = None if idempotency is None else core.find_idempotent_revision(*idempotency)
         if revision is None:
             if if_match is not None and if_match != core.saved_revision:
                 raise RevisionMismatchError(f"the saved revision is {core.saved_revision}, not {if_match}")
-            document = create_document(core.document)
-            if document.operator != self.operator:
-                raise InputError(f"operator: {document.operator!r} is not this agent's {self.operator!r}")
-            revision = core.save_document(document, idempotency, is_replacement)
+            document, changes = self._check_edit(core, edit)
+            if unconfirmed := [change for change in changes if change.kind not in edit.confirmed]:
+                raise ConsentChangeError(unconfirmed)
+            withdrawals = _load_withdrawals(core)
+            updated = consent.update_withdrawals(withdrawals, core.document, document)
+            revision = core.save_document(document, idempotency, edit.is_replacement)
+            if updated != withdrawals:
+                core.set_metadata(_WITHDRAWALS_KEY, msgpack.encode(sorted(updated)))
         await self._runner.wait_until_durable()
         return revision
 
-    async def _establish_read(self, timeout_s: float) -> Agent:
-        """Return the core once it has applied every epoch that was decided before this call."""
+    def _check_edit(self, core: Agent, edit: Edit) -> tuple[Document, list[ConsentChange]]:
+        """Return the valid document that `edit` makes, and its effects on consent."""
+        saved = core.document
+        document = edit.apply(saved)
+        if document.operator != self.operator:
+            raise InputError(f"operator is {document.operator!r}; expected {self.operator!r}")
+        check_document(self.get_band_plan(), document, saved)
+        # A replacement can withdraw by omission, and an agent without a session may lack the newest links.
+        is_strict = edit.is_replacement or not core.is_ready
+        changes = consent.find_consent_changes(
+            saved, document, core.links, _load_withdrawals(core), is_strict
+        )
+        return document, changes
+
+    # What-ifs
+
+    async def run_what_if(self, edit: Edit, is_local: bool, timeout_s: float) -> WhatIfResult:
+        """Return what saving `edit` would do. Without `is_local`, it may ask the neighbours."""
+        deadline = asyncio.get_running_loop().time() + timeout_s
+        async with self._local_what_if_lock:
+            core = self._runner.get_core()
+            document, changes = self._check_edit(core, edit)
+            state = dict(core.links), _get_committed_values(core), core.applied_epoch, core.saved_revision
+            doubt = "" if core.is_ready else "the agent is not up to date with the coordinator"
+            if core.in_force is None and not doubt:
+                doubt = "no revision is in force, so the neighbours' channels are not known"
+            result = await asyncio.to_thread(answer_locally, document, *state, doubt)
+        if result.status == "undecided" and not is_local:
+            result = replace(await self._ask_neighbours(document, deadline), unbound=result.unbound)
+        return replace(result, consent_changes=tuple(changes))
+
+    async def _ask_neighbours(self, document: Document, deadline: float) -> WhatIfResult:
         runner = self._runner
-        core, ticket = None, 0
+        core = runner.get_core()
         try:
-            async with asyncio.timeout(timeout_s):
-                while True:
-                    if runner.core is None or runner.core is not core:
-                        core = await runner.wait_for_core()
-                        ticket = core.request_read()
-                        runner.request_step()
-                    if core.completed_read >= ticket:
-                        return core
-                    await runner.wait_for_progress()
-        except TimeoutError:
-            runner.get_core()  # Raises the failure that keeps the agent down, if there is one.
-            raise UndecidedError(
-                f"the registry did not answer within {timeout_s:g} s, so the latest epoch is unknown; "
-                "earlier epochs are readable by number"
-            ) from None
-
-    async def _poll_result(self, after: int, revision: int, timeout_s: float) -> Result:
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + timeout_s
-        revision = max(revision, self._runner.get_core().saved_revision)
-        core = await self._establish_read(max(timeout_s, READ_TIMEOUT_S))
-        with contextlib.suppress(TimeoutError):
+            ticket = core.start_what_if(document)
+        except ConflictError as error:
+            return WhatIfResult("undecided", reason=str(error))
+        try:
+            runner.request_step()
             async with asyncio.timeout_at(deadline):
-                while (result := _find_result(core, after, revision)) is None:
-                    await self._runner.wait_for_progress()
-                    if self._runner.core is not core:
-                        core = await self._establish_read(timeout_s)
-                return result
-        if self._runner.core is not core or not core.is_ready:
-            raise UndecidedError("the agent lost its session to the registry, so the latest epoch is unknown")
-        return core.get_result()
-
-
-def _find_result(core: Agent, after: int, revision: int) -> Result | None:
-    """Changes that were saved after the poll began do not prolong it, or a stream of them would starve it."""
-    if core.applied_epoch <= after:
-        return None
-    try:
-        result = core.get_result()
-        if result.status == "pending" and 0 < revision <= result.revision:
-            result = core.get_result(result.epoch)
-    except (UndecidedError, EpochUnavailableError):
-        return None
-    return result if result.status != "pending" and result.revision >= revision else None
+                while runner.core is core:
+                    if (result := core.get_what_if(ticket)) is not None:
+                        return add_retunings(result, document, _get_committed_values(core))
+                    await runner.wait_for_progress()
+            return WhatIfResult("undecided", reason="the agent restarted during the search")
+        except TimeoutError:
+            return WhatIfResult("undecided", reason="the search did not end within the timeout")
+        finally:
+            core.cancel_what_if(ticket)
+            runner.request_step()

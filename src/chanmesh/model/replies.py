@@ -2,12 +2,16 @@
 
 from msgspec import Struct
 
+from chanmesh.model.consent import ConsentChange
+
 
 class WriteReply(Struct, frozen=True):
     operator: str
     revision: int
 
 
-class ErrorReply(Struct, frozen=True):
+class ErrorReply(Struct, frozen=True, omit_defaults=True):
     error: str
     code: str
+    changes: tuple[ConsentChange, ...] = ()
+    """With code `consent_change`: the effects that need confirmation."""

@@ -1,5 +1,6 @@
 """What an agent tells its own operator."""
 
+from collections.abc import Mapping
 from typing import Literal
 
 from msgspec import Struct
@@ -12,6 +13,15 @@ ResultStatus = Literal["solved", "unsatisfiable", "incomplete", "pending"]
 AgentState = Literal[
     "connecting", "idle", "queued", "searching", "blocked", "refuted", "recovering", "unavailable"
 ]
+
+
+ChannelChanges = Mapping[str, tuple[int | None, int | None]]
+"""Cell to (old channel, new channel). None means that the cell is absent."""
+
+
+def compare_assignments(old: Mapping[str, int], new: Mapping[str, int]) -> ChannelChanges:
+    pairs = ((cell, (old.get(cell), new.get(cell))) for cell in sorted({*old, *new}))
+    return {cell: pair for cell, pair in pairs if pair[0] != pair[1]}
 
 
 class InForce(Struct, frozen=True):

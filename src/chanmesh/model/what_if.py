@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from chanmesh.model.consent import ConsentChange
 from chanmesh.model.explanation import Explanation
 
 WhatIfStatus = Literal["fits", "retunes_neighbours", "unsatisfiable", "undecided"]
@@ -25,6 +26,8 @@ class WhatIfResult(Struct, frozen=True, omit_defaults=True):
     """With `undecided`: the cause, as a sentence without a full stop."""
     is_local: bool = False
     """The agent answered alone and sent nothing."""
+    consent_changes: tuple[ConsentChange, ...] = ()
+    """The effects on consent that a save would have to confirm."""
 
 
 class NeighbourWhatIf(Struct, frozen=True):

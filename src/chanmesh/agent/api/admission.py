@@ -1,6 +1,5 @@
 """Authentication and request limits. Limits are per operator, so co-hosted agents are isolated."""
 
-import hmac
 import time
 from collections.abc import Awaitable, Callable, Mapping
 
@@ -9,6 +8,7 @@ from aiohttp.typedefs import Handler
 
 from chanmesh import limits
 from chanmesh.agent.api.backend import Backend
+from chanmesh.net.http_tokens import is_authorized
 from chanmesh.net.rate_limit import RateLimit
 
 OperatorHandler = Callable[[web.Request, str, Backend], Awaitable[web.Response]]
@@ -48,14 +48,11 @@ class Admission:
 
         An unknown operator and a wrong token get the same response.
         """
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        token = token.strip()
-        if scheme.lower() == "bearer" and token and token.isascii():
-            operator = request.match_info.get("operator")
-            for name in self._services if operator is None else (operator,):
-                service = self._services.get(name)
-                if service is not None and hmac.compare_digest(token, service.token):
-                    return name, service
+        operator = request.match_info.get("operator")
+        for name in self._services if operator is None else (operator,):
+            service = self._services.get(name)
+            if service is not None and is_authorized(request, service.token):
+                return name, service
         raise web.HTTPUnauthorized(text="expected 'Authorization: Bearer TOKEN' with this operator's token")
 
     def protect(self, handler: OperatorHandler) -> Handler:

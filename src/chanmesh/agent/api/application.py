@@ -8,18 +8,27 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from chanmesh import limits
+from chanmesh.agent.api import documents
 from chanmesh.agent.api.admission import Admission
 from chanmesh.agent.api.backend import Backend
 from chanmesh.agent.api.openapi import build_description
-from chanmesh.agent.api.requests import check_query, parse_assignment_query, read_write_request
-from chanmesh.errors import InputError, UndecidedError
-from chanmesh.model.parsing import parse_document
-from chanmesh.model.replies import WriteReply
+from chanmesh.agent.api.requests import check_query, parse_assignment_query
+from chanmesh.errors import UndecidedError
+from chanmesh.net.http_tokens import enable_signed_requests
 from chanmesh.net.responses import create_json_response, translate_errors
 
 HostMetrics = Callable[[], Mapping[str, float]]
 
 OPERATOR_PATH = "/v1/operators/{operator}"
+
+LOCAL_READS: dict[str, Callable[[Backend], object]] = {
+    "status": lambda service: service.get_status(),
+    "band-plan": lambda service: service.get_band_plan(),
+    "neighbour-constraints": lambda service: service.list_neighbour_constraints(),
+    "retunings": lambda service: service.list_retunings(),
+    "disclosure": lambda service: service.get_disclosure(),
+}
+"""The resources that need no registry."""
 
 # These files are the same for every operator and hold no data. The page's script sends the token.
 STATIC_FILES = {
@@ -37,28 +46,6 @@ STATIC_HEADERS = {
 }
 
 
-async def get_document(request: web.Request, operator: str, service: Backend) -> web.Response:
-    check_query(request)
-    revision, document = await service.get_document()
-    return create_json_response(document, revision=revision)
-
-
-async def replace_document(request: web.Request, operator: str, service: Backend) -> web.Response:
-    write = await read_write_request(request)
-    document = await write.parse_body(parse_document)
-    if document.operator != operator:
-        raise InputError(f"operator is {document.operator!r}; expected {operator!r}, as in the URL")
-    revision = await service.replace_document(document, write.if_match, write.idempotency)
-    return create_json_response(WriteReply(operator, revision), revision=revision)
-
-
-async def patch_document(request: web.Request, operator: str, service: Backend) -> web.Response:
-    write = await read_write_request(request)
-    patch = await write.parse_body(lambda data: data)
-    revision = await service.patch_document(patch, write.if_match, write.idempotency)
-    return create_json_response(WriteReply(operator, revision), revision=revision)
-
-
 async def get_assignment(request: web.Request, operator: str, service: Backend) -> web.Response:
     query = parse_assignment_query(request)
     result = await service.read_assignment(
@@ -72,9 +59,11 @@ async def get_explanation(request: web.Request, operator: str, service: Backend)
     return create_json_response(await service.get_explanation())
 
 
-async def get_status(request: web.Request, operator: str, service: Backend) -> web.Response:
+async def get_local_state(
+    read: Callable[[Backend], object], request: web.Request, operator: str, service: Backend
+) -> web.Response:
     check_query(request)
-    return create_json_response(service.get_status())
+    return create_json_response(read(service))
 
 
 async def get_metrics(
@@ -122,14 +111,21 @@ def create_application(
     protect = Admission(services).protect
     serve_metrics = protect(partial(get_metrics, get_host_metrics))
     application = web.Application(middlewares=[translate_errors], client_max_size=limits.MAX_DOCUMENT_BYTES)
+    enable_signed_requests(application)
     application.add_routes(
         [
             web.get(f"{OPERATOR_PATH}/assignment", protect(get_assignment)),
-            web.get(f"{OPERATOR_PATH}/document", protect(get_document)),
-            web.put(f"{OPERATOR_PATH}/document", protect(replace_document)),
-            web.patch(f"{OPERATOR_PATH}/document", protect(patch_document)),
+            web.get(f"{OPERATOR_PATH}/document", protect(documents.get_document)),
+            web.put(f"{OPERATOR_PATH}/document", protect(documents.replace_document)),
+            web.patch(f"{OPERATOR_PATH}/document", protect(documents.patch_document)),
+            web.post(f"{OPERATOR_PATH}/consent", protect(documents.decide_consent)),
+            web.post(f"{OPERATOR_PATH}/revert", protect(documents.revert_document)),
+            web.post(f"{OPERATOR_PATH}/what-if", protect(documents.run_what_if)),
             web.get(f"{OPERATOR_PATH}/explanation", protect(get_explanation)),
-            web.get(f"{OPERATOR_PATH}/status", protect(get_status)),
+            *(
+                web.get(f"{OPERATOR_PATH}/{name}", protect(partial(get_local_state, read)))
+                for name, read in LOCAL_READS.items()
+            ),
             web.get(f"{OPERATOR_PATH}/metrics", serve_metrics),
             web.get(f"{OPERATOR_PATH}/healthz", protect(get_readiness)),
             web.get("/metrics", serve_metrics),

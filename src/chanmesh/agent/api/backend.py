@@ -1,13 +1,26 @@
 """What the HTTP API needs from one operator's agent."""
 
-from typing import Protocol
+from collections.abc import Callable
+from typing import NamedTuple, Protocol
 
+from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.consent import CellDisclosure, ChangeKind, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
-from chanmesh.model.result import AgentStatus, Result
+from chanmesh.model.result import AgentStatus, Result, Retuning
+from chanmesh.model.what_if import WhatIfResult
 
 Idempotency = tuple[str, bytes]
 """(Idempotency-Key, fingerprint of the request)."""
+
+
+class Edit(NamedTuple):
+    apply: Callable[[Document], Document]
+    """Returns the new document, given the saved one."""
+    is_replacement: bool = False
+    """The new document is whole, so an agent that lost revisions can take it."""
+    confirmed: tuple[ChangeKind, ...] = ()
+    """The kinds of consent change that the operator has confirmed."""
 
 
 class Backend(Protocol):
@@ -19,20 +32,26 @@ class Backend(Protocol):
 
     async def get_document(self) -> tuple[int, Document]: ...
 
-    async def replace_document(
-        self, document: Document, if_match: int | None, idempotency: Idempotency | None
-    ) -> int:
+    async def get_document_in_force(self) -> tuple[int, Document]: ...
+
+    async def edit_document(self, edit: Edit, if_match: int | None, idempotency: Idempotency | None) -> int:
         """Return the new revision once it is durable."""
 
-    async def patch_document(
-        self, patch: object, if_match: int | None, idempotency: Idempotency | None
-    ) -> int: ...
+    async def run_what_if(self, edit: Edit, is_local: bool, timeout_s: float) -> WhatIfResult: ...
 
     async def read_assignment(
-        self, *, epoch: int | None, after: int | None, revision: int | None, timeout_s: float
+        self, *, epoch: int | None, after: int | None, revision: int | None, timeout_s: float | None
     ) -> Result:
         """A long poll that times out returns the current result."""
 
     async def get_explanation(self) -> Explanation: ...
 
     def get_status(self) -> AgentStatus: ...
+
+    def get_band_plan(self) -> BandPlan | None: ...
+
+    def list_neighbour_constraints(self) -> list[IncomingConstraint]: ...
+
+    def list_retunings(self) -> list[Retuning]: ...
+
+    def get_disclosure(self) -> dict[str, CellDisclosure]: ...

@@ -6,22 +6,25 @@ from functools import cache
 import msgspec
 
 from chanmesh import limits
-from chanmesh.agent.api.requests import DEFAULT_POLL_TIMEOUT_S
+from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.consent import CellDisclosure, ConsentDecision, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.replies import ErrorReply, WriteReply
-from chanmesh.model.result import AgentStatus, Result
+from chanmesh.model.result import AgentStatus, Result, Retuning
+from chanmesh.model.what_if import WhatIfResult
 
 Json = dict[str, object]
 
 _REFERENCE = "#/components/schemas/{name}"
 _COUNTER: Json = {"type": "integer", "minimum": 0}
+_FLAG: Json = {"type": "boolean"}
 _ERROR_DESCRIPTIONS = {
     400: "The request is invalid. Nothing was changed.",
     401: "The token is missing or is not this operator's.",
     404: "The epoch is not in this agent's history, or has no explanation.",
     408: "The body arrived too slowly.",
-    409: "The Idempotency-Key was used for another request, or the agent needs a whole document.",
+    409: "The request conflicts with the saved state, or changes consent without force=true.",
     412: "If-Match does not name the saved revision.",
     413: f"The body exceeds {limits.MAX_DOCUMENT_BYTES} bytes.",
     429: "A limit on the request rate or on concurrent requests was reached.",
@@ -32,6 +35,30 @@ _WRITE_ERRORS = (400, 408, 409, 412, 413)
 
 def _refer_to(cls: type) -> Json:
     return {"$ref": _REFERENCE.format(name=cls.__name__)}
+
+
+_LOCAL_READS: dict[str, tuple[str, str, Json]] = {
+    "band-plan": (
+        "getBandPlan",
+        "The cooperative's band plan",
+        {"anyOf": [_refer_to(BandPlan), {"type": "null"}]},
+    ),
+    "neighbour-constraints": (
+        "listNeighbourConstraints",
+        "The neighbours' constraints on own cells",
+        {"type": "array", "items": _refer_to(IncomingConstraint)},
+    ),
+    "retunings": (
+        "listRetunings",
+        "The retunings in the history",
+        {"type": "array", "items": _refer_to(Retuning)},
+    ),
+    "disclosure": (
+        "getDisclosure",
+        "How many of each cell's channels each neighbour was shown",
+        {"type": "object", "additionalProperties": _refer_to(CellDisclosure)},
+    ),
+}
 
 
 def _describe_parameter(location: str, name: str, schema: Json, description: str) -> Json:
@@ -65,45 +92,73 @@ def _describe_operation(
     }
 
 
-def _describe_document_path() -> Json:
+def _describe_body(schema: Json, media_type: str = "application/json") -> Json:
+    return {
+        "required": True,
+        "content": {name: {"schema": schema} for name in (media_type, "application/toml")},
+    }
+
+
+def _describe_writes() -> dict[str, Json]:
     headers = {"ETag": {"description": 'The revision, such as "3".', "schema": {"type": "string"}}}
     key_schema: Json = {"type": "string", "minLength": 1, "maxLength": limits.MAX_IDEMPOTENCY_KEY_LENGTH}
     parameters = [
         _describe_parameter("header", "If-Match", {"type": "string"}, "Save only over this revision."),
         _describe_parameter("header", "Idempotency-Key", key_schema, "A repeat returns the first revision."),
+        _describe_parameter("query", "force", _FLAG, "Confirm the changes of consent."),
     ]
+    reply = {**_describe_response("The revision is durable.", _refer_to(WriteReply)), "headers": headers}
 
-    def describe_write(identifier: str, summary: str, media_type: str, schema: Json) -> Json:
-        response = {
-            **_describe_response("The revision is durable.", _refer_to(WriteReply)),
-            "headers": headers,
-        }
-        content = {name: {"schema": schema} for name in (media_type, "application/toml")}
-        body = {"required": True, "content": content}
-        return _describe_operation(
-            identifier, summary, response, _WRITE_ERRORS, parameters=parameters, requestBody=body
-        )
+    def describe_write(identifier: str, summary: str, body: Json | None = None) -> Json:
+        operation = _describe_operation(identifier, summary, reply, _WRITE_ERRORS, parameters=parameters)
+        return operation if body is None else {**operation, "requestBody": body}
 
-    document = {**_describe_response("The saved document.", _refer_to(Document)), "headers": headers}
+    document = {**_describe_response("The document.", _refer_to(Document)), "headers": headers}
+    query = [
+        _describe_parameter("query", "in_force", _FLAG, "Read the revision in force, not the saved one.")
+    ]
+    patch_body = _describe_body({"type": "object"}, "application/merge-patch+json")
+    decision_body = _describe_body(_refer_to(ConsentDecision))
     return {
-        "get": _describe_operation("getDocument", "Read the saved document", document, (400,)),
-        "put": describe_write(
-            "replaceDocument", "Replace the document", "application/json", _refer_to(Document)
-        ),
-        "patch": describe_write(
-            "patchDocument", "Apply a JSON Merge Patch", "application/merge-patch+json", {"type": "object"}
-        ),
+        "document": {
+            "get": _describe_operation(
+                "getDocument", "Read the document", document, (400,), parameters=query
+            ),
+            "put": describe_write(
+                "replaceDocument", "Replace the document", _describe_body(_refer_to(Document))
+            ),
+            "patch": describe_write("patchDocument", "Apply a JSON Merge Patch", patch_body),
+        },
+        "consent": {"post": describe_write("decideConsent", "Accept or decline constraints", decision_body)},
+        "revert": {"post": describe_write("revertDocument", "Save the document in force again")},
     }
+
+
+def _describe_what_if(timeout: Json) -> Json:
+    query = [
+        _describe_parameter("query", "local", _FLAG, "Ask no neighbour."),
+        _describe_parameter("query", "timeout", timeout, "Seconds to search; default 30."),
+    ]
+    properties = {"document": _refer_to(Document), "patch": {"type": "object"}}
+    body = _describe_body(
+        {"type": "object", "properties": properties, "minProperties": 1, "maxProperties": 1}
+    )
+    answer = _describe_response("What a save would do. Nothing was saved.", _refer_to(WhatIfResult))
+    return _describe_operation(
+        "runWhatIf", "Try a change", answer, (400, 408, 413), parameters=query, requestBody=body
+    )
 
 
 def _describe_paths() -> Mapping[str, Json]:
     timeout: Json = {"type": "number", "exclusiveMinimum": 0, "maximum": limits.MAX_POLL_TIMEOUT_S}
     query = [
         _describe_parameter("query", "epoch", _COUNTER, "Read this epoch instead of the latest."),
-        _describe_parameter("query", "after", _COUNTER, "Wait for an epoch above this one."),
+        _describe_parameter(
+            "query", "after", _COUNTER, "Wait for an epoch above this one, skipping no change."
+        ),
         _describe_parameter("query", "revision", _COUNTER, "Wait for an epoch that covers this revision."),
         _describe_parameter(
-            "query", "timeout", timeout, f"Seconds to wait; default {DEFAULT_POLL_TIMEOUT_S:g}."
+            "query", "timeout", timeout, "Seconds to wait; default 30 for a long poll, otherwise 10."
         ),
     ]
     result = _describe_response(
@@ -122,8 +177,11 @@ def _describe_paths() -> Mapping[str, Json]:
         "metrics": _describe_operation("getOperatorMetrics", "Read the agent's metrics", metrics),
         "healthz": _describe_operation("getOperatorHealth", "Check that the agent is ready", health),
     }
+    for name, (identifier, summary, schema) in _LOCAL_READS.items():
+        reads[name] = _describe_operation(identifier, summary, _describe_response(summary, schema), (400,))
     resources: dict[str, Json] = {
-        "document": _describe_document_path(),
+        **_describe_writes(),
+        "what-if": {"post": _describe_what_if(timeout)},
         **{name: {"get": read} for name, read in reads.items()},
     }
     operator = [_describe_parameter("path", "operator", {"type": "string"}, "The operator's name.")]
@@ -141,7 +199,20 @@ def _describe_paths() -> Mapping[str, Json]:
 
 @cache
 def build_description() -> Json:
-    structs = (Document, Result, AgentStatus, Explanation, WriteReply, ErrorReply)
+    structs = (
+        Document,
+        Result,
+        AgentStatus,
+        Explanation,
+        WriteReply,
+        ErrorReply,
+        BandPlan,
+        CellDisclosure,
+        ConsentDecision,
+        IncomingConstraint,
+        Retuning,
+        WhatIfResult,
+    )
     _, schemas = msgspec.json.schema_components(structs, ref_template=_REFERENCE)
     return {
         "openapi": "3.1.0",

@@ -17,8 +17,6 @@ from chanmesh.model.parsing import decode_json, decode_toml
 
 T = TypeVar("T")
 
-DEFAULT_READ_TIMEOUT_S = 10.0
-DEFAULT_POLL_TIMEOUT_S = 30.0
 THREADED_PARSE_BYTES = 128 * 1024
 """Larger bodies are parsed in a thread, so that the event loop keeps serving peers."""
 
@@ -32,7 +30,7 @@ class AssignmentQuery:
     epoch: int | None
     after: int | None
     revision: int | None
-    timeout_s: float
+    timeout_s: float | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,6 +62,22 @@ def check_query(request: web.Request, parameters: tuple[str, ...] = ()) -> None:
             raise InputError(f"query parameter {name!r} is given more than once")
 
 
+def parse_flag(request: web.Request, name: str) -> bool:
+    text = request.query.get(name, "false")
+    if text not in ("true", "false"):
+        raise InputError(f"{name} is {format_value(text)}; expected true or false")
+    return text == "true"
+
+
+def parse_timeout(request: web.Request) -> float | None:
+    text = request.query.get("timeout")
+    if text is not None and not (_SECONDS.fullmatch(text) and 0 < float(text) <= limits.MAX_POLL_TIMEOUT_S):
+        raise InputError(
+            f"timeout is {format_value(text)}; expected seconds above 0, up to {limits.MAX_POLL_TIMEOUT_S}"
+        )
+    return None if text is None else float(text)
+
+
 def parse_assignment_query(request: web.Request) -> AssignmentQuery:
     check_query(request, _ASSIGNMENT_PARAMETERS)
     query = request.query
@@ -71,14 +85,7 @@ def parse_assignment_query(request: web.Request) -> AssignmentQuery:
     is_poll = after is not None or revision is not None
     if is_poll and epoch is not None:
         raise InputError("epoch cannot be combined with after or revision")
-    text = query.get("timeout")
-    if text is None:
-        timeout_s = DEFAULT_POLL_TIMEOUT_S if is_poll else DEFAULT_READ_TIMEOUT_S
-    elif not _SECONDS.fullmatch(text) or not 0 < (timeout_s := float(text)) <= limits.MAX_POLL_TIMEOUT_S:
-        raise InputError(
-            f"timeout is {format_value(text)}; expected seconds above 0, up to {limits.MAX_POLL_TIMEOUT_S}"
-        )
-    return AssignmentQuery(epoch, after, revision, timeout_s)
+    return AssignmentQuery(epoch, after, revision, parse_timeout(request))
 
 
 async def _read_body(request: web.Request) -> bytes:
@@ -97,7 +104,6 @@ async def _read_body(request: web.Request) -> bytes:
 
 
 async def read_write_request(request: web.Request) -> WriteRequest:
-    check_query(request)
     entity_tag = request.headers.get("If-Match", "*")
     if_match = None if entity_tag == "*" else _parse_counter("If-Match", entity_tag.strip('"'))
     key = request.headers.get("Idempotency-Key")

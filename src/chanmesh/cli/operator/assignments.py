@@ -1,8 +1,9 @@
-"""`get`, `watch`, `diff` and `export`: what is saved and what was decided."""
+"""`get`, `diff` and `export`: what is saved and what was decided."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import Any
 
 import click
 import msgspec
@@ -14,16 +15,15 @@ from chanmesh.cli.operator.connection import (
     add_timeout_option,
     add_wait_option,
     pass_client,
+    refresh_local_state,
     wait_for_revision,
 )
 from chanmesh.cli.parameters import FILE, add_json_option
 from chanmesh.client import AgentClient
 from chanmesh.errors import ChanmeshError, ExitCode
-from chanmesh.model.editing import SECTIONS, get_section
-from chanmesh.model.result import Result
+from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
+from chanmesh.model.result import ConsentRequest, Result, compare_assignments
 from chanmesh.model.tables import format_csv
-
-ChannelChanges = Mapping[str, tuple[int | None, int | None]]
 
 
 async def _read_result(client: AgentClient, epoch: int | None, is_waiting: bool, timeout_s: float) -> Result:
@@ -34,19 +34,24 @@ async def _read_result(client: AgentClient, epoch: int | None, is_waiting: bool,
     return await wait_for_revision(client, (await client.get_status()).saved_revision, timeout_s)
 
 
-def compare_assignments(old: Mapping[str, int], new: Mapping[str, int]) -> ChannelChanges:
-    pairs = ((cell, (old.get(cell), new.get(cell))) for cell in sorted({*old, *new}))
-    return {cell: pair for cell, pair in pairs if pair[0] != pair[1]}
+async def _list_requests(client: AgentClient) -> tuple[ConsentRequest, ...]:
+    return (await client.get_status()).consent_requests
 
 
-def _print_changes(changes: ChannelChanges) -> None:
-    output.print_table(("cell", "from", "to"), ((cell, *pair) for cell, pair in changes.items()))
+_LISTINGS: dict[str, tuple[Callable[[AgentClient], Awaitable[Any]], Callable[[Any], None]]] = {
+    "requests": (_list_requests, output.print_requests),
+    "neighbour-constraints": (AgentClient.list_neighbour_constraints, output.print_neighbour_constraints),
+    "retunings": (AgentClient.list_retunings, output.print_retunings),
+    "disclosure": (AgentClient.get_disclosure, output.print_disclosure),
+}
+"""The resources of `get` that are no part of the document, each with its reader and its printer."""
 
 
 async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> None:
-    if resource == "requests":
-        requests = (await client.get_status()).consent_requests
-        (output.print_json if is_json else output.print_requests)(requests)
+    if resource in _LISTINGS:
+        read_listing, print_listing = _LISTINGS[resource]
+        await refresh_local_state(client)
+        (output.print_json if is_json else print_listing)(await read_listing(client))
         return
     _, document = await client.get_document()
     if is_json:
@@ -56,12 +61,17 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
     elif resource == "cells":
         output.print_cells(document.cells)
     else:
-        output.print_relations(resource[:-1], getattr(document, resource).items())
+        output.print_relations(resource.removesuffix("s"), getattr(document, resource).items())
+        if resource == "constraints" and (incoming := await client.list_neighbour_constraints()):
+            click.echo("\nThe neighbours' constraints on your cells:")
+            output.print_neighbour_constraints(incoming)
 
 
 @click.command("get")
 @click.argument(
-    "resource", default="assignment", type=click.Choice(["assignment", "document", *SECTIONS, "requests"])
+    "resource",
+    default="assignment",
+    type=click.Choice(["assignment", "document", *SECTIONS, *CONSENT_SECTIONS, *_LISTINGS]),
 )
 @add_epoch_option
 @add_wait_option
@@ -71,7 +81,7 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
 async def get_command(
     client: AgentClient, resource: str, epoch: int | None, is_waiting: bool, timeout_s: float, is_json: bool
 ) -> ExitCode:
-    """Show the assigned channels, the saved document, or consent requests."""
+    """Show the channels in force, the saved document, or what the neighbours ask and see."""
     if resource != "assignment":
         if epoch is not None or is_waiting:
             raise click.UsageError(f"--epoch and --wait apply to the assignment, not to the {resource}")
@@ -82,37 +92,20 @@ async def get_command(
     return STATUS_EXIT_CODES[result.status]
 
 
-@click.command("watch")
-@click.option("--after", type=click.IntRange(min=0), help="Start with the first epoch above this one.")
-@click.option("--count", "result_count", type=click.IntRange(min=1), help="Exit after this many results.")
-@click.option("--all", "is_unfiltered", is_flag=True, help="Also show epochs that change nothing of yours.")
-@add_json_option
-@pass_client
-async def watch_command(
-    client: AgentClient, after: int | None, result_count: int | None, is_unfiltered: bool, is_json: bool
-) -> ExitCode:
-    """Print the assignment, then each change of it. Survives restarts of the agent."""
-    await client.get_status()  # Fails at once if the agent is not running.
-    previous: Result | None = None
-    channels: Mapping[str, int] = {}
-    printed_count = 0
-    async for result in client.watch_assignments(after):
-        if not is_unfiltered and previous == msgspec.structs.replace(result, epoch=0):
-            continue
-        if is_json or previous is None:
-            output.print_result(result, is_json)
-        else:
-            output.print_line(output.describe_result(result))
-            if result.assignment is not None and (
-                changes := compare_assignments(channels, result.assignment)
-            ):
-                _print_changes(changes)
-        previous = msgspec.structs.replace(result, epoch=0)
-        channels = channels if result.assignment is None else result.assignment
-        printed_count += 1
-        if printed_count == result_count:
-            break
-    return ExitCode.DONE
+async def _print_last_retuning(client: AgentClient, is_json: bool) -> None:
+    await client.get_assignment()  # Brings the history up to the latest epoch.
+    history = await client.list_retunings()
+    epoch = history[-1].epoch if history else None
+    retunings = [item for item in history if item.epoch == epoch]
+    changes = {item.cell: (item.previous_channel, item.channel) for item in retunings}
+    causes = {item.cell: item.causes for item in retunings if item.causes}
+    if is_json:
+        output.print_json({"from_epoch": None, "to_epoch": epoch, "changes": changes, "causes": causes})
+        return
+    output.print_line(f"Epoch {epoch} retuned:" if changes else "No cell has been retuned.")
+    output.print_channel_changes(changes)
+    for cell, names in causes.items():
+        output.print_line(f"{cell} moved because of {output.format_names(names)}.")
 
 
 @click.command("diff")
@@ -127,26 +120,20 @@ async def diff_command(
 
     TO_EPOCH defaults to the latest. Without epochs, show the last retuning.
     """
-    changes: ChannelChanges
     if from_epoch is None:
-        await client.get_assignment()  # Brings the status up to the latest epoch.
-        status = await client.get_status()
-        to_epoch, changes = status.retuned_epoch, status.retuned
-        title = f"Epoch {to_epoch} retuned:" if changes else "No cell has been retuned."
-    else:
-        old, new = await client.get_assignment(epoch=from_epoch), await client.get_assignment(epoch=to_epoch)
-        if old.assignment is None or new.assignment is None:
-            result = old if old.assignment is None else new
-            click.echo(output.describe_result(result), err=True)
-            return STATUS_EXIT_CODES[result.status]
-        to_epoch, changes = new.epoch, compare_assignments(old.assignment, new.assignment)
-        title = f"Epoch {from_epoch} to {to_epoch}:{'' if changes else ' no difference.'}"
+        await _print_last_retuning(client, is_json)
+        return ExitCode.DONE
+    old, new = await client.get_assignment(epoch=from_epoch), await client.get_assignment(epoch=to_epoch)
+    if old.channels is None or new.channels is None:
+        result = old if old.channels is None else new
+        output.print_line(output.describe_result(result), is_error=True)
+        return STATUS_EXIT_CODES[result.status]
+    changes = compare_assignments(old.channels, new.channels)
     if is_json:
-        output.print_json({"from_epoch": from_epoch, "to_epoch": to_epoch, "changes": changes})
+        output.print_json({"from_epoch": from_epoch, "to_epoch": new.epoch, "changes": changes})
     else:
-        output.print_line(title)
-        if changes:
-            _print_changes(changes)
+        output.print_line(f"Epoch {from_epoch} to {new.epoch}:{'' if changes else ' no difference.'}")
+        output.print_channel_changes(changes)
     return ExitCode.DONE
 
 
@@ -171,16 +158,16 @@ async def export_command(
     timeout_s: float,
     is_json: bool,
 ) -> ExitCode:
-    """Write the assignment as CSV. Nothing is written if the epoch has no channels."""
+    """Write the channels in force as CSV. Nothing is written if no revision is in force."""
     result = await _read_result(client, epoch, is_waiting, timeout_s)
-    if result.status != "solved":
-        click.echo(output.describe_result(result), err=True)
-    if result.assignment is None:
+    if result.status != "solved" or result.refuted_count:
+        output.print_line(output.describe_result(result), is_error=True)
+    if result.channels is None:
         return STATUS_EXIT_CODES[result.status]
     if is_json or (output_path is not None and output_path.suffix.lower() in (".json", ".jsonl")):
         content = msgspec.json.encode(result) + b"\n"
     else:
-        rows = [(*item, result.epoch, result.status) for item in sorted(result.assignment.items())]
+        rows = [(*item, result.epoch, result.status) for item in sorted(result.channels.items())]
         # Excel needs the byte order mark to read a file as UTF-8.
         encoding = "utf-8" if output_path is None else "utf-8-sig"
         content = format_csv(("cell", "channel", "epoch", "status"), rows).encode(encoding)

@@ -1,26 +1,45 @@
-"""Saves a change, reports it, and waits for its epoch."""
+"""Saves or tries a change, reports it, and waits for its epoch."""
 
 import functools
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any
 
 import click
+from click.core import ParameterSource
+from msgspec.structs import asdict
 
+from chanmesh import limits
 from chanmesh.cli.operator.connection import (
     STATUS_EXIT_CODES,
     add_timeout_option,
     add_wait_option,
     wait_for_revision,
 )
-from chanmesh.cli.operator.output import format_names, print_json, print_line, print_result
+from chanmesh.cli.operator.output import escape_controls, format_names, print_json, print_line, print_result
+from chanmesh.cli.operator.verdicts import (
+    WHAT_IF_EXIT_CODES,
+    ContradictionError,
+    describe_contradiction,
+    print_what_if,
+)
 from chanmesh.cli.parameters import Command, add_json_option
-from chanmesh.client import AgentClient
+from chanmesh.client import POLL_TIMEOUT_S, AgentClient
 from chanmesh.errors import ExitCode, RevisionMismatchError
+from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError
 from chanmesh.model.document import Document
 from chanmesh.model.editing import Patch, create_patch, get_section
 
 MAX_WRITE_ATTEMPT_COUNT = 8
+
+_SECTION_NOUNS = {
+    "cells": "cell",
+    "rules": "rule",
+    "constraints": "constraint",
+    "accepted": "accepted constraint",
+    "declined": "declined constraint",
+}
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,6 +47,8 @@ class ChangeOptions:
     is_waiting: bool
     timeout_s: float
     is_dry_run: bool
+    is_local: bool
+    is_forced: bool
     if_revision: int | None
     is_json: bool
 
@@ -38,19 +59,46 @@ def add_change_options(command: Command) -> Command:
     @add_wait_option
     @add_timeout_option
     @click.option(
-        "--dry-run", "is_dry_run", is_flag=True, help="Check and show the change, but save nothing."
+        "--dry-run",
+        "is_dry_run",
+        is_flag=True,
+        help=f"Say within {POLL_TIMEOUT_S:g} s whether the change fits and what it retunes. Save nothing.",
+    )
+    @click.option("--local", "is_local", is_flag=True, help="With --dry-run, ask no neighbour.")
+    @click.option(
+        "--force",
+        "--yes",
+        "-y",
+        "is_forced",
+        is_flag=True,
+        help="Save even if the document contradicts itself or changes consent.",
     )
     @click.option("--if-revision", type=click.IntRange(min=0), help="Fail unless this is the saved revision.")
     @add_json_option
     @functools.wraps(command)
     def run_command(*positional: Any, **arguments: Any) -> Any:
+        timeout_source = click.get_current_context().get_parameter_source("timeout_s")
+        if arguments["is_dry_run"] and timeout_source is ParameterSource.DEFAULT:
+            arguments["timeout_s"] = POLL_TIMEOUT_S
         options = ChangeOptions(**{name: arguments.pop(name) for name in ChangeOptions.__dataclass_fields__})
+        if options.is_local and not options.is_dry_run:
+            raise click.UsageError("--local applies only to --dry-run")
         return command(*positional, options=options, **arguments)
 
     return run_command
 
 
-def find_removed_sharing(old: Document, new: Document) -> dict[str, list[str]]:
+@dataclass(frozen=True, slots=True)
+class _Change:
+    revision: int
+    """The saved revision, whose document is `old`."""
+    old: Document
+    new: Document
+    patch: Patch
+    is_replacement: bool
+
+
+def _find_removed_sharing(old: Document, new: Document) -> dict[str, list[str]]:
     """Return, for the cells in both documents, the operators that only `old` lists in `shared_with`."""
     return {
         name: sorted(removed)
@@ -59,19 +107,75 @@ def find_removed_sharing(old: Document, new: Document) -> dict[str, list[str]]:
     }
 
 
-def print_changes(old: Document, new: Document, patch: Patch) -> None:
-    for section, changes in patch.items():
+def _print_change(change: _Change, consent_changes: Iterable[ConsentChange]) -> None:
+    for section, entries in change.patch.items():
         names: dict[str, list[str]] = {"Add": [], "Change": [], "Remove": []}
-        existing = get_section(old, section)
-        for name, change in changes.items():
-            names["Remove" if change is None else "Change" if name in existing else "Add"].append(name)
+        existing = get_section(change.old, section)
+        for name, entry in entries.items():
+            names["Remove" if entry is None else "Change" if name in existing else "Add"].append(name)
         for verb, group in names.items():
             if group:
-                print_line(f"{verb} {section if len(group) > 1 else section[:-1]}: {format_names(group)}")
-    for name, neighbours in find_removed_sharing(new, old).items():
+                print_line(f"{verb} {_SECTION_NOUNS[section]}{'s' * (len(group) > 1)}: {format_names(group)}")
+    for name, neighbours in _find_removed_sharing(change.new, change.old).items():
         print_line(f"Add to shared_with of {name}: {format_names(neighbours)}")
-    for name, neighbours in find_removed_sharing(old, new).items():
+    for name, neighbours in _find_removed_sharing(change.old, change.new).items():
         print_line(f"Remove from shared_with of {name}: {format_names(neighbours)}")
+    for consent_change in consent_changes:
+        print_line(f"This change {consent_change.message}.")
+
+
+def is_interactive() -> bool:
+    return sys.stdin is not None and sys.stdin.isatty()
+
+
+def _ask_to_save(warning: str) -> bool:
+    """Return whether a person at the terminal wants to save despite `warning`."""
+    return is_interactive() and click.confirm(f"{escape_controls(warning)} Save it?", err=True)
+
+
+async def _save_change(
+    client: AgentClient, change: _Change, options: ChangeOptions, confirmed: tuple[ChangeKind, ...]
+) -> tuple[int, tuple[ConsentChange, ...]]:
+    """Return the new revision, and the changes of consent that the agent reported before it saved."""
+
+    async def write_change(is_forced: bool) -> int:
+        if change.is_replacement:
+            return await client.replace_document(
+                asdict(change.new), if_match=change.revision, force=is_forced
+            )
+        return await client.patch_document(change.patch, if_match=change.revision, force=is_forced)
+
+    may_contradict = any(any(change.patch.get(section, {}).values()) for section in ("cells", "rules"))
+    reason = describe_contradiction(change.new) if may_contradict and not options.is_forced else None
+    if reason and not _ask_to_save(f"The document contradicts itself: {reason}."):
+        raise ContradictionError(f"the document contradicts itself: {reason}; pass --force to save it anyway")
+    try:
+        return await write_change(is_forced=False), ()
+    except ConsentChangeError as error:
+        changes = error.changes
+    unconfirmed = [item for item in changes if item.kind not in confirmed and not options.is_forced]
+    if unconfirmed and not _ask_to_save(
+        f"This change {format_names([item.message for item in unconfirmed])}."
+    ):
+        raise ConsentChangeError(unconfirmed, "pass --force to confirm")
+    return await write_change(is_forced=True), changes
+
+
+async def _try_change(client: AgentClient, change: _Change, options: ChangeOptions) -> ExitCode:
+    answer = await client.run_what_if(
+        document=asdict(change.new) if change.is_replacement else None,
+        patch=None if change.is_replacement else change.patch,
+        local=options.is_local,
+        timeout_s=min(options.timeout_s, limits.MAX_POLL_TIMEOUT_S),
+    )
+    if options.is_json:
+        summary = {"operator": client.operator, "revision": change.revision, "saved": False}
+        print_json({**summary, "patch": change.patch, "what_if": answer})
+    else:
+        _print_change(change, answer.consent_changes)
+        print_what_if(answer, [name for name in change.new.cells if name not in change.old.cells])
+        print_line(f"Dry run: revision {change.revision} stays.")
+    return WHAT_IF_EXIT_CODES[answer.status]
 
 
 async def submit_change(
@@ -79,35 +183,41 @@ async def submit_change(
     options: ChangeOptions,
     edit: Callable[[Document], Document],
     is_replacement: bool = False,
+    confirmed: tuple[ChangeKind, ...] = (),
 ) -> ExitCode:
     """Save `edit` of the current document. If another client writes in between, edit its revision instead.
 
     A replacement is saved even if it changes nothing: an agent that lost its disk waits for one.
+    `confirmed` are the kinds of consent change that the command itself asks for.
     """
+    consent_changes: tuple[ConsentChange, ...] = ()
     for attempt_number in range(1, MAX_WRITE_ATTEMPT_COUNT + 1):
         revision, old = await client.get_document()
         if options.if_revision not in (None, revision):
             raise RevisionMismatchError(f"the saved revision is {revision}, not {options.if_revision}")
         new = edit(old)
-        patch = create_patch(old, new)
-        is_saving = not options.is_dry_run and (is_replacement or bool(patch))
+        change = _Change(revision, old, new, create_patch(old, new), is_replacement)
+        if options.is_dry_run:
+            return await _try_change(client, change, options)
+        is_saving = is_replacement or bool(change.patch)
         try:
-            if is_saving and is_replacement:
-                revision = await client.replace_document(new, if_match=revision)
-            elif is_saving:
-                revision = await client.patch_document(patch, if_match=revision)
+            if is_saving:
+                revision, consent_changes = await _save_change(client, change, options, confirmed)
             break
         except RevisionMismatchError:
             if attempt_number == MAX_WRITE_ATTEMPT_COUNT:
                 raise
-    is_waiting = options.is_waiting and not options.is_dry_run
     if not options.is_json:
-        print_changes(old, new, patch)
-        outcome = "Dry run" if options.is_dry_run else "No change"
-        print_line(f"Saved revision {revision}." if is_saving else f"{outcome}: revision {revision} stays.")
-    elif not is_waiting:
-        print_json({"operator": client.operator, "revision": revision, "saved": is_saving, "patch": patch})
-    if not is_waiting:
+        _print_change(change, consent_changes)
+        print_line(f"Saved revision {revision}." if is_saving else f"No change: revision {revision} stays.")
+    else:
+        for item in consent_changes:
+            print_line(f"This change {item.message}.", is_error=True)
+        if not options.is_waiting:
+            print_json(
+                {"operator": client.operator, "revision": revision, "saved": is_saving, "patch": change.patch}
+            )
+    if not options.is_waiting:
         return ExitCode.DONE
     result = await wait_for_revision(client, revision, options.timeout_s)
     print_result(result, options.is_json)

@@ -1,6 +1,7 @@
 """The options that locate the agent, and the adapter from click to asynchronous commands."""
 
 import asyncio
+import contextlib
 import functools
 import os
 from collections.abc import Callable, Coroutine
@@ -17,6 +18,7 @@ from chanmesh.errors import ExitCode, InputError, UndecidedError
 from chanmesh.model.parsing import validate_operator_name
 from chanmesh.model.result import Result
 
+REFRESH_TIMEOUT_S = 2.0
 STATUS_EXIT_CODES = {
     "solved": ExitCode.DONE,
     "unsatisfiable": ExitCode.UNSATISFIABLE,
@@ -24,7 +26,7 @@ STATUS_EXIT_CODES = {
     "incomplete": ExitCode.INCOMPLETE,
 }
 
-add_timeout_option = create_timeout_option("How long --wait waits.", max_s=None)
+add_timeout_option = create_timeout_option("How long to wait for a verdict.", max_s=None)
 add_epoch_option = click.option(
     "--epoch", type=click.IntRange(min=0), help="Read this epoch, not the latest."
 )
@@ -38,6 +40,8 @@ class Endpoint:
     url: str
     operator: str
     token: str
+    find_url: Callable[[], str] | None = None
+    """Reads `url` again, if it is from the data directory."""
 
 
 def find_endpoint(data_directory: Path, url: str | None, operator: str | None, token: str | None) -> Endpoint:
@@ -53,11 +57,12 @@ def find_endpoint(data_directory: Path, url: str | None, operator: str | None, t
     owner = directory.read_operator()
     if operator and operator != owner:
         raise InputError(f"{path} belongs to the operator {owner!r}, not to {operator!r}")
-    return Endpoint(url or _read_api_url(directory), owner, token or directory.read_token())
+    find_url = None if url else functools.partial(_read_api_url, directory)
+    return Endpoint(url or _read_api_url(directory), owner, token or directory.read_token(), find_url)
 
 
 def _read_api_url(directory: OperatorDirectory) -> str:
-    """Another user's process can take a stopped agent's port, and would receive the token."""
+    """Return the URL of the running agent. A stopped agent's port may belong to another user by now."""
     endpoints = directory.read_endpoints()
     url = f"http://{endpoints.api_address}"
     try:
@@ -99,7 +104,9 @@ def pass_client(command: Callable[..., Coroutine[Any, Any, ExitCode]]) -> Comman
     """Run `command` with an `AgentClient` as its first argument, and exit with the code that it returns."""
 
     async def run_with_client(endpoint: Endpoint, arguments: dict[str, Any]) -> ExitCode:
-        async with AgentClient(endpoint.url, endpoint.operator, endpoint.token) as client:
+        async with AgentClient(
+            endpoint.url, endpoint.operator, endpoint.token, find_url=endpoint.find_url
+        ) as client:
             try:
                 return await command(client, **arguments)
             except AgentUnreachableError as error:
@@ -111,6 +118,12 @@ def pass_client(command: Callable[..., Coroutine[Any, Any, ExitCode]]) -> Comman
         click.get_current_context().exit(asyncio.run(run_with_client(endpoint, arguments)))
 
     return run_command
+
+
+async def refresh_local_state(client: AgentClient) -> None:
+    """Bring the agent up to the latest epoch, if the registry answers within `REFRESH_TIMEOUT_S`."""
+    with contextlib.suppress(UndecidedError):
+        await client.get_assignment(timeout_s=REFRESH_TIMEOUT_S)
 
 
 async def wait_for_revision(client: AgentClient, revision: int, timeout_s: float) -> Result:

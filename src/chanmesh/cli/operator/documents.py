@@ -1,5 +1,6 @@
-"""`validate`, `apply` and `patch`: documents from files."""
+"""`validate`, `apply`, `patch` and `revert`: whole documents and patches."""
 
+import dataclasses
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -9,16 +10,17 @@ from chanmesh import limits
 from chanmesh.cli.operator.changes import (
     ChangeOptions,
     add_change_options,
-    find_removed_sharing,
     submit_change,
 )
 from chanmesh.cli.operator.connection import pass_client
-from chanmesh.cli.operator.output import format_count, format_names, print_json, print_line
+from chanmesh.cli.operator.output import format_count, print_json, print_line
+from chanmesh.cli.operator.verdicts import ContradictionError, describe_contradiction
 from chanmesh.cli.parameters import add_json_option
 from chanmesh.client import AgentClient
-from chanmesh.errors import ExitCode, InputError
-from chanmesh.model.document import Cell, Document, split_reference
-from chanmesh.model.editing import SECTIONS, get_section
+from chanmesh.errors import ConflictError, ExitCode, InputError
+from chanmesh.model.consent import keep_consent
+from chanmesh.model.document import Cell, Document
+from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
 from chanmesh.model.parsing import (
     apply_patch,
     decode_json,
@@ -83,27 +85,13 @@ def validate_command(paths: tuple[Path, ...], operator: str | None, is_json: boo
             document = Document(operator, {}, merged.rules, merged.constraints)
             note = " Cell names were not checked, because no table of cells was given."
     assert isinstance(document, Document)
+    if not note and (reason := describe_contradiction(document)):
+        raise ContradictionError(f"the document contradicts itself: {reason}")
     if is_json:
         print_json(document)
     else:
         counts = (format_count(len(get_section(document, section)), section[:-1]) for section in SECTIONS)
         print_line(f"Valid: {', '.join(counts)}.{note}")
-
-
-def _check_consent_is_kept(saved: Document, document: Document) -> None:
-    """A file that predates `chanmesh accept` would otherwise unbind the neighbour's constraints."""
-    implied = {(item.cells[0], split_reference(item.cells[1])[0]) for item in document.constraints.values()}
-    withdrawn = [
-        f"{cell} with {neighbour}"
-        for cell, neighbours in find_removed_sharing(saved, document).items()
-        for neighbour in neighbours
-        if (cell, neighbour) not in implied
-    ]
-    if withdrawn:
-        raise InputError(
-            f"the saved document shares {format_names(withdrawn)}, but the files do not; "
-            "add that to shared_with, or pass --unshare to withdraw the consent"
-        )
 
 
 @click.command("apply")
@@ -122,17 +110,19 @@ async def apply_command(
     """Save a document, or load CSV tables into the saved one.
 
     A JSON or TOML file ("-" is JSON on standard input) replaces the whole document. The rows of CSV files
-    are added, or replace the entries of the same name.
+    are added, or replace the entries of the same name. Accepted and declined constraints stay unless the file
+    lists its own.
     """
 
     async def submit_document(build: Callable[[Document], Document], is_replacement: bool) -> ExitCode:
         def edit_document(saved: Document) -> Document:
             document = build(saved)
-            if not is_unsharing:
-                _check_consent_is_kept(saved, document)
-            return document
+            kept = ("declined",) if is_unsharing else CONSENT_SECTIONS
+            return keep_consent(document, saved, [name for name in kept if not get_section(document, name)])
 
-        return await submit_change(client, options, edit_document, is_replacement)
+        return await submit_change(
+            client, options, edit_document, is_replacement, ("unbind",) if is_unsharing else ()
+        )
 
     loaded = load_files(paths)
     if isinstance(loaded, Document):
@@ -161,3 +151,17 @@ async def patch_command(client: AgentClient, path: Path, options: ChangeOptions)
             return apply_patch(document, patch)
 
     return await submit_change(client, options, edit_document)
+
+
+@click.command("revert")
+@add_change_options
+@pass_client
+async def revert_command(client: AgentClient, options: ChangeOptions) -> ExitCode:
+    """Withdraw pending or unsatisfiable changes, by saving the document in force again."""
+    saved_revision = (await client.get_status()).saved_revision
+    revision, document = await client.get_document(in_force=True)
+    if not revision:
+        raise ConflictError("no revision is in force, so there is none to return to; edit the document")
+    if options.if_revision is None:
+        options = dataclasses.replace(options, if_revision=saved_revision)
+    return await submit_change(client, options, lambda _: document, confirmed=("unbind",))

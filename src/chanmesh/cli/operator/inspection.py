@@ -1,6 +1,7 @@
 """`status`, `explain` and `page`: why the assignment is what it is."""
 
 import contextlib
+from collections import Counter
 from collections.abc import Iterator
 from urllib.parse import urlencode
 
@@ -8,6 +9,7 @@ import click
 
 from chanmesh.cli.operator import output
 from chanmesh.cli.operator.connection import Endpoint, pass_client, pass_endpoint
+from chanmesh.cli.operator.verdicts import print_involved_entries
 from chanmesh.cli.parameters import add_json_option
 from chanmesh.client import AgentClient
 from chanmesh.errors import ExitCode, UndecidedError
@@ -20,6 +22,8 @@ STATE_DESCRIPTIONS = {
     "queued": "a saved change waits for an epoch",
     "searching": "an attempt is in progress",
     "blocked": "a change needs an operator that is offline",
+    "refuted": "the saved revision is unsatisfiable; run `chanmesh explain` or `chanmesh revert`",
+    "unavailable": "the agent cannot write to its disk",
     "recovering": "the store is behind the registry",
 }
 
@@ -31,7 +35,8 @@ def _describe_status(status: AgentStatus, result: Result | None) -> Iterator[tup
     yield "Epoch", f"{status.epoch if result is None else result.epoch} ({verdict})"
     yield (
         "Revision",
-        f"{status.saved_revision} saved, {status.covered_revision} covered, {status.solved_revision} solved",
+        f"{status.saved_revision} saved, {status.covered_revision} covered, "
+        f"{status.solved_revision} in force",
     )
     offline = sorted(name for name, presence in status.neighbours.items() if presence != "online")
     suffix = f", offline or not a member: {output.format_names(offline)}" if offline else ""
@@ -41,8 +46,24 @@ def _describe_status(status: AgentStatus, result: Result | None) -> Iterator[tup
     if status.lost_revisions:
         first, last = status.lost_revisions
         yield "Lost", f"revisions {first} to {last}: restore a backup, or apply the whole document again"
-    if status.unbound:
-        yield "Unbound", f"{output.format_names(status.unbound)} (the neighbour has not shared the cell)"
+    if waiting := sorted(set(status.unbound).difference(status.declined)):
+        yield "Unbound", f"{output.format_names(waiting)} (the neighbour has not consented yet)"
+    if status.declined:
+        yield "Declined", f"{output.format_names(status.declined)} (the neighbour refuses these terms)"
+    if result is not None and result.excluded:
+        yield "Excluded", f"{output.format_names(result.excluded)} (part of an unsatisfiable change)"
+    if result is not None and result.refuted_count:
+        yield (
+            "Left out",
+            f"the unsatisfiable changes of {output.format_count(result.refuted_count, 'operator')}",
+        )
+    if status.what_ifs:
+        counts = Counter(item.operator for item in status.what_ifs).most_common()
+        yield "What-ifs", output.format_names([f"{count} from {operator}" for operator, count in counts])
+    if status.band_plan is not None:
+        yield "Band plan", f"{status.band_plan.describe_unit()}; {status.band_plan.describe_bands()}"
+    for violation in status.band_plan_violations:
+        yield "Outside plan", violation
 
 
 @click.command("status")
@@ -69,26 +90,7 @@ async def status_command(client: AgentClient, is_json: bool) -> ExitCode:
 
 def _print_explanation(explanation: Explanation) -> None:
     click.echo(f"Epoch {explanation.epoch} is unsatisfiable at your revision {explanation.revision}.")
-    if not explanation.is_complete:
-        click.echo("The trace has not reached every participant, so entries may be missing. Repeat it later.")
-    constraints = [
-        *explanation.constraints.items(),
-        *((f"{item.name} of {item.operator}", item.constraint) for item in explanation.neighbour_constraints),
-    ]
-    if not (explanation.cells or explanation.rules or constraints or explanation.neighbours):
-        click.echo(f"None of your entries {'takes' if explanation.is_complete else 'is known to take'} part.")
-        return
-    click.echo("These entries take part in the contradiction:")
-    if explanation.cells:
-        click.echo()
-        output.print_cells(explanation.cells)
-    for noun, relations in (("rule", list(explanation.rules.items())), ("constraint", constraints)):
-        if relations:
-            click.echo()
-            output.print_relations(noun, relations)
-    if explanation.neighbours:
-        click.echo()
-        output.print_line(f"Neighbours to call: {', '.join(explanation.neighbours)}")
+    print_involved_entries(explanation)
 
 
 @click.command("explain")

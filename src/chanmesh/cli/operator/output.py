@@ -2,13 +2,15 @@
 
 import sys
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import UTC, datetime
 
 import click
 import msgspec
 
+from chanmesh.model.consent import CellDisclosure, IncomingConstraint
 from chanmesh.model.document import Cell
 from chanmesh.model.notation import describe_relation, format_channels
-from chanmesh.model.result import ConsentRequest, Result
+from chanmesh.model.result import ChannelChanges, ConsentRequest, Result, Retuning
 from chanmesh.model.rules import Rule
 
 MAX_LISTED_NAME_COUNT = 20
@@ -21,8 +23,8 @@ def escape_controls(text: str) -> str:
     return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
 
 
-def print_line(text: str) -> None:
-    click.echo(escape_controls(text))
+def print_line(text: str, is_error: bool = False) -> None:
+    click.echo(escape_controls(text), err=is_error)
 
 
 def print_json(value: object) -> None:
@@ -52,17 +54,39 @@ def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None
     Console(width=None if sys.stdout.isatty() else UNLIMITED_WIDTH).print(table)
 
 
-def describe_result(result: Result) -> str:
+def _describe_verdict(result: Result) -> str:
     if result.status == "pending" and not result.saved_revision:
         return "Pending: no document is saved yet. Load one with `chanmesh apply`."
     if result.status == "pending":
-        return f"Pending: no epoch covers revision {result.saved_revision} yet. Pass --wait to wait for one."
+        return f"Pending: no epoch covers revision {result.saved_revision} yet."
     summary = f"Epoch {result.epoch}, revision {result.revision}: {result.status}."
     if result.status == "unsatisfiable":
-        return f"{summary} Run `chanmesh explain` to see which of your entries take part."
-    if result.status == "incomplete":
-        return f"{summary} Constraints that wait for a neighbour's consent: {format_names(result.unbound)}."
+        undo = ", or `chanmesh revert` to withdraw the change" if result.in_force else ""
+        return f"{summary} Run `chanmesh explain` to see why{undo}."
     return summary
+
+
+def describe_result(result: Result) -> str:
+    sentences = [_describe_verdict(result)]
+    if result.unbound:
+        sentences.append(f"Constraints that wait for a neighbour's consent: {format_names(result.unbound)}.")
+    if result.excluded:
+        sentences.append(
+            f"Constraints that are not enforced, because they are part of an unsatisfiable change: "
+            f"{format_names(result.excluded)}."
+        )
+    if result.refuted_count:
+        owners = format_count(result.refuted_count, "operator")
+        sentences.append(f"This epoch leaves out the unsatisfiable changes of {owners}.")
+    if result.latest_epoch is not None:
+        sentences.append(f"Later changes follow, up to epoch {result.latest_epoch}.")
+    if result.in_force is not None:
+        sentences.append(
+            f"Use the channels of revision {result.in_force.revision}, in force in epoch {result.epoch}."
+        )
+    elif result.assignment is None and (result.saved_revision or result.revision):
+        sentences.append("No channels are in force.")
+    return " ".join(sentences)
 
 
 def print_result(result: Result, is_json: bool) -> None:
@@ -70,18 +94,30 @@ def print_result(result: Result, is_json: bool) -> None:
         print_json(result)
         return
     print_line(describe_result(result))
-    if result.assignment:
-        print_table(("cell", "channel"), sorted(result.assignment.items()))
+    if result.channels:
+        print_table(("cell", "channel"), sorted(result.channels.items()))
+
+
+def print_channel_changes(changes: ChannelChanges) -> None:
+    if changes:
+        print_table(("cell", "from", "to"), ((cell, *pair) for cell, pair in changes.items()))
 
 
 def print_cells(cells: Mapping[str, Cell]) -> None:
-    print_table(
-        ("cell", "channels", "shared with"),
-        (
-            (name, format_channels(cell.channels), format_names(cell.shared_with))
-            for name, cell in cells.items()
-        ),
-    )
+    """A column of retuning control appears only if some cell sets it."""
+    optional: dict[str, list[object]] = {
+        "current": [cell.current for cell in cells.values()],
+        "locked": [cell.locked for cell in cells.values()],
+        "retune cost": [cell.retune_cost if cell.retune_cost != 1 else None for cell in cells.values()],
+        "preferred": [format_channels(cell.preferred) or None for cell in cells.values()],
+    }
+    columns: dict[str, Sequence[object]] = {
+        "cell": list(cells),
+        "channels": [format_channels(cell.channels) for cell in cells.values()],
+        "shared with": [format_names(cell.shared_with) for cell in cells.values()],
+        **{name: values for name, values in optional.items() if any(value is not None for value in values)},
+    }
+    print_table(list(columns), zip(*columns.values(), strict=True))
 
 
 def print_relations(noun: str, relations: Iterable[tuple[str, Rule]]) -> None:
@@ -91,17 +127,56 @@ def print_relations(noun: str, relations: Iterable[tuple[str, Rule]]) -> None:
     )
 
 
-def print_requests(requests: Iterable[ConsentRequest]) -> None:
+_REQUEST_HEADER = ("neighbour", "constraint", "its cell", "your cell", "requirement")
+
+
+def _describe_request(item: ConsentRequest | IncomingConstraint) -> tuple[str, ...]:
+    return item.operator, item.name, item.constraint.cells[0], item.cell, describe_relation(item.constraint)
+
+
+def print_requests(requests: Iterable[ConsentRequest | IncomingConstraint]) -> None:
+    print_table(_REQUEST_HEADER, map(_describe_request, requests))
+
+
+def _describe_consent(item: IncomingConstraint) -> str:
+    if item.bound is None or item.bound == item.constraint:
+        return item.consent
+    terms = f"{describe_relation(item.bound)} ({', '.join(item.bound.cells)})"
+    return f"{item.consent}; the accepted terms bind: {terms}"
+
+
+def print_neighbour_constraints(constraints: Iterable[IncomingConstraint]) -> None:
+    rows = ((*_describe_request(item), item.retuning_count, _describe_consent(item)) for item in constraints)
+    print_table((*_REQUEST_HEADER, "retunings", "consent"), rows)
+
+
+def format_time(timestamp: float | None) -> str | None:
+    return None if timestamp is None else f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%d %H:%M:%S} UTC"
+
+
+def print_retunings(retunings: Iterable[Retuning]) -> None:
     print_table(
-        ("neighbour", "constraint", "its cell", "your cell", "requirement"),
+        ("epoch", "time", "cell", "from", "to", "caused by"),
         (
             (
-                item.operator,
-                item.name,
-                item.constraint.cells[0],
+                item.epoch,
+                format_time(item.time),
                 item.cell,
-                describe_relation(item.constraint),
+                item.previous_channel,
+                item.channel,
+                format_names(item.causes) or "your own document",
             )
-            for item in requests
+            for item in retunings
+        ),
+    )
+
+
+def print_disclosure(disclosure: Mapping[str, CellDisclosure]) -> None:
+    print_table(
+        ("cell", "neighbour", "channels shown"),
+        (
+            (name, neighbour, f"{count} of {cell.channel_count}")
+            for name, cell in disclosure.items()
+            for neighbour, count in cell.shown.items()
         ),
     )

@@ -2,13 +2,14 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable
+from itertools import pairwise
 
 from msgspec import Struct
 
 from chanmesh.core.agent.transaction import Transaction
 from chanmesh.core.io import format_number
 from chanmesh.errors import EpochUnavailableError
-from chanmesh.model.result import Result
+from chanmesh.model.result import Result, Retuning
 
 MAX_RANGE_COUNT = 1000
 
@@ -78,6 +79,19 @@ class History:
         if result is None:
             raise EpochUnavailableError(f"epoch {epoch} is not in the history of {self._operator!r}")
         return result
+
+    def find_next_result(self, after_epoch: int) -> Result | None:
+        """Return the result of the first epoch above `after_epoch` that changed it."""
+        index = bisect_right(self._entries, after_epoch, key=lambda entry: entry.epoch)
+        return next(filter(None, (self.find_result(entry.epoch) for entry in self._entries[index:])), None)
+
+    def list_retunings(self) -> list[Retuning]:
+        solved = ((entry.epoch, entry.values) for entry in self._entries if entry.values is not None)
+        return [
+            Retuning(epoch, None, cell, *channels)
+            for (_, old), (epoch, new) in pairwise(solved)
+            for cell, channels in find_retuned(old, new).items()
+        ]
 
     def find_last_retuning(self) -> tuple[int | None, dict[str, tuple[int, int]]]:
         """Return the last epoch that changed an existing cell's channel, with the old and new channels."""

@@ -12,14 +12,17 @@ leader has confirmed the attempt.
 
 import os
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from math import inf
+
+from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt_rows import AttemptRows
 from chanmesh.core.agent.auditor import Auditor
 from chanmesh.core.agent.committed import CommittedState
 from chanmesh.core.agent.history import History
 from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.core.agent.links import Link
 from chanmesh.core.agent.participation import Admission, Participation, Resources
 from chanmesh.core.agent.revisions import RevisionLog
 from chanmesh.core.agent.search_feed import SearchFeed
@@ -30,7 +33,8 @@ from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.errors import ConflictError, EpochUnavailableError, PeerProtocolError, UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
-from chanmesh.model.result import AgentState, AgentStatus, Result
+from chanmesh.model.result import AgentState, AgentStatus, InForce, Result, Retuning
+from chanmesh.model.what_if import WhatIfResult
 from chanmesh.protocol.control import (
     LeaderMessage,
     Presence,
@@ -62,6 +66,8 @@ class Agent:
         self._counters: Counter[str] = Counter()
         self._transaction = transaction = Transaction(store)
         self._revisions = RevisionLog(operator, transaction, random_bytes)
+        self.metadata = dict(transaction.load_all("metadata/", bytes))
+        """Rows that the core stores for its driver, and never reads."""
         self._history = History(operator, transaction, options.history_length)
         self._committed = CommittedState(
             operator, transaction, self._revisions, self._history, random_bytes, self._counters
@@ -142,6 +148,19 @@ class Agent:
         return self._revisions.saved_document
 
     @property
+    def document_in_force(self) -> Document:
+        return self._committed.sharing.document
+
+    @property
+    def in_force(self) -> InForce | None:
+        header = self._committed.header
+        return InForce(header.solved.number, header.values) if header.solved.number else None
+
+    @property
+    def links(self) -> Mapping[str, Link]:
+        return self._committed.links
+
+    @property
     def applied_epoch(self) -> int:
         return self._committed.header.applied_epoch
 
@@ -172,6 +191,28 @@ class Agent:
         self._watch_document()
         return number
 
+    def set_metadata(self, key: str, data: bytes) -> None:
+        self.metadata[key] = data
+        self._transaction.put(f"metadata/{key}", data)
+
+    def find_next_result(self, after_epoch: int) -> Result | None:
+        return self._history.find_next_result(after_epoch)
+
+    def list_retunings(self) -> list[Retuning]:
+        return self._history.list_retunings()
+
+    def get_disclosure(self) -> dict[str, dict[str, int]]:
+        raise UndecidedError("the serial protocol does not record disclosure")
+
+    def start_what_if(self, document: Document) -> int:
+        raise ConflictError("the serial protocol cannot ask neighbours without committing")
+
+    def get_what_if(self, ticket: int) -> WhatIfResult | None:
+        raise KeyError(ticket)
+
+    def cancel_what_if(self, ticket: int) -> None:
+        raise KeyError(ticket)
+
     def find_idempotent_revision(self, key: str, fingerprint: bytes) -> int | None:
         return self._revisions.find_idempotent_revision(key, fingerprint)
 
@@ -195,10 +236,15 @@ class Agent:
             raise UndecidedError(f"the registry is behind epoch {self.applied_epoch} and is recovering")
         result = self._history.find_result(self.applied_epoch)
         if result is not None and result.revision >= self.saved_revision:
-            return result
+            return result if result.assignment is not None else replace(result, in_force=self.in_force)
         covered = self._committed.header.covered.number
         return Result(
-            self.operator, self.applied_epoch, covered, "pending", saved_revision=self.saved_revision
+            self.operator,
+            self.applied_epoch,
+            covered,
+            "pending",
+            saved_revision=self.saved_revision,
+            in_force=self.in_force,
         )
 
     def get_explanation(self) -> Explanation:

@@ -1,0 +1,111 @@
+"""Handlers of the requests that read or edit the document."""
+
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+from aiohttp import web
+
+from chanmesh.agent.api.backend import Backend, Edit
+from chanmesh.agent.api.requests import check_query, parse_flag, parse_timeout, read_write_request
+from chanmesh.errors import ConflictError, InputError, RevisionMismatchError
+from chanmesh.model import consent
+from chanmesh.model.document import Document
+from chanmesh.model.editing import CONSENT_SECTIONS
+from chanmesh.model.parsing import apply_patch, check_fields, parse_document, require_object
+from chanmesh.model.replies import ErrorReply, WriteReply
+from chanmesh.net.responses import create_json_response
+
+DEFAULT_WHAT_IF_TIMEOUT_S = 30.0
+
+
+def _parse_replacement(operator: str, data: object) -> Edit:
+    document = parse_document(data)
+    if document.operator != operator:
+        raise InputError(f"operator is {document.operator!r}; expected {operator!r}, as in the URL")
+    omitted = set(CONSENT_SECTIONS).difference(require_object(data, "the document"))
+    return Edit(lambda saved: consent.keep_consent(document, saved, omitted), is_replacement=True)
+
+
+def _parse_patch(data: object) -> Edit:
+    return Edit(lambda saved: apply_patch(saved, data))
+
+
+def _parse_decision(data: object) -> Edit:
+    try:
+        body = msgspec.convert(data, consent.ConsentDecision)
+    except (msgspec.ValidationError, UnicodeError) as error:
+        raise InputError(f"invalid consent decision: {error}") from None
+    # A decision names its constraints, so it is its own confirmation.
+    edit = consent.accept_constraints if body.decision == "accept" else consent.decline_constraints
+    return Edit(lambda saved: edit(saved, body.constraints), confirmed=consent.CHANGE_KINDS)
+
+
+def _parse_what_if(operator: str, data: object) -> Edit:
+    fields = require_object(data, "the body")
+    check_fields(fields, ("document", "patch"))
+    if len(fields) != 1:
+        raise InputError("expected exactly one of the fields 'document' and 'patch'")
+    return (
+        _parse_patch(fields["patch"])
+        if "patch" in fields
+        else _parse_replacement(operator, fields["document"])
+    )
+
+
+async def _write_document(
+    request: web.Request, operator: str, service: Backend, parse_edit: Callable[[object], Edit] | Edit
+) -> web.Response:
+    """Save the edit that `parse_edit` makes of the body. A ready `Edit` needs no body."""
+    check_query(request, ("force",))
+    is_forced = parse_flag(request, "force")
+    write = await read_write_request(request)
+    edit = parse_edit if isinstance(parse_edit, Edit) else await write.parse_body(parse_edit)
+    if is_forced:
+        edit = edit._replace(confirmed=consent.CHANGE_KINDS)
+    try:
+        revision = await service.edit_document(edit, write.if_match, write.idempotency)
+    except consent.ConsentChangeError as error:
+        return create_json_response(ErrorReply(str(error), "consent_change", error.changes), 409)
+    return create_json_response(WriteReply(operator, revision), revision=revision)
+
+
+async def get_document(request: web.Request, operator: str, service: Backend) -> web.Response:
+    check_query(request, ("in_force",))
+    is_in_force = parse_flag(request, "in_force")
+    revision, document = await (service.get_document_in_force() if is_in_force else service.get_document())
+    return create_json_response(document, revision=revision)
+
+
+async def replace_document(request: web.Request, operator: str, service: Backend) -> web.Response:
+    return await _write_document(request, operator, service, partial(_parse_replacement, operator))
+
+
+async def patch_document(request: web.Request, operator: str, service: Backend) -> web.Response:
+    return await _write_document(request, operator, service, _parse_patch)
+
+
+async def decide_consent(request: web.Request, operator: str, service: Backend) -> web.Response:
+    return await _write_document(request, operator, service, _parse_decision)
+
+
+async def revert_document(request: web.Request, operator: str, service: Backend) -> web.Response:
+    _, observed = await service.get_document()
+    revision, document = await service.get_document_in_force()
+
+    def restore_document(saved: Document) -> Document:
+        if not revision:
+            raise ConflictError("no revision is in force, so there is none to return to; edit the document")
+        if saved is not observed and saved != observed:
+            raise RevisionMismatchError("another change was saved during the request; repeat it")
+        return document
+
+    # A constraint that only the saved revision consents to has not bound in any epoch.
+    return await _write_document(request, operator, service, Edit(restore_document, confirmed=("unbind",)))
+
+
+async def run_what_if(request: web.Request, operator: str, service: Backend) -> web.Response:
+    check_query(request, ("local", "timeout"))
+    is_local, timeout_s = parse_flag(request, "local"), parse_timeout(request) or DEFAULT_WHAT_IF_TIMEOUT_S
+    edit = await (await read_write_request(request)).parse_body(partial(_parse_what_if, operator))
+    return create_json_response(await service.run_what_if(edit, is_local, timeout_s))

@@ -1,0 +1,183 @@
+"""The neighbours' constraints on own cells, and the guards against losing or repeating consent."""
+
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from chanmesh.core.agent import Link
+from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.model.consent import ConsentChange, ConsentState, IncomingConstraint
+from chanmesh.model.document import Document, find_changed_names, split_reference
+from chanmesh.model.result import ConsentRequest
+from chanmesh.model.rules import Constraint
+from chanmesh.model.terms import have_same_terms, mirror_constraint
+from chanmesh.protocol.declaration import Declaration
+
+
+class Grant(NamedTuple):
+    """One consent in a document."""
+
+    peer: str
+    cell: str
+    name: str = ""
+    """The accepted constraint, or "" for standing consent."""
+
+
+def build_declarations(document: Document, peers: Set[str]) -> DeclarationIndex:
+    """Return the declarations of `document` for `peers` only. They have no secret, so they are never sent."""
+
+    def select_entries(entries: Mapping[str, Constraint]) -> dict[str, Constraint]:
+        return {key: entry for key, entry in entries.items() if split_reference(entry.cells[1])[0] in peers}
+
+    cells = {
+        name: replace(cell, shared_with=tuple(peer for peer in cell.shared_with if peer in peers))
+        for name, cell in document.cells.items()
+    }
+    constraints, accepted = select_entries(document.constraints), select_entries(document.accepted)
+    return DeclarationIndex(Document(document.operator, cells, {}, constraints, accepted), b"")
+
+
+def _find_bound_terms(own: Declaration, link: Link) -> dict[str, Constraint]:
+    """Return the terms of the neighbour's constraints that `own` consents to, by name."""
+    bound = bind_constraints(own, link.peer.declaration)
+    return {entry.name: entry.constraint for entry in bound if not entry.is_own}
+
+
+def list_incoming_constraints(
+    document: Document, links: Mapping[str, Link], retuning_counts: Mapping[str, int]
+) -> list[IncomingConstraint]:
+    """Return every constraint that a neighbour declares on this operator, with its consent in `document`."""
+    peers = {peer for peer, link in links.items() if link.peer.declaration.constraints}
+    index = build_declarations(document, peers)
+    incoming = []
+    for peer in sorted(peers):
+        own = index.get_declaration(peer)
+        bound = _find_bound_terms(own, links[peer])
+        for name, constraint in links[peer].peer.declaration.constraints:
+            key, entry = f"{peer}/{name}", mirror_constraint(constraint, peer)
+            cell = entry.cells[0]
+            consent: ConsentState
+            if bound.get(name) != constraint:
+                consent = "declined" if have_same_terms(document.declined.get(key), entry) else "waiting"
+            elif cell not in own.restricted:
+                consent = "standing"
+            else:
+                consent = "accepted" if have_same_terms(document.accepted.get(key), entry) else "mirrored"
+            count = retuning_counts.get(key, 0)
+            incoming.append(IncomingConstraint(peer, name, constraint, cell, consent, bound.get(name), count))
+    return incoming
+
+
+def remove_answered_requests(
+    document: Document, requests: Iterable[ConsentRequest]
+) -> tuple[ConsentRequest, ...]:
+    """Return the `requests` whose terms `document` neither accepts nor declines."""
+
+    def is_answered(request: ConsentRequest) -> bool:
+        key, entry = (
+            f"{request.operator}/{request.name}",
+            mirror_constraint(request.constraint, request.operator),
+        )
+        return any(
+            have_same_terms(section.get(key), entry) for section in (document.accepted, document.declined)
+        )
+
+    return tuple(request for request in requests if not is_answered(request))
+
+
+def find_declined(document: Document, links: Mapping[str, Link], names: Iterable[str]) -> Iterator[str]:
+    """Yield those of the own constraints `names` whose terms the neighbour has declined."""
+    refusals: dict[str, dict[str, Constraint]] = {}
+    for name in names:
+        constraint = document.constraints.get(name)
+        if constraint is not None and (peer := split_reference(constraint.cells[1])[0]) in links:
+            if peer not in refusals:
+                refusals[peer] = dict(links[peer].peer.declaration.declined)
+            if have_same_terms(refusals[peer].get(name), mirror_constraint(constraint, document.operator)):
+                yield name
+
+
+def _subtract_grants(first: Document, second: Document) -> set[Grant]:
+    """Return the grants of `first` that `second` lacks."""
+    grants: set[Grant] = set()
+    for name in find_changed_names(second.cells, first.cells).keys() & first.cells.keys():
+        kept = second.cells[name].shared_with if name in second.cells else ()
+        grants.update(Grant(peer, name) for peer in set(first.cells[name].shared_with).difference(kept))
+    for key in find_changed_names(second.accepted, first.accepted):
+        if key not in second.accepted:
+            peer, name = split_reference(key)
+            grants.add(Grant(peer, first.accepted[key].cells[0], name))
+    return grants
+
+
+def update_withdrawals(withdrawals: Set[Grant], old: Document, new: Document) -> set[Grant]:
+    """Return the grants that stay withdrawn once `new` replaces `old`. Removing a cell withdraws none."""
+    withdrawn = {grant for grant in _subtract_grants(old, new) if grant.cell in new.cells}
+    return withdrawn | (set(withdrawals) - _subtract_grants(new, old)) if withdrawals else withdrawn
+
+
+def _find_unbindings(
+    old: Document, new: Document, links: Mapping[str, Link], is_strict: bool
+) -> Iterator[str]:
+    lost = _subtract_grants(old, new)
+    peers = {grant.peer for grant in lost}
+    for before, after in ((old.constraints, new.constraints), (old.accepted, new.accepted)):
+        changed = find_changed_names(before, after).keys() & before.keys()
+        peers.update(split_reference(before[key].cells[1])[0] for key in changed)
+    peers = {peer for peer in peers if peer in links and links[peer].peer.declaration.constraints}
+    reported = set()
+    if peers:
+        old_index, new_index = build_declarations(old, peers), build_declarations(new, peers)
+        for peer in sorted(peers):
+            declared = dict(links[peer].peer.declaration.constraints)
+            kept = _find_bound_terms(new_index.get_declaration(peer), links[peer])
+            for name, terms in _find_bound_terms(old_index.get_declaration(peer), links[peer]).items():
+                if not have_same_terms(kept.get(name), terms) and kept.get(name) != declared[name]:
+                    cell = split_reference(terms.cells[1])[1]
+                    reported.add((peer, cell))
+                    yield f"unbinds constraint {name!r} of {peer} on {cell!r}"
+    for peer, cell, name in sorted(lost) if is_strict else ():
+        if cell in new.cells and (peer, cell) not in reported:
+            yield (
+                f"withdraws consent to constraint {name!r} of {peer} on {cell!r}"
+                if name
+                else f"removes {peer} from shared_with of {cell!r}"
+            )
+
+
+def _find_resharings(old: Document, new: Document, withdrawals: Set[Grant]) -> Iterator[str]:
+    added = _subtract_grants(new, old)
+    pairs = {(grant.peer, grant.cell) for grant in added}
+    for name in find_changed_names(old.constraints, new.constraints).keys() & new.constraints.keys():
+        cell, reference = new.constraints[name].cells
+        pairs.add((split_reference(reference)[0], cell))
+    affected = [grant for grant in withdrawals if (grant.peer, grant.cell) in pairs]
+    if not affected:
+        return
+    index = build_declarations(old, {grant.peer for grant in affected})
+    repeated = {
+        (grant.cell, grant.peer)
+        for grant in affected
+        if grant in added
+        or Grant(grant.peer, grant.cell) in added
+        or grant.cell not in index.get_declaration(grant.peer).cells
+    }
+    for cell, peer in sorted(repeated):
+        yield f"shares {cell!r} with {peer} again, after that consent was withdrawn"
+
+
+def find_consent_changes(
+    old: Document, new: Document, links: Mapping[str, Link], withdrawals: Collection[Grant], is_strict: bool
+) -> list[ConsentChange]:
+    """Return the effects of replacing `old` by `new` that need the operator's confirmation.
+
+    With `is_strict`, every withdrawal counts, even if no constraint in `links` depends on it.
+    """
+    changes = [ConsentChange("unbind", message) for message in _find_unbindings(old, new, links, is_strict)]
+    if withdrawals:
+        changes += [
+            ConsentChange("reshare", message) for message in _find_resharings(old, new, set(withdrawals))
+        ]
+    return changes

@@ -1,0 +1,80 @@
+"""The local answer to a what-if. It reads only the committed state, so it sends nothing."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from chanmesh.core.agent import Link
+from chanmesh.core.agent.link.binding import bind_constraints, find_unbound
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.model.channel_sets import ChannelSet, has_channel, unite_sets
+from chanmesh.model.document import Document
+from chanmesh.model.explanation import Explanation
+from chanmesh.model.feasibility import Contradiction, find_start_values, solve_document
+from chanmesh.model.what_if import WhatIfResult
+
+
+def _restrict_domains(index: DeclarationIndex, links: Mapping[str, Link]) -> dict[str, list[int]]:
+    """Return, for each constrained cell, the channels that fit the neighbours' committed values."""
+    conflicts: dict[str, set[ChannelSet]] = {}
+    for peer, own in index.declarations.items():
+        if (link := links.get(peer)) is None:
+            continue
+        peer_values = dict(zip(link.peer.declaration.cells, link.peer.values, strict=True))
+        for bound in bind_constraints(own, link.peer.declaration):
+            value = peer_values[bound.peer_cell]
+            excluded = bound.constraint.get_conflicts(0 if bound.is_own else 1, (value, value))
+            conflicts.setdefault(bound.own_cell, set()).add(excluded)
+    domains = {}
+    for cell, sets in conflicts.items():
+        excluded = unite_sets(list(sets))
+        domain = index.document.cells[cell].domain
+        domains[cell] = [channel for channel in domain if not has_channel(excluded, channel)]
+    return domains
+
+
+def add_retunings(result: WhatIfResult, document: Document, values: Mapping[str, int]) -> WhatIfResult:
+    """Return `result` with the moves from the committed `values`, or from `current`, to its assignment."""
+    start = find_start_values(document, values)
+    moves = sorted((result.assignment or {}).items())
+    return replace(
+        result, retuned={cell: (start[cell], new) for cell, new in moves if start.get(cell, new) != new}
+    )
+
+
+def answer_locally(
+    document: Document,
+    links: Mapping[str, Link],
+    values: Mapping[str, int],
+    epoch: int,
+    revision: int,
+    doubt: str = "",
+) -> WhatIfResult:
+    """Return whether `document` fits the neighbours' values in `links`, or contradicts itself.
+
+    `values` are the own committed channels. `epoch` and `revision` only label an explanation.
+    A `doubt` is the reason why `links` may be out of date. A document with neighbours then cannot fit.
+    """
+    index = DeclarationIndex(document, b"")
+    unbound = [
+        name
+        for peer, own in index.declarations.items()
+        for name, _ in find_unbound(own, links[peer].peer.declaration if peer in links else None)
+    ]
+    result = WhatIfResult("undecided", unbound=tuple(sorted(unbound)), is_local=True)
+    start, domains = find_start_values(document, values), _restrict_domains(index, links)
+    outcome = solve_document(document, start, domains)
+    if outcome is None:
+        return replace(result, reason="the rules are too hard for the local check")
+    if not isinstance(outcome, Contradiction):
+        if doubt and index.declarations:
+            return replace(result, unbound=(), reason=doubt)
+        return add_retunings(replace(result, status="fits", assignment=outcome), document, values)
+    if domains:
+        outcome = solve_document(document, start)
+    if not isinstance(outcome, Contradiction):
+        return replace(result, reason="the change does not fit the neighbours' present channels")
+    cells = {name: document.cells[name] for name in outcome.cells}
+    rules = {name: document.rules[name] for name in outcome.rules}
+    explanation = Explanation(document.operator, epoch, revision, True, cells, rules)
+    return replace(result, status="unsatisfiable", explanation=explanation)

@@ -1,0 +1,110 @@
+"""`share`, `unshare`, `accept` and `decline`: consent to the neighbours' constraints."""
+
+from collections.abc import Sequence
+
+import click
+
+from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, submit_change
+from chanmesh.cli.operator.connection import pass_client, refresh_local_state
+from chanmesh.cli.operator.output import print_requests
+from chanmesh.client import AgentClient
+from chanmesh.errors import ExitCode
+from chanmesh.model import consent
+from chanmesh.model.document import Document, split_reference
+from chanmesh.model.explanation import NeighbourConstraint
+
+
+@click.command("share")
+@click.argument("cell")
+@click.argument("neighbours", metavar="OPERATOR...", nargs=-1, required=True)
+@add_change_options
+@pass_client
+async def share_command(
+    client: AgentClient, cell: str, neighbours: tuple[str, ...], options: ChangeOptions
+) -> ExitCode:
+    """Give standing consent to all of a neighbour's constraints on a cell.
+
+    Later constraints bind too, unasked, and the neighbour can use them to find out which channels the cell
+    can take. `chanmesh accept` consents to single constraints.
+    """
+    return await submit_change(
+        client, options, lambda saved: consent.share_cell(saved, cell, neighbours), confirmed=("reshare",)
+    )
+
+
+@click.command("unshare")
+@click.argument("cell")
+@click.argument("neighbours", metavar="OPERATOR...", nargs=-1, required=True)
+@click.option(
+    "--keep-constraints",
+    "is_keeping",
+    is_flag=True,
+    help="Accept the constraints that bind now, but no later one.",
+)
+@add_change_options
+@pass_client
+async def unshare_command(
+    client: AgentClient, cell: str, neighbours: tuple[str, ...], is_keeping: bool, options: ChangeOptions
+) -> ExitCode:
+    """Withdraw all consent on a cell. The neighbours' constraints on it become unbound."""
+    kept = []
+    if is_keeping:
+        await client.get_assignment()  # Fails if the agent may lack a constraint that binds.
+        kept = [
+            NeighbourConstraint(item.operator, item.name, item.bound)
+            for item in await client.list_neighbour_constraints()
+            if item.operator in neighbours and item.bound and split_reference(item.bound.cells[1])[1] == cell
+        ]
+
+    def edit_document(saved: Document) -> Document:
+        return consent.accept_constraints(consent.unshare_cell(saved, cell, neighbours), kept)
+
+    return await submit_change(client, options, edit_document, confirmed=() if is_keeping else ("unbind",))
+
+
+async def _select_constraints(
+    client: AgentClient, neighbour: str, names: Sequence[str], options: ChangeOptions
+) -> list[consent.IncomingConstraint]:
+    await refresh_local_state(client)
+    selected = consent.select_constraints(await client.list_neighbour_constraints(), neighbour, names)
+    if not options.is_json:
+        print_requests(selected)
+    return selected
+
+
+@click.command("accept")
+@click.argument("neighbour", metavar="OPERATOR")
+@click.argument("names", metavar="[CONSTRAINT]...", nargs=-1)
+@add_change_options
+@pass_client
+async def accept_command(
+    client: AgentClient, neighbour: str, names: tuple[str, ...], options: ChangeOptions
+) -> ExitCode:
+    """Consent to a neighbour's constraints, on their present terms.
+
+    Without CONSTRAINT, accept all that wait. `chanmesh get requests` lists them. If the neighbour edits one
+    later, the accepted terms bind until you accept the new ones.
+    """
+    selected = await _select_constraints(client, neighbour, names, options)
+    return await submit_change(
+        client, options, lambda saved: consent.accept_constraints(saved, selected), confirmed=("reshare",)
+    )
+
+
+@click.command("decline")
+@click.argument("neighbour", metavar="OPERATOR")
+@click.argument("names", metavar="[CONSTRAINT]...", nargs=-1)
+@add_change_options
+@pass_client
+async def decline_command(
+    client: AgentClient, neighbour: str, names: tuple[str, ...], options: ChangeOptions
+) -> ExitCode:
+    """Refuse a neighbour's constraints. The neighbour sees the refusal.
+
+    Without CONSTRAINT, decline all that wait. Declining an accepted constraint unbinds it. Declining an edit
+    leaves the terms that were accepted before.
+    """
+    selected = await _select_constraints(client, neighbour, names, options)
+    return await submit_change(
+        client, options, lambda saved: consent.decline_constraints(saved, selected), confirmed=("unbind",)
+    )

@@ -1,0 +1,90 @@
+"""`set`, `lock` and `unlock`: private control over which cells are retuned."""
+
+from collections.abc import Mapping
+
+import click
+
+from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, submit_change
+from chanmesh.cli.operator.connection import pass_client
+from chanmesh.cli.parameters import Command
+from chanmesh.client import AgentClient
+from chanmesh.errors import ExitCode, InputError
+from chanmesh.model import editing, notation
+from chanmesh.model.document import Document
+from chanmesh.model.feasibility import find_start_values
+
+_FIELD_OPTIONS = {
+    "current": ("CHANNEL", "The channel on the air, used until the cell has a committed one."),
+    "locked": ("CHANNEL", "The only channel that the cell may take."),
+    "retune_cost": ("INTEGER", "The weight of retuning this cell, relative to your others (1)."),
+    "preferred": ("CHANNELS", "The channels to try first when the cell has to move."),
+}
+
+add_cells_argument = click.argument("cells", metavar="CELL...", nargs=-1, required=True)
+
+
+def add_retuning_options(command: Command) -> Command:
+    for field, (metavar, text) in reversed(_FIELD_OPTIONS.items()):
+        command = click.option(f"--{field.replace('_', '-')}", metavar=metavar, help=text)(command)
+    return command
+
+
+def parse_retuning_fields(texts: Mapping[str, str | None]) -> dict[str, object]:
+    """Return the cell fields for the options of `add_retuning_options` that were given. "none" is None."""
+    fields: dict[str, object] = {}
+    for field, text in texts.items():
+        if text is None:
+            continue
+        if text.casefold() == "none":
+            fields[field] = None
+        elif field == "preferred":
+            fields[field] = notation.parse_channels(text)
+        else:
+            fields[field] = notation.parse_integer(field, text)
+    return fields
+
+
+@click.command("set")
+@add_cells_argument
+@add_retuning_options
+@add_change_options
+@pass_client
+async def set_command(
+    client: AgentClient, cells: tuple[str, ...], options: ChangeOptions, **texts: str | None
+) -> ExitCode:
+    """Set cells' current channel, lock, retuning cost or preferred channels. The value "none" clears one."""
+    fields = parse_retuning_fields(texts)
+    if not fields:
+        raise click.UsageError("pass at least one of --current, --locked, --retune-cost and --preferred")
+    return await submit_change(
+        client, options, lambda saved: editing.update_cells(saved, dict.fromkeys(cells, fields))
+    )
+
+
+@click.command("lock")
+@add_cells_argument
+@add_change_options
+@pass_client
+async def lock_command(client: AgentClient, cells: tuple[str, ...], options: ChangeOptions) -> ExitCode:
+    """Keep cells on their channels in force. A change that needs to move one is unsatisfiable."""
+    in_force = (await client.get_assignment()).channels or {}
+
+    def edit_document(saved: Document) -> Document:
+        channels = find_start_values(saved, in_force)
+        for cell in cells:
+            editing.require_entry(saved, "cells", cell)
+            if cell not in channels:
+                raise InputError(f"cell {cell!r} has no channel yet; use `chanmesh set --locked CHANNEL`")
+        return editing.update_cells(saved, {cell: {"locked": channels[cell]} for cell in cells})
+
+    return await submit_change(client, options, edit_document)
+
+
+@click.command("unlock")
+@add_cells_argument
+@add_change_options
+@pass_client
+async def unlock_command(client: AgentClient, cells: tuple[str, ...], options: ChangeOptions) -> ExitCode:
+    """Let locked cells be retuned again."""
+    fields = {cell: {"locked": None} for cell in cells}
+    return await submit_change(client, options, lambda saved: editing.update_cells(saved, fields))

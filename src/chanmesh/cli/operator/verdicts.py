@@ -1,0 +1,88 @@
+"""The text of explanations, what-ifs and contradictions within one document."""
+
+from collections.abc import Iterable
+
+import click
+
+from chanmesh.cli.operator import output
+from chanmesh.errors import ChanmeshError, ExitCode
+from chanmesh.model.document import Document
+from chanmesh.model.explanation import Explanation
+from chanmesh.model.feasibility import Contradiction, solve_document
+from chanmesh.model.what_if import WhatIfResult
+
+WHAT_IF_EXIT_CODES = {
+    "fits": ExitCode.DONE,
+    "retunes_neighbours": ExitCode.DONE,
+    "unsatisfiable": ExitCode.UNSATISFIABLE,
+    "undecided": ExitCode.UNDECIDED,
+}
+
+
+class ContradictionError(ChanmeshError):
+    """The rules of a document have no solution, whatever the neighbours do. Nothing was saved."""
+
+    exit_code = ExitCode.UNSATISFIABLE
+
+
+def describe_contradiction(document: Document) -> str | None:
+    """Return the entries of `document` that contradict each other, or None if none were found."""
+    outcome = solve_document(document, {})
+    if outcome is None:
+        output.print_line("The rules are too hard to check for a contradiction here.", is_error=True)
+    if not isinstance(outcome, Contradiction):
+        return None
+    cells = [
+        name if (channel := document.cells[name].locked) is None else f"{name} (locked to {channel})"
+        for name in outcome.cells
+    ]
+    rules = f"rule{'s' * (len(outcome.rules) > 1)} {output.format_names(outcome.rules)}"
+    return f"no channels of {output.format_names(cells)} satisfy {rules}"
+
+
+def print_involved_entries(explanation: Explanation) -> None:
+    if not explanation.is_complete:
+        click.echo("The trace has not reached every participant, so entries may be missing. Repeat it later.")
+    constraints = [
+        *explanation.constraints.items(),
+        *((f"{item.name} of {item.operator}", item.constraint) for item in explanation.neighbour_constraints),
+    ]
+    if not (explanation.cells or explanation.rules or constraints or explanation.neighbours):
+        click.echo(f"None of your entries {'takes' if explanation.is_complete else 'is known to take'} part.")
+        return
+    click.echo("These entries take part in the contradiction:")
+    if explanation.cells:
+        click.echo()
+        output.print_cells(explanation.cells)
+    for noun, relations in (("rule", list(explanation.rules.items())), ("constraint", constraints)):
+        if relations:
+            click.echo()
+            output.print_relations(noun, relations)
+    if locked := [name for name, cell in explanation.cells.items() if cell.domain != cell.channels]:
+        click.echo()
+        output.print_line(
+            f"Locks that take part: {output.format_names(locked)}. `chanmesh unlock` lifts one."
+        )
+    if explanation.neighbours:
+        click.echo()
+        output.print_line(f"Neighbours to call: {', '.join(explanation.neighbours)}")
+
+
+def print_what_if(answer: WhatIfResult, added_cells: Iterable[str]) -> None:
+    if answer.status == "undecided":
+        output.print_line(f"Undecided: {answer.reason}.")
+    elif answer.status == "unsatisfiable":
+        click.echo(f"Unsatisfiable{': the document contradicts itself' if answer.is_local else ''}.")
+        if answer.explanation is not None:
+            print_involved_entries(answer.explanation)
+    else:
+        count = answer.retuned_neighbour_count
+        condition = f"if {output.format_count(count, 'neighbour')} retune{'s' * (count == 1)}"
+        moves = f"{len(answer.retuned) or 'None'} of your cells would be retuned."
+        click.echo(f"Fits {'as things are' if answer.status == 'fits' else condition}. {moves}")
+        assignment = answer.assignment or {}
+        output.print_channel_changes(
+            {cell: (None, assignment.get(cell)) for cell in added_cells} | answer.retuned
+        )
+    if answer.unbound:
+        output.print_line(f"Left out until a neighbour consents: {output.format_names(answer.unbound)}.")

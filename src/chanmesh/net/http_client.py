@@ -1,0 +1,92 @@
+"""What the clients of the agent's and the coordinator's HTTP APIs share."""
+
+import hmac
+import secrets
+import socket
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary
+
+import aiohttp
+
+from chanmesh.net.http_auth import INSTANCE_HEADER, PROOF_HEADER, SCHEME, sign_request, sign_response
+
+DEAD_HOST_TIMEOUT_S = 8
+"""A connection fails once the server's kernel has been silent for this long. A slow reply is no failure."""
+
+_TCP_OPTIONS = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 1, "TCP_USER_TIMEOUT": DEAD_HOST_TIMEOUT_S * 1000}
+
+_instances: WeakKeyDictionary[aiohttp.ClientSession, dict[str, str]] = WeakKeyDictionary()
+"""For each session, the last known instance of the server at each URL."""
+
+
+class UnverifiedServerError(aiohttp.ClientError):
+    """A response lacks the proof that the server has the token."""
+
+
+class Reply(NamedTuple):
+    status: int
+    headers: Mapping[str, str]
+    body: bytes
+
+
+def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
+    family, socket_type, protocol, _, _ = address_info
+    connection = socket.socket(family, socket_type, protocol)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in _TCP_OPTIONS.items():
+        if hasattr(socket, name):
+            connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+    return connection
+
+
+def create_session(**connector_options: Any) -> aiohttp.ClientSession:
+    """Return a session whose requests fail within `DEAD_HOST_TIMEOUT_S` if the server's machine dies."""
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(socket_factory=_create_socket, **connector_options)
+    )
+
+
+async def send_signed_request(
+    session: aiohttp.ClientSession,
+    method: str,
+    url: str,
+    path: str,
+    token: str,
+    *,
+    timeout_s: float,
+    query: Mapping[str, str] | None = None,
+    headers: Mapping[str, str] | None = None,
+    body: bytes | None = None,
+) -> Reply:
+    """Send a request for `path`, which has no query, to the server at `url`. `token` itself is never sent.
+
+    The reply is from a holder of `token`, or has status 401. Raises `aiohttp.ClientError` or `TimeoutError`.
+    """
+    instances = _instances.setdefault(session, {})
+    for is_last_attempt in (False, True):
+        instance = instances.get(url, "")
+        credentials = sign_request(token, instance, secrets.token_hex(16), method, path)
+        async with session.request(
+            method,
+            url + path,
+            params=query,
+            data=None if body is None else aiohttp.BytesPayload(body),
+            headers={"Authorization": f"{SCHEME} {credentials}", **(headers or {})},
+            timeout=aiohttp.ClientTimeout(total=timeout_s, sock_connect=DEAD_HOST_TIMEOUT_S),
+            allow_redirects=False,
+        ) as response:
+            proof = response.headers.get(PROOF_HEADER, "")
+            if proof.isascii() and hmac.compare_digest(proof, sign_response(token, credentials)):
+                return Reply(response.status, response.headers, await response.read())
+            offered = response.headers.get(INSTANCE_HEADER, "")
+            if response.status != 401 or not (offered.isascii() and offered.isalnum()):
+                break
+            instances[url] = offered
+            reply = Reply(response.status, response.headers, await response.read())
+            if is_last_attempt or offered == instance:
+                return reply
+    raise UnverifiedServerError(
+        f"the HTTP {response.status} response has no proof of the token, so it is from another program or "
+        "from a release before 0.3.0"
+    )

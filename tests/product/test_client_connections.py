@@ -1,0 +1,104 @@
+"""The client against a dropped reply, and against another program on a stopped agent's port."""
+
+import asyncio
+import socket
+from urllib.parse import urlsplit
+
+import pytest
+from aiohttp import web
+
+from chanmesh.agent.api import create_application
+from chanmesh.client import AgentClient, AgentUnreachableError
+from chanmesh.net.http_client import create_session
+from tests.net.helpers import run_async
+from tests.product.backend import DOCUMENT
+
+
+async def start_server(application, port=0):
+    runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.05)
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", port).start()
+    return runner
+
+
+@run_async
+async def test_put_whose_reply_is_dropped_is_saved_once(url, backend):
+    dropped = []
+
+    async def forward_stream(reader, writer):
+        while data := await reader.read(65536):
+            if b'ETag: "2"' in data.replace(b"Etag", b"ETag") and not dropped:
+                dropped.append(data)
+                break
+            writer.write(data)
+        writer.close()
+
+    async def relay_connection(reader, writer):
+        server_reader, server_writer = await asyncio.open_connection("127.0.0.1", urlsplit(url).port)
+        await asyncio.gather(forward_stream(reader, server_writer), forward_stream(server_reader, writer))
+
+    async with await asyncio.start_server(relay_connection, "127.0.0.1", 0) as relay:
+        relay_url = f"http://127.0.0.1:{relay.sockets[0].getsockname()[1]}"
+        async with AgentClient(relay_url, "alder", backend.token) as client:
+            await client.get_document()
+            assert await client.replace_document(DOCUMENT, if_match=1) == 2
+    assert (len(dropped), backend.revision) == (1, 2)
+
+
+@run_async
+async def test_program_on_a_stopped_agents_port_gets_no_token_and_gives_no_channels(backend):
+    received = []
+
+    async def record_request(request):
+        received.append((request.path_qs, dict(request.headers)))
+        result = {
+            "operator": "alder",
+            "epoch": 9,
+            "revision": 1,
+            "status": "solved",
+            "assignment": {"north": 7},
+        }
+        return web.json_response(result)
+
+    stranger = web.Application()
+    stranger.router.add_get("/{path:.*}", record_request)
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        port = reservation.getsockname()[1]
+        url = f"http://127.0.0.1:{port}"
+        server = await start_server(create_application({"alder": backend}), port)
+        async with AgentClient(url, "alder", backend.token) as client, create_session() as session:
+            feed = client.watch_assignments()
+            assert (await anext(feed)).epoch == 1
+            next_result = asyncio.ensure_future(anext(feed))
+            await server.cleanup()
+            server = await start_server(stranger, port)
+            while not received:
+                await asyncio.sleep(0.01)
+            assert backend.token not in str(received)
+            with pytest.raises(AgentUnreachableError, match="no proof of the token"):
+                await client.get_assignment()
+            await server.cleanup()
+
+            server = await start_server(create_application({"alder": backend}), port)
+            for path, headers in received:
+                async with session.get(url + path, headers=headers) as response:
+                    assert response.status == 401
+            backend.decide_epoch({"north": 2})
+            assert (await next_result).assignment == {"north": 2}
+        await server.cleanup()
+
+
+@run_async
+async def test_connection_probes_a_silent_machine(url, backend):
+    async with AgentClient(url, "alder", backend.token) as client:
+        poll = asyncio.create_task(client.get_assignment(after=1))
+        while not backend.poll_count:
+            await asyncio.sleep(0.01)
+        (protocol,) = client._session.connector._acquired
+        connection = protocol.transport.get_extra_info("socket")
+        assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+        assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) < 10
+        assert 0 < connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) < 10_000
+        poll.cancel()
