@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from aiohttp import web
@@ -196,7 +197,9 @@ class Host:
             if not isinstance(result, BaseException):
                 store, token = result
                 runner = self.runners[entry.operator] = AgentRunner(entry.operator, store, self._runtime)
-                self.services[entry.operator] = AgentService(runner, token, entry.directory)
+                self.services[entry.operator] = AgentService(
+                    runner, token, entry.directory, partial(self.get_connectivity, entry.operator)
+                )
         if errors:
             raise errors[0]
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import importlib.util
 import signal
 import sys
 import threading
@@ -17,29 +16,6 @@ def tune_interpreter() -> None:
     sys.setswitchinterval(0.001)
     # For start-up, whose objects are long-lived. `chanmesh.collector` takes over afterwards.
     gc.set_threshold(10_000, 10, 10)
-
-
-def defer_aiohttp_client() -> None:
-    """Let `aiohttp.web` be imported without `aiohttp/__init__.py`, which runs on first use of its names.
-
-    That file imports the HTTP client, which loads the system's certificates twice. An agent needs neither.
-    """
-    if "aiohttp" in sys.modules:
-        return
-    spec = importlib.util.find_spec("aiohttp")
-    assert spec is not None
-    package = sys.modules["aiohttp"] = importlib.util.module_from_spec(spec)
-
-    def load_attribute(name: str) -> object:
-        if name.startswith("__") or importlib.util.find_spec(f"aiohttp.{name}") is not None:
-            raise AttributeError(name)  # The import statement then loads the submodule.
-        del package.__getattr__
-        assert spec.loader is not None
-        spec.loader.exec_module(package)
-        return getattr(package, name)
-
-    # The server reads the version only for its `Server` header.
-    vars(package).update(__getattr__=load_attribute, __version__="3")
 
 
 @contextlib.contextmanager

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from collections.abc import Callable
 from itertools import islice
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from chanmesh.coordinator.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ConflictError, InputError, RevisionMismatchError
 from chanmesh.model.band_plan import BandPlan, check_document, find_violations
+from chanmesh.model.connectivity import Connectivity
 from chanmesh.model.consent import CellDisclosure, ConsentChange, ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
@@ -39,11 +41,14 @@ def _get_committed_values(core: Agent) -> dict[str, int]:
 
 
 class AgentService:
-    def __init__(self, runner: AgentRunner, token: str, directory: Path) -> None:
+    def __init__(
+        self, runner: AgentRunner, token: str, directory: Path, get_connectivity: Callable[[], Connectivity]
+    ) -> None:
         self.operator = runner.operator
         self.token = token
         self._runner = runner
         self._directory = directory
+        self._get_connectivity = get_connectivity
         self._local_what_if_lock = asyncio.Lock()
 
     @property
@@ -67,6 +72,7 @@ class AgentService:
             status,
             consent_requests=consent.remove_answered_requests(core.document, status.consent_requests),
             declined=tuple(consent.find_declined(core.document, core.links, status.unbound)),
+            connectivity=self._get_connectivity(),
             band_plan=plan,
             band_plan_violations=tuple(islice(violations, MAX_LISTED_VIOLATION_COUNT)),
         )

@@ -9,7 +9,7 @@ import uvloop
 
 from chanmesh.agent.backup import create_backup, restore_backup
 from chanmesh.agent.directory import OperatorDirectory
-from chanmesh.agent.process import catch_stop_signals, defer_aiohttp_client, tune_interpreter
+from chanmesh.agent.process import catch_stop_signals, tune_interpreter
 from chanmesh.cli.settings import (
     ADDRESS,
     SEARCH_PRESETS,
@@ -70,7 +70,6 @@ def agent_command(
     If the data directory is the parent of several operators' directories, one process runs them all.
     """
     tune_interpreter()
-    defer_aiohttp_client()
     from chanmesh.agent.host import Host, HostSettings
 
     options = AgentOptions(search=SEARCH_PRESETS[search])

@@ -6,6 +6,7 @@ from typing import Literal
 from msgspec import Struct
 
 from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.connectivity import Connectivity
 from chanmesh.model.rules import Constraint
 from chanmesh.model.what_if import NeighbourWhatIf
 
@@ -106,6 +107,7 @@ class AgentStatus(Struct, frozen=True):
     """The recent what-ifs of other operators that reached this agent, oldest first."""
     declined: tuple[str, ...] = ()
     """The subset of `unbound` that the neighbour has declined."""
+    connectivity: Connectivity | None = None
     band_plan: BandPlan | None = None
     band_plan_violations: tuple[str, ...] = ()
     """The first entries of the saved document that are outside `band_plan`."""

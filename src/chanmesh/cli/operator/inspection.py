@@ -31,6 +31,9 @@ STATE_DESCRIPTIONS = {
 def _describe_status(status: AgentStatus, result: Result | None) -> Iterator[tuple[str, str]]:
     yield "Operator", status.operator
     yield "State", f"{status.state} ({STATE_DESCRIPTIONS[status.state]})"
+    connectivity = status.connectivity
+    if connectivity is not None and connectivity.coordinator != "connected":
+        yield "Coordinator", f"{connectivity.coordinator}: {connectivity.reason}"
     verdict = "later epochs are unknown" if result is None else result.status
     yield "Epoch", f"{status.epoch if result is None else result.epoch} ({verdict})"
     yield (
@@ -41,6 +44,11 @@ def _describe_status(status: AgentStatus, result: Result | None) -> Iterator[tup
     offline = sorted(name for name, presence in status.neighbours.items() if presence != "online")
     suffix = f", offline or not a member: {output.format_names(offline)}" if offline else ""
     yield "Neighbours", f"{len(status.neighbours) - len(offline)} online{suffix}"
+    if connectivity is not None and connectivity.relayed:
+        yield "Relayed", output.format_names(sorted(connectivity.relayed))
+    if connectivity is not None and connectivity.unreachable:
+        reasons = [f"{name} ({reason})" for name, reason in sorted(connectivity.unreachable.items())]
+        yield "Unreachable", output.format_names(reasons)
     if status.waiting_for:
         yield "Waiting for", output.format_names(status.waiting_for)
     if status.lost_revisions:

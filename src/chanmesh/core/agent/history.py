@@ -9,7 +9,7 @@ from msgspec import Struct
 from chanmesh.core.agent.transaction import Transaction
 from chanmesh.core.io import format_number
 from chanmesh.errors import EpochUnavailableError
-from chanmesh.model.result import Result, Retuning
+from chanmesh.model.result import InForce, Result, Retuning
 
 MAX_RANGE_COUNT = 1000
 
@@ -65,9 +65,11 @@ class History:
         if index == 0 or epoch < self._first_epoch or self._entries[index - 1].revision == 0:
             return None
         entry = self._entries[index - 1]
+        earlier = (self._entries[position] for position in reversed(range(index)))
         index = bisect_right(self._unsatisfiable, epoch, key=lambda bounds: bounds[0])
         if index and epoch <= self._unsatisfiable[index - 1][1]:
-            return Result(self._operator, epoch, entry.revision, "unsatisfiable")
+            solved = (InForce(item.revision, item.values) for item in earlier if item.values is not None)
+            return Result(self._operator, epoch, entry.revision, "unsatisfiable", in_force=next(solved, None))
         if entry.values is None:
             return None
         if entry.unbound:

@@ -15,8 +15,6 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from math import inf
 
-from msgspec.structs import replace
-
 from chanmesh.core.agent.attempt_rows import AttemptRows
 from chanmesh.core.agent.auditor import Auditor
 from chanmesh.core.agent.committed import CommittedState
@@ -236,7 +234,7 @@ class Agent:
             raise UndecidedError(f"the registry is behind epoch {self.applied_epoch} and is recovering")
         result = self._history.find_result(self.applied_epoch)
         if result is not None and result.revision >= self.saved_revision:
-            return result if result.assignment is not None else replace(result, in_force=self.in_force)
+            return result
         covered = self._committed.header.covered.number
         return Result(
             self.operator,
