@@ -20,6 +20,7 @@ import msgspec
 from chanmesh.agent.commit_pool import CommitPool
 from chanmesh.agent.scheduler import Job, Scheduler
 from chanmesh.agent.store import StorageError, Store
+from chanmesh.backoff import Backoff
 from chanmesh.core.agent import Agent
 from chanmesh.core.io import AgentOutput
 from chanmesh.core.options import AgentOptions
@@ -42,7 +43,7 @@ MAX_LAZY_COMMIT_DELAY_S = 30.0
 UNFOLLOW_DELAY_S = 0.25
 """A client that polls again within this time saves two exchanges with the leader."""
 MAX_STAGED_BYTES = 4 << 20
-MAX_RESTART_DELAY_S = 5.0
+RESTART_BACKOFF = Backoff(0.05, 5.0)
 
 _peer_decoder = msgspec.msgpack.Decoder(PeerMessage)
 _encoder = msgspec.msgpack.Encoder()
@@ -230,7 +231,7 @@ class AgentRunner:
                 return
             self._drain_inbox(core)
             output = core.step(now, has_backlog=bool(self.inbox))
-            self._carry_out(output, now)
+            self._apply_output(output, now)
         except Exception as error:
             self._handle_failure(error)
             return
@@ -240,7 +241,13 @@ class AgentRunner:
             runtime.scheduler.enqueue(self._step_job, is_urgent=bool(self.inbox))
         else:
             runtime.scheduler.set_timer(self._step_job, output.wake_at)
-        progress = (core.applied_epoch, core.completed_read, core.saved_revision, core.is_ready)
+        progress = (
+            core.applied_epoch,
+            core.completed_read,
+            core.saved_revision,
+            core.is_ready,
+            core.finished_what_if_count,
+        )
         if progress != self._progress:
             self._progress = progress
             _resolve_waiters(self._progress_waiters)
@@ -260,7 +267,7 @@ class AgentRunner:
             else:
                 core.receive_peer(sender, message)
 
-    def _carry_out(self, output: AgentOutput, now: float) -> None:
+    def _apply_output(self, output: AgentOutput, now: float) -> None:
         store = self._store
         if output.writes or output.deleted_prefixes:
             store.stage(output.deleted_prefixes, output.writes)
@@ -340,8 +347,7 @@ class AgentRunner:
         self._retire_core(client_error)
         if not self._is_committing:
             self._store.discard_staged_writes()
-        delay_s = min(0.05 * (2 ** min(self._failure_count, 10) - 1), MAX_RESTART_DELAY_S)
-        self._resume_at = time.monotonic() + delay_s
+        self._resume_at = time.monotonic() + RESTART_BACKOFF.get_delay_s(self._failure_count)
         self._failure_count += 1
         self.request_step()
 
@@ -354,7 +360,12 @@ class AgentRunner:
 
     def _restart_core(self) -> None:
         self.core = Agent(
-            self.operator, self._store, options=self._runtime.options, request_vote=self._request_vote
+            self.operator,
+            self._store,
+            options=self._runtime.options,
+            request_vote=self._request_vote,
+            wall_clock=time.time,
+            has_failed_write=isinstance(self._error, StorageError),
         )
         if self._follower_count:
             self.core.set_following(True)

@@ -1,14 +1,14 @@
 """Flow control for the agents' messages from a replica to the leader.
 
 An agent repeats its state until it is answered, so an overloaded leader would receive ever more messages.
-They wait at the replica instead, where an operator's newest message of each type replaces the earlier one.
+They wait at the replica instead, where an operator's newest message with each key replaces the earlier one.
 """
 
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 
 from chanmesh.coordinator.uplink import Relay
-from chanmesh.protocol.control import AgentMessage
+from chanmesh.protocol.control import AgentMessage, get_message_key
 
 MAX_UNACKNOWLEDGED_COUNT = 8
 MAX_RELAY_MESSAGE_COUNT = 1024
@@ -20,14 +20,14 @@ class RelayQueue:
     def __init__(self, send_relay: Callable[[Relay], None]) -> None:
         self._send_relay = send_relay
         self._unacknowledged_count = 0
-        self._waiting: OrderedDict[tuple[str, type], tuple[str, AgentMessage]] = OrderedDict()
+        self._waiting: OrderedDict[tuple[str, Hashable], tuple[str, AgentMessage]] = OrderedDict()
 
     def push_messages(self, messages: list[tuple[str, AgentMessage]]) -> int:
         """Return how many earlier messages were replaced. A replacement keeps their position in the queue."""
         waiting = self._waiting
         expected_count = len(waiting) + len(messages)
         for item in messages:
-            waiting[item[0], type(item[1])] = item
+            waiting[item[0], get_message_key(item[1])] = item
         replaced_count = expected_count - len(waiting)
         self._send_waiting()
         return replaced_count

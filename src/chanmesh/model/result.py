@@ -51,6 +51,11 @@ class Result(Struct, frozen=True, omit_defaults=True):
 
     A neighbour's constraint is named "operator/name".
     """
+    unverified: tuple[str, ...] = ()
+    """Neighbours whose link awaits verification, because one end lost its disk while the other was offline.
+
+    The constraints that were in force before still hold.
+    """
     refuted_count: int = 0
     """How many operators' saved revisions the epoch leaves out as refuted."""
     latest_epoch: int | None = None
@@ -93,7 +98,7 @@ class AgentStatus(Struct, frozen=True):
     solved_revision: int
     attempt: int | None
     neighbours: dict[str, str]
-    """Neighbour name to "online", "offline" or "absent"."""
+    """Neighbour name to "online", "offline", "absent", or "unknown" without a coordinator."""
     waiting_for: tuple[str, ...]
     lost_revisions: tuple[int, int] | None
     """With state `recovering`: the first and last revision that the registry names and the store lacks."""

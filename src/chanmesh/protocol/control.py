@@ -1,21 +1,18 @@
-"""Messages between an agent and the leader. None holds a cell, channel, constraint or nogood.
+"""Messages between an agent and the leader. None holds a readable cell, channel, constraint or nogood.
 
 Any of them may be lost, duplicated or reordered. The agent repeats its state until it is answered.
 """
 
-from enum import StrEnum
+from collections.abc import Hashable
+from enum import IntEnum, StrEnum
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from chanmesh.protocol.peer import AttemptId, Counter, Finding
+from chanmesh.protocol.peer import AttemptId, Digest
+from chanmesh.search.messages import Counter
 
 Identifier = Annotated[bytes, Meta(max_length=32)]
-
-DIGEST_MODULUS = 1 << 128
-"""The link digests of a vote, and the votes of an attempt, are summed modulo this number."""
-PRIOR_ROUND = 0
-"""The audit round of a prior refutation. The attempt may end in another one, whose rounds start at 1."""
 
 
 class Presence(StrEnum):
@@ -23,8 +20,28 @@ class Presence(StrEnum):
 
     ONLINE = "online"
     OFFLINE = "offline"
+    JOINING = "joining"
+    """Connected, with no revision in force."""
     ABSENT = "absent"
-    """Not a member, or offline and in no solved epoch."""
+    """Not a member, or offline with no revision in force."""
+
+    @property
+    def is_connected(self) -> bool:
+        return self in (Presence.ONLINE, Presence.JOINING)
+
+    def disconnect(self) -> "Presence":
+        """Return the presence of the same operator if it cannot be reached."""
+        return Presence.OFFLINE if self in (Presence.ONLINE, Presence.OFFLINE) else Presence.ABSENT
+
+
+class ChangeState(StrEnum):
+    """The state of an operator's saved revision."""
+
+    QUEUED = "queued"
+    SEARCHING = "searching"
+    BLOCKED = "blocked"
+    REFUTED = "refuted"
+    COMMITTED = "committed"
 
 
 class Revision(Struct, frozen=True, array_like=True, gc=False):
@@ -34,64 +51,37 @@ class Revision(Struct, frozen=True, array_like=True, gc=False):
     identifier: Identifier = b""
 
 
-class Request(Struct, frozen=True, array_like=True, gc=False):
-    """An agent's need for an epoch that covers `revision`."""
-
-    revision: Revision
-    is_rejoining: bool = False
-    """The agent lost its links, and the epoch resets them at its neighbours."""
+NO_REVISION = Revision()
 
 
-class Mail(Struct, frozen=True, array_like=True, gc=False):
-    """A neighbour's end of a link that it committed alone, sealed under the link's secret."""
+class ProofRole(IntEnum):
+    """Which of a participant's revisions contain the entries that a proof uses."""
 
-    first_epoch: int
-    """The epoch of the oldest mail that this one replaced."""
-    previous_epoch: int
-    """The epoch of the newest mail that this one replaced, or 0."""
-    epoch: int
-    sealed: bytes
-
-
-class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
-    """Everything that decided epochs say about one operator, since its last listed vote."""
-
-    head_epoch: int = 0
-    """The last epoch that changed this record."""
-    vote_epoch: int = 0
-    vote_id: bytes = b""
-    solved: Revision = Revision()
-    refuted: tuple[tuple[int, Revision], ...] = ()
-    """(epoch, revision) for the revisions first covered by an unsatisfiable epoch since the vote."""
-    mail: dict[str, Mail] = {}
-
-    @property
-    def covered(self) -> Revision:
-        return self.refuted[-1][1] if self.refuted else self.solved
+    NEUTRAL = 0
+    """The one in force, the saved one, and every other that can still commit."""
+    OWNER = 1
+    """The saved one, but not the one in force. The proof refutes it."""
+    LIFTER = 2
+    """The one in force, but not a later one, which may therefore lift the contradiction."""
+    VOID = 3
+    """Neither."""
 
 
-class RefutationRecord(Struct, frozen=True, array_like=True, gc=False):
-    """An empty nogood, and the attempt whose problem it is claimed to refute."""
+class AuditResult(Struct, frozen=True, array_like=True, gc=False):
+    """The sender has checked every step of the trace requests that `digest` subtracts."""
 
-    attempt: AttemptId
-    refuter: str
-    nogood_id: bytes
-    round: int = 1
-    """Grows with each request for a new audit. It is `PRIOR_ROUND` while the attempt is open."""
-    finding: Finding | None = None
-    """None while this round's audit runs."""
-    source: AttemptId | None = None
-    """The earlier attempt that derived it, if `attempt` did not."""
+    round: Counter
+    digest: Digest
+    depth: Counter
+    is_failed: bool
 
-    @property
-    def origin(self) -> AttemptId:
-        """The attempt whose tag and rows the derivation uses."""
-        return (self.source or self.attempt).origin
 
-    def is_awaiting(self, operator: str, report: "Audited") -> bool:
-        """Whether `report`, sent by `operator`, is the finding that the current round lacks."""
-        expected = (self.refuter, self.attempt, self.round)
-        return self.finding is None and (operator, report.attempt, report.round) == expected
+class ProofReport(Struct, frozen=True, array_like=True, gc=False):
+    attempt: Counter
+    role: ProofRole
+    is_root: bool
+    """The sender derived the empty nogood."""
+    audit: AuditResult | None
 
 
 class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
@@ -101,117 +91,177 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """Random for each start of the agent."""
     sequence: Counter
     """Grows with each `Sync` of one `boot_id`. Its echo is the read index."""
-    lineage: Counter
-    applied_epoch: Counter
-    vote_epoch: Counter
-    highest_attempt: Counter
-    request: Request | None
-    is_available: bool
-    """False while the agent waits for a lost document."""
+    cluster_id: Counter = 0
+    applied_epoch: Counter = 0
+    durable_epoch: Counter = 0
+    """The leader may truncate this member's log up to here."""
+    state_epoch: Counter = 0
+    """The last epoch that changed this operator's revision in force or its values."""
+    in_force: Counter = 0
+    saved: Revision = NO_REVISION
+    state: ChangeState = ChangeState.COMMITTED
+    waiting_for: tuple[str, ...] = ()
+    is_available: bool = True
+    """False while the agent cannot write, or waits for a lost document."""
+    is_rejoining: bool = False
+    """The agent has lost its links."""
     is_following: bool = False
-    """The leader pushes every epoch to this agent."""
+    """The leader pushes new epochs to this agent."""
+    attempts: tuple[AttemptId, ...] = ()
+    vote_count: Counter = 0
+    live_votes: tuple[Counter, ...] = ()
+    """Every other vote up to number `vote_count` is withdrawn."""
+    proofs: tuple[ProofReport, ...] = ()
+    exclusions: dict[str, bytes] | None = None
+    """While a proof is about to refute `saved`: its changed declarations, sealed for each neighbour."""
+
+
+class SkipReason(IntEnum):
+    """Why a vote may leave a link unverified, if the leader has to check or announce that."""
+
+    NONE = 0
+    ABSENT = 1
+    """The other end has no revision in force."""
+    KEPT = 2
+    """The rejoining voter keeps the channels that the offline other end holds."""
+
+
+class LinkVote(Struct, frozen=True, array_like=True, gc=False):
+    """One link that a vote changes, with the ways in which it can commit."""
+
+    digest: Digest = b""
+    """Together with the other end's vote, if that has the same digest."""
+    sealed: bytes | None = None
+    """Alone: the new end fits the other's committed end, whose log receives this."""
+    skip_reason: SkipReason = SkipReason.NONE
+
+    @property
+    def needs_peer(self) -> bool:
+        return self.sealed is None and bool(self.digest)
 
 
 class Vote(Struct, frozen=True, array_like=True, tag=1, gc=False):
-    term: Counter
-    attempt: Counter
-    order: tuple[Counter, Counter]
-    """(incarnation, count). The leader keeps each agent's highest."""
-    vote_id: Identifier
-    """Empty when the candidate equals the committed state, so that nothing is stored."""
+    """A candidate that the sender has verified and stored durably."""
+
+    session_id: Counter
     applied_epoch: Counter
+    """No epoch up to this one has changed what the vote changes, since it was verified."""
+    attempt: AttemptId
+    number: Counter
+    vote_id: Identifier
     revision: Revision
-    digest: Annotated[bytes, Meta(min_length=16, max_length=16)]
-    bypassed: dict[str, bytes]
-    """Offline neighbour to its sealed mail."""
-    skipped: tuple[str, ...]
-    """Absent neighbours, whose links were not verified."""
+    is_locking: bool
+    """It changes the sender's revision in force or its values."""
+    is_rejoining: bool
+    links: dict[str, LinkVote]
+    digest_sum: Digest = b""
+    """In a global attempt: the cancelling digests of the links that need their other end, which are not listed."""
 
 
 class Progress(Struct, frozen=True, array_like=True, tag=2, gc=False):
-    """The sender is still searching because of the initiator `cause`."""
-
-    attempt: Counter
-    cause: str | None
-    is_stalled: bool = False
-    """It is not searching, but waits for a peer that has not answered."""
-
-
-class Refuted(Struct, frozen=True, array_like=True, tag=3, gc=False):
-    """An empty nogood. With `offline` operators, the attempt is blocked instead."""
+    """The sender is still searching or auditing."""
 
     attempt: AttemptId
-    nogood_id: Identifier
-    cause: str | None
-    offline: tuple[str, ...]
-    provisional: tuple[str, ...]
 
 
-class Retry(Struct, frozen=True, array_like=True, tag=4, gc=False):
-    """The attempt cannot finish at the sender, and a new one can."""
-
-    attempt: Counter
-
-
-class Audited(Struct, frozen=True, array_like=True, tag=5, gc=False):
-    """From the author of the empty nogood: every participant has rechecked its steps."""
+class Abort(Struct, frozen=True, array_like=True, tag=3, gc=False):
+    """The attempt cannot finish. A new one can, at once or when one of `waiting_for` takes part."""
 
     attempt: AttemptId
-    round: Counter
-    finding: Finding
+    waiting_for: tuple[str, ...] = ()
 
 
-class OpenAttempt(Struct, frozen=True, array_like=True, gc=False):
-    attempt: AttemptId
-    is_full: bool
-    """A nightly or cold solve: every initiator rechecks all its links."""
-    changed: tuple[str, ...] | None
-    """The operators whose declarations may differ from the committed ones. None means any operator."""
-    prior: RefutationRecord | None = None
-    """An earlier attempt's refutation. It decides this attempt if it passes an audit against its problem."""
+class Rechecked(Struct, frozen=True, array_like=True, tag=4, gc=False):
+    """The sender has rechecked its committed state for the nightly run `number`."""
+
+    number: Counter
+
+
+class Outcome(IntEnum):
+    SOLVED = 0
+    REFUTED = 1
+    ABORTED = 2
+    CANCELLED = 3
+
+
+class Closure(Struct, frozen=True, array_like=True, gc=False):
+    """An attempt is over."""
+
+    attempt: int
+    outcome: Outcome
+    waiting_for: tuple[str, ...] = ()
+    retuned_count: int = 0
+    """For a solved what-if: how many other operators would retune."""
+
+
+class LogEntry(Struct, array_like=True, gc=False):
+    """What one epoch did to one member."""
+
+    epoch: int
+    votes: dict[bytes, tuple[str, ...]] = {}
+    """Vote id to the listed neighbours whose votes committed with it."""
+    link_updates: dict[str, bytes] = {}
+    """Neighbour to its sealed new end. Empty: the neighbour rejoined and kept its channels."""
+    exclusions: dict[str, bytes | None] = {}
+    """Neighbour to its sealed refuted declaration. Empty: it could not be sealed. None: no longer refuted."""
+    refuted: Revision | None = None
+    """The member's refuted revision from now on, which is `NO_REVISION` when the refutation ends."""
+    is_migrated: bool = False
+    """A registry of format 1 held the link updates."""
+
+
+class ProofNotice(Struct, frozen=True, array_like=True, gc=False):
+    """A proof that has passed its audit, and that the receiver takes part in."""
+
+    attempt: int
+    round: int
+    """The round of a repeated audit that is running, or 0."""
+    waiting_for: tuple[str, ...]
+    """The operators whose saved revisions may lift the contradiction. Empty if the refutation stands."""
 
 
 class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
-    """The registry's state as it concerns one agent, for the epochs after its last `Sync.applied_epoch`."""
+    """The registry's state as it concerns one agent, for the epochs in (`previous_epoch`, `epoch`]."""
 
-    lineage: int
+    cluster_id: int
     version: tuple[int, int]
     """(term, counter). An agent orders updates by `sequence`, then by this."""
     boot_id: int
     sequence: int
-    incarnation: int
-    epoch: int
-    first_epoch: int
-    """Verdicts before this epoch are not on record."""
-    unsatisfiable: tuple[tuple[int, int], ...]
-    """Inclusive ranges of unsatisfiable epochs."""
-    resets: tuple[tuple[int, str], ...]
+    session_id: int
+    """Grows with every session. Only votes that carry it can commit."""
+    epoch: int = 0
+    previous_epoch: int = 0
+    truncated_epoch: int = 0
+    """The member's log lacks the entries up to this epoch."""
+    entries: tuple[LogEntry, ...] = ()
+    state_epoch: int = 0
+    in_force: Revision = NO_REVISION
+    refuted: Revision = NO_REVISION
+    saved: Revision = NO_REVISION
+    """The newest revision that the member is known to have saved."""
+    verdicts: tuple[tuple[int, int], ...] = ()
+    """Changes of the `VerdictTimeline`."""
+    resets: tuple[tuple[int, str], ...] = ()
     """(epoch, operator) for operators that left, or rejoined without their links."""
-    refutation: RefutationRecord | None
-    record: MemberRecord
-    last_attempt: int
-    """Every attempt up to this number is over, except `open_attempt`."""
-    open_attempt: OpenAttempt | None
-    initiator: Request | None
-    """What the open attempt admitted from this agent."""
-    requested_revision: int
-    """The highest revision that this agent has requested in this term."""
-    vote_order: tuple[int, int] | None
-    is_deferred: bool
-    waiting_for: tuple[str, ...]
-    generation: int = 0
-    """The number of the closed attempt whose nogoods a later attempt may inherit, or 0."""
-
-    def list_retained_attempts(self) -> list[int]:
-        """Return the numbers of the attempts whose rows an agent still needs."""
-        numbers, opened = [self.generation], self.open_attempt
-        if opened is not None:
-            numbers += (opened.attempt.number, opened.attempt.origin.number)
-        for refutation in (self.refutation, opened.prior if opened else None):
-            if refutation is not None:
-                numbers += (refutation.attempt.number, refutation.origin.number)
-        return numbers
+    is_held: bool = False
+    """A member without a revision in force waits for a global attempt."""
+    held_votes: tuple[int, ...] = ()
+    stale_votes: tuple[int, ...] = ()
+    closures: tuple[Closure, ...] = ()
+    attempts: tuple[AttemptId, ...] = ()
+    """The attempts that the leader has opened with this member as an initiator."""
+    proofs: tuple[ProofNotice, ...] = ()
+    nightly_number: int = 0
+    """The nightly run that awaits this member's recheck, or 0."""
 
 
-AgentMessage = Sync | Vote | Progress | Refuted | Retry | Audited
+AgentMessage = Sync | Vote | Progress | Abort | Rechecked
 LeaderMessage = Update
+
+
+def get_message_key(message: AgentMessage) -> Hashable:
+    """Return a key under which one agent's later message may replace its earlier one in a queue."""
+    if isinstance(message, Sync | Rechecked):
+        return type(message)
+    return type(message), message.attempt.number

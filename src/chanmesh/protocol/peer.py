@@ -1,55 +1,70 @@
 """Messages between agents."""
 
+from enum import IntEnum
 from typing import Annotated
 
 from msgspec import Meta, Struct
-from msgspec.msgpack import encode
 
+from chanmesh.model.rules import Constraint
 from chanmesh.protocol.declaration import Declaration
-from chanmesh.search.messages import Nogood, NogoodId, SearchItem
+from chanmesh.search.messages import Channel, Counter, Nogood, NogoodId, OperatorNames, SearchItem
 
-Channel = Annotated[int, Meta(ge=0, le=2**31 - 1)]
-Counter = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+DIGEST_MODULUS = 1 << 128
+"""Cancelling digests are summed modulo this number."""
+Digest = Annotated[bytes, Meta(max_length=16)]
+FIRST_AUDIT_ROUND = 1
+"""The audit that precedes a verdict. Repeated audits have higher numbers."""
+
+
+class AttemptKind(IntEnum):
+    CHANGE = 0
+    """The initiators take part at their saved revisions, and everybody else at the revision in force."""
+    WHAT_IF = 1
+    """A change that is not saved and never commits."""
+    FIRST = 2
+    """The first solve of a test cluster: every member's saved revision."""
+    COLD = 3
+    """Every member's revision in force, without its committed channels."""
+    REBUILD = 4
+    """After a lost registry: the revision and channels that every member last had in force."""
 
 
 class AttemptId(Struct, frozen=True, array_like=True, gc=False):
-    """`number` grows with every attempt of one `lineage`, the random identity of the registry's history."""
-
-    lineage: Counter
+    cluster_id: Counter
+    """The random identity of the registry's history."""
     number: Counter
-    epoch: Counter
-    is_cold: bool
-    generation: tuple[Counter, Counter] | None = None
-    """(number, epoch) of the earlier attempt whose nogoods this one inherits."""
+    """Random."""
+    kind: AttemptKind
+    initiators: OperatorNames = ()
+    """Empty if the attempt covers the whole cooperative."""
+    retry_count: Annotated[int, Meta(ge=0, le=16)] = 0
+    """How many earlier attempts at the same revisions timed out. Timeouts double with it."""
 
     @property
-    def origin(self) -> "AttemptId":
-        """The first attempt of the generation. Its tag and rows serve the nogoods of all the others."""
-        return self if self.generation is None else AttemptId(self.lineage, *self.generation, False)
+    def is_global(self) -> bool:
+        return self.kind >= AttemptKind.FIRST
+
+    @property
+    def tag(self) -> bytes:
+        """The bytes that bind link digests, sealed literals and nogood ids to this attempt."""
+        return self.cluster_id.to_bytes(8) + self.number.to_bytes(8)
 
 
-def get_attempt_tag(attempt: AttemptId) -> bytes:
-    """Return the bytes that bind vote digests, sealed literals and nogood ids to `attempt`."""
-    return encode((attempt.lineage, attempt.number, attempt.epoch, attempt.is_cold))
+class LinkHandshake(Struct, frozen=True, array_like=True, gc=False):
+    """How the sender's end of the link differs from the committed one. It replaces any earlier handshake."""
 
-
-class Offer(Struct, frozen=True, array_like=True, gc=False):
-    """The sender's end of the link, sent until acknowledged once per attempt."""
-
-    link_epoch: Counter
-    """The epoch of the sender's committed link state, or 0 without one."""
-    declaration: Declaration | None
+    declaration: Declaration | None = None
     """None when it equals the committed declaration."""
-    is_resync: bool = False
-    """The committed states differ, so both ends send declarations and count the link as touched."""
+    is_full: bool = False
+    """The sender uses no committed link, so both ends send everything and both vote."""
+    needs_reply: bool = False
+    needs_held_values: bool = False
     held_values: dict[str, Channel] | None = None
-    """With `is_resync`: the receiver's committed values as the sender holds them."""
-    is_confirmed: bool = False
-    """The leader has told the sender which revision the attempt covers, so nogoods may use this offer."""
+    """The receiver's committed values as the sender holds them."""
 
 
 class Frame(Struct, array_like=True, tag=0, gc=False):
-    """Everything that changed on one link after sequence number `base`, up to `sequence`."""
+    """Everything that changed on one link in one attempt after sequence number `base`, up to `sequence`."""
 
     attempt: AttemptId
     incarnation: Counter
@@ -59,38 +74,44 @@ class Frame(Struct, array_like=True, tag=0, gc=False):
     sequence: Counter
     ack: Counter
     priority: Annotated[tuple[int, ...], Meta(max_length=64)]
-    cause: str | None
-    """An initiator whose change led to this frame."""
-    offer: Offer | None
-    values: tuple[Channel, ...] | None
-    """The sender's candidate channels, in the order of its declaration's cells."""
-    needs_offer: bool
+    handshake: LinkHandshake | None
+    values: dict[str, Channel] | None
+    """The sender's shared cells whose candidate channels differ from the committed link's."""
     items: list[SearchItem]
     pace_ms: Annotated[int, Meta(ge=0, le=10_000)] = 0
     """The least interval between the receiver's frames that the overloaded sender asks for."""
 
 
-class Finding(Struct, frozen=True, array_like=True, gc=False):
-    """The outcome of checking a nogood's whole derivation."""
-
-    depth: Counter
-    """The longest chain of steps that was checked."""
-    failed_at: str | None = None
-    """An operator whose step is invalid or missing from its log."""
+class UsedConstraint(Struct, frozen=True, array_like=True, gc=False):
+    name: str
+    is_own: bool
+    declared: Constraint
+    bound: Constraint
+    """Differs from `declared` while an edit waits for consent."""
 
 
 class TraceRequest(Struct, frozen=True, array_like=True, tag=1, gc=False):
-    """Asks the author of some nogoods to audit their derivations. It is repeated until answered."""
+    """Asks the receiver to audit its part of a refutation. It is repeated until answered."""
 
     attempt: AttemptId
     round: Counter
+    token: Digest
+    """Random. The sender adds it to its audit digest and the receiver subtracts it."""
+    depth: Annotated[int, Meta(ge=0, le=2**31)]
     nogood_ids: list[NogoodId]
+    """Nogoods of the receiver that the sender's steps use as premises."""
+    constraints: list[UsedConstraint]
+    """The link's constraints that the sender's steps use, as the receiver sees them."""
+    declaration: Declaration | None
+    """With `constraints`: the sender's end of the link."""
 
 
 class TraceReply(Struct, frozen=True, array_like=True, tag=2, gc=False):
+    """The content of the requested nogoods. Their authors report the outcome of the check to the leader."""
+
     attempt: AttemptId
-    round: Counter
-    findings: list[tuple[NogoodId, Nogood | None, Finding]]
+    token: Digest
+    nogoods: list[Nogood]
 
 
 TraceMessage = TraceRequest | TraceReply

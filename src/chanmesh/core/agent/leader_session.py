@@ -1,14 +1,14 @@
 """An agent's side of its session with the leader: what to send, and when to send it again."""
 
+from collections.abc import Iterable
 from math import inf
 
 from msgspec.structs import replace
 
-from chanmesh.core.agent.committed import Header
-from chanmesh.core.agent.participation import Participation
+from chanmesh.backoff import Backoff
+from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.options import AgentOptions
-from chanmesh.protocol.control import AgentMessage, Refuted, Request, Retry, Sync, Update, Vote
-from chanmesh.protocol.peer import AttemptId
+from chanmesh.protocol.control import AgentMessage, Update
 
 
 class LeaderSession:
@@ -19,114 +19,107 @@ class LeaderSession:
         """The leader has answered since the connection was made."""
         self.sequence = 0
         self.answered_sequence = 0
-        self.is_sync_due = False
         self.is_following = False
-        self.sent_request: Request | None = None
-        self.asked_attempt = 0
-        """The last attempt that a sync was made due for. Each attempt causes one."""
-        self._sent_vote: tuple[Vote, int, int] | None = None
-        self._sent_report: Refuted | Retry | None = None
         self._options = options
+        self._is_sync_requested = False
+        self._session_id = 0
         self._version = (0, 0)
         self._retry_at = inf
-        self._interval_s = 0.0
+        self._retry_count = 0
+        self._sent_votes: dict[int, tuple[int, int]] = {}
+        """Vote number to (sequence, applied epoch) when it was last sent in this session."""
+        self._sent_aborts: set[int] = set()
+        self._withdrawn: dict[bytes, int] = {}
+        """Vote id to the first sync that withdrew it."""
 
     def on_connected(self) -> None:
-        self.is_connected = self.is_sync_due = True
-        self._sent_vote = self._sent_report = None
+        self.is_connected = self._is_sync_requested = True
 
     def on_lost(self) -> None:
         self.is_connected = self.is_answered = False
 
+    def request_sync(self) -> None:
+        self._is_sync_requested = True
+
+    def request_catch_up(self) -> None:
+        """Request a sync, unless one is unanswered, whose answer brings every missing epoch."""
+        self._is_sync_requested = self._is_sync_requested or self.answered_sequence == self.sequence
+
     def set_following(self, is_following: bool) -> None:
-        self.is_sync_due = self.is_sync_due or is_following != self.is_following
+        self._is_sync_requested = self._is_sync_requested or is_following != self.is_following
         self.is_following = is_following
 
-    def set_request(self, request: Request | None) -> None:
-        if request is not None and request != self.sent_request:
-            self.is_sync_due = True
-        self.sent_request = request
-
-    def ask_about(self, attempt: AttemptId) -> None:
-        if attempt.number != self.asked_attempt:
-            self.asked_attempt = attempt.number
-            self.is_sync_due = True
-
     def is_newest(self, update: Update) -> bool:
-        if update.boot_id != self.boot_id:
-            # A delayed message of an earlier start has replaced this session at the leader.
-            self.is_sync_due = self.is_sync_due or self.answered_sequence == self.sequence
-            return False
-        return (update.sequence, update.version) > (self.answered_sequence, self._version)
+        return update.boot_id == self.boot_id and (update.sequence, update.version) > (
+            self.answered_sequence,
+            self._version,
+        )
 
-    def accept(self, update: Update) -> None:
-        if update.version[0] != self._version[0] or update.sequence > self.answered_sequence:
+    def reject_update(self, update: Update) -> None:
+        """A delayed sync, of this start or an earlier one, may have replaced this session at the leader."""
+        if update.session_id > self._session_id:
+            self.request_catch_up()
+
+    def accept_update(self, update: Update) -> list[bytes]:
+        """Return the ids of the votes that can no longer commit."""
+        if update.sequence > self.answered_sequence:
             self._retry_at = inf
         self.answered_sequence, self._version = update.sequence, update.version
         self.is_answered = self.is_connected
-
-    def restart_backoff(self) -> None:
-        self._retry_at, self._interval_s = inf, 0.0
-
-    def collect_messages(
-        self,
-        header: Header,
-        update: Update | None,
-        participation: Participation | None,
-        now: float,
-    ) -> list[AgentMessage]:
-        """Return the sync, vote and report that are new or due again. `update` is the newest applied one."""
-        if not self.is_connected:
+        if update.session_id != self._session_id:
+            self._session_id, self._sent_votes, self._sent_aborts = update.session_id, {}, set()
+        for number, (sequence, epoch) in list(self._sent_votes.items()):
+            is_lost = sequence < update.sequence and number not in update.held_votes
+            if is_lost or (number in update.stale_votes and epoch < update.epoch):
+                del self._sent_votes[number]
+        if not self._withdrawn:
             return []
-        if participation is not None and participation.needs_confirmation:
-            self.ask_about(participation.attempt)
-        messages: list[AgentMessage] = []
-        is_retry = now >= self._retry_at
-        if self.is_sync_due or is_retry:
-            sync = Sync(
-                self.boot_id,
-                self._take_sequence(is_retry),
-                header.lineage,
-                header.applied_epoch,
-                header.vote_epoch,
-                update.last_attempt if update else 0,
-                self.sent_request,
-                not header.lost_revision,
-                self.is_following,
-            )
-            messages.append(sync)
-        if participation is None or update is None:
-            return messages
-        vote = participation.vote
-        if vote is not None:
-            stamped = (vote, update.version[0], update.epoch)
-            is_acknowledged = update.vote_order == vote.order and participation.confirmation is not None
-            if not is_acknowledged and (stamped != self._sent_vote or is_retry):
-                self._sent_vote = stamped
-                messages.append(replace(vote, term=update.version[0], applied_epoch=update.epoch))
-        if participation.report is not None and (participation.report != self._sent_report or is_retry):
-            self._sent_report = participation.report
-            messages.append(participation.report)
-        return messages
+        final = [vote_id for vote_id, sequence in self._withdrawn.items() if sequence <= update.sequence]
+        for vote_id in final:
+            del self._withdrawn[vote_id]
+        return final
 
-    def _take_sequence(self, is_retry: bool) -> int:
-        if not is_retry:
-            self._interval_s = 0.0
-        self.is_sync_due, self._retry_at = False, inf
+    def is_sync_due(self, now: float) -> bool:
+        return self.is_connected and (self._is_sync_requested or now >= self._retry_at)
+
+    def take_sequence(self, withdrawn: Iterable[bytes]) -> int:
+        """Return the sequence number of a sync that does not list the votes with the ids `withdrawn`."""
+        self._retry_count = 0 if self._is_sync_requested else self._retry_count + 1
+        self._is_sync_requested, self._retry_at = False, inf
+        self._sent_aborts.clear()
         self.sequence += 1
+        for vote_id in withdrawn:
+            self._withdrawn.setdefault(vote_id, self.sequence)
         return self.sequence
 
-    def schedule_retry(self, now: float, participation: Participation | None, is_waiting: bool) -> float:
-        """Return when to sync again: while a sync is unanswered, or the agent awaits some outcome."""
+    def collect_reports(self, attempts: Iterable[AttemptState], applied_epoch: int) -> list[AgentMessage]:
+        """Return the votes and aborts of `attempts` that the leader may lack."""
+        if not self.is_answered:
+            return []
+        messages: list[AgentMessage] = []
+        sent, self._sent_votes = self._sent_votes, {}
+        for attempt in attempts:
+            if (vote := attempt.vote) is not None:
+                self._sent_votes[vote.number] = sent.get(vote.number) or (self.sequence, applied_epoch)
+                if vote.number not in sent:
+                    messages.append(replace(vote, session_id=self._session_id, applied_epoch=applied_epoch))
+            if attempt.abort is not None and attempt.id.number not in self._sent_aborts:
+                self._sent_aborts.add(attempt.id.number)
+                messages.append(attempt.abort)
+        return messages
+
+    def schedule_retry(self, now: float, is_waiting: bool, is_global: bool) -> float:
+        """Return when to sync again: while a sync is unanswered, or the agent `is_waiting` for an outcome."""
         is_unanswered = self.answered_sequence < self.sequence
-        is_polling = participation or is_waiting or self.sent_request or self.is_following
-        if not self.is_connected or not (is_unanswered or is_polling):
-            self.restart_backoff()
+        if not self.is_connected or not (is_unanswered or is_waiting or self.is_following):
+            self._retry_at, self._retry_count = inf, 0
         elif self._retry_at == inf:
             options = self._options
-            is_cold = participation is not None and participation.attempt.is_cold
-            poll_interval_s = options.poll_interval_s * options.get_timer_factor(is_cold)
-            first_s = options.sync_timeout_s if is_unanswered else poll_interval_s
-            self._interval_s = min(max(first_s, 1.5 * self._interval_s), options.max_retry_interval_s)
-            self._retry_at = now + self._interval_s
+            poll_interval_s = options.poll_interval_s * options.get_timer_factor(is_global)
+            backoff = Backoff(
+                options.sync_timeout_s if is_unanswered else poll_interval_s,
+                options.max_retry_interval_s,
+                1.5,
+            )
+            self._retry_at = now + backoff.get_delay_s(self._retry_count + 1)
         return self._retry_at

@@ -1,49 +1,124 @@
 """What an agent shows its own operator. Building it changes no protocol state."""
 
-from chanmesh.core.agent.history import History
+from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.core.agent.audit.auditor import Auditor
+from chanmesh.core.agent.audit.unsat_core import build_explanation
+from chanmesh.core.agent.change import ChangeScheduler
+from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import find_unbound
-from chanmesh.core.agent.participation import Resources
-from chanmesh.core.agent.revisions import RevisionLog
+from chanmesh.core.agent.storage.history import History
+from chanmesh.errors import EpochUnavailableError, UndecidedError
 from chanmesh.model.document import split_reference
-from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest
-from chanmesh.protocol.control import Presence
+from chanmesh.model.explanation import Explanation
+from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest, InForce, Result
+from chanmesh.protocol.control import ChangeState, Presence
+
+_STATE_NAMES: dict[ChangeState, AgentState] = {
+    ChangeState.QUEUED: "queued",
+    ChangeState.SEARCHING: "searching",
+    ChangeState.BLOCKED: "blocked",
+    ChangeState.REFUTED: "refuted",
+    ChangeState.COMMITTED: "idle",
+}
 
 
-def build_status(
-    resources: Resources,
-    revisions: RevisionLog,
-    history: History,
-    *,
-    state: AgentState,
-    attempt: int | None,
-    waiting_for: tuple[str, ...],
-    counters: dict[str, int],
-) -> AgentStatus:
-    committed = resources.committed
-    header = committed.header
-    retuned_epoch, retuned = history.find_last_retuning()
-    lost = (min(revisions.saved.number + 1, header.lost_revision), header.lost_revision)
-    return AgentStatus(
-        operator=resources.operator,
-        state=state,
-        epoch=header.applied_epoch,
-        saved_revision=revisions.saved.number,
-        covered_revision=header.covered.number,
-        solved_revision=header.solved.number,
-        attempt=attempt,
-        neighbours={
-            peer: resources.presence.get(peer, Presence.ONLINE).value
-            for peer in sorted(committed.get_sharing(revisions.saved).declarations | committed.links)
-        },
-        waiting_for=waiting_for,
-        lost_revisions=lost if header.lost_revision else None,
-        unbound=committed.unbound,
-        consent_requests=tuple(
-            ConsentRequest(peer, name, split_reference(constraint.cells[1])[1], constraint)
-            for peer, link in committed.links.items()
-            for name, constraint in find_unbound(link.peer.declaration, link.own.declaration)
-        ),
-        retuned=retuned,
-        retuned_epoch=retuned_epoch,
-        counters=counters,
-    )
+def _format_presence(presence: Presence | None) -> str:
+    return "unknown" if presence is None else "online" if presence.is_connected else presence.value
+
+
+class OperatorView:
+    __slots__ = ("_attempts", "_auditor", "_change", "_context", "_history")
+
+    def __init__(
+        self,
+        context: AgentContext,
+        history: History,
+        attempts: AttemptTable,
+        auditor: Auditor,
+        change: ChangeScheduler,
+    ) -> None:
+        self._context = context
+        self._history = history
+        self._attempts = attempts
+        self._auditor = auditor
+        self._change = change
+
+    def get_in_force(self) -> InForce | None:
+        header = self._context.committed.header
+        return InForce(header.in_force.number, header.values) if header.in_force.number else None
+
+    def get_past_result(self, epoch: int) -> Result:
+        if epoch > (applied := self._context.committed.header.applied_epoch):
+            raise EpochUnavailableError(f"epoch {epoch} is after the latest known, {applied}")
+        if (result := self._history.find_result(epoch)) is None:
+            raise EpochUnavailableError(f"epoch {epoch} is not in the history of {self._context.operator!r}")
+        return result
+
+    def get_latest_result(self) -> Result:
+        header, saved = self._context.committed.header, self._context.revisions.saved
+        if header.lost_revision:
+            raise UndecidedError(self.describe_loss())
+        result = self._history.find_result(header.applied_epoch)
+        if result is not None and result.revision >= saved.number:
+            return result
+        is_refuted = header.refuted == saved and saved.number > 0
+        return Result(
+            self._context.operator,
+            header.applied_epoch,
+            header.covered_number,
+            "unsatisfiable" if is_refuted else "pending",
+            saved_revision=None if is_refuted else saved.number,
+            in_force=self.get_in_force(),
+            refuted_count=self._history.get_refuted_count(header.applied_epoch),
+        )
+
+    def describe_loss(self) -> str:
+        return (
+            f"the store of {self._context.operator!r} lacks revision {self._context.committed.header.lost_revision}, "
+            "which the registry names: restore a newer backup, or replace the whole document"
+        )
+
+    def get_explanation(self) -> Explanation:
+        """Return this operator's part in the refutations that stand in the latest applied epoch."""
+        header = self._context.committed.header
+        if not self._history.get_refuted_count(header.applied_epoch):
+            raise EpochUnavailableError(
+                f"epoch {header.applied_epoch} refutes no revision, so it has no explanation"
+            )
+        cores = self._auditor.list_standing_cores()
+        return build_explanation(self._context.operator, header.applied_epoch, header.covered_number, cores)
+
+    def build_status(self, state: AgentState | None, counters: dict[str, int]) -> AgentStatus:
+        """`state` replaces that of the saved revision, if the agent cannot work on that."""
+        context, committed, saved = self._context, self._context.committed, self._context.revisions.saved
+        header, retunings = committed.header, self._history.list_retunings()
+        last = [each for each in retunings if each.epoch == retunings[-1].epoch]
+        lost = (min(saved.number + 1, header.lost_revision), header.lost_revision)
+        presence = {} if state == "connecting" else context.peers.presence
+        searches = [number for number, attempt in self._attempts.open.items() if attempt.is_searching]
+        state = state or _STATE_NAMES[self._change.state]
+        return AgentStatus(
+            operator=context.operator,
+            state="searching" if searches and state in ("idle", "queued") else state,
+            epoch=header.applied_epoch,
+            saved_revision=saved.number,
+            covered_revision=header.covered_number,
+            solved_revision=header.in_force.number,
+            attempt=searches[0] if searches else None,
+            neighbours={
+                peer: _format_presence(presence.get(peer))
+                for peer in sorted(committed.get_index(saved).declarations | committed.links)
+            },
+            waiting_for=self._change.waiting_for,
+            lost_revisions=lost if header.lost_revision else None,
+            unbound=committed.list_unbound(),
+            consent_requests=tuple(
+                ConsentRequest(peer, name, split_reference(constraint.cells[1])[1], constraint)
+                for peer, link in committed.links.items()
+                for name, constraint in find_unbound(link.peer.declaration, link.own.declaration)
+            ),
+            retuned={each.cell: (each.previous_channel, each.channel) for each in last},
+            retuned_epoch=last[0].epoch if last else None,
+            counters=counters,
+            what_ifs=tuple(self._attempts.what_ifs),
+        )

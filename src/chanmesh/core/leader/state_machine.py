@@ -1,39 +1,37 @@
 """The leader's state machine for one term. `core.io` says how a driver runs it.
 
-The leader opens one attempt at a time and decides it on balanced votes or an empty nogood. Its timers only
-abandon attempts; none leads to a verdict. Every message leaves after the step's fenced registry
-transaction, so a deposed leader can neither decide nor answer a read.
+Agents start and search their own attempts. The leader validates and orders what they find. Its timers only
+abort attempts; none leads to a verdict. Every message leaves after the step's fenced registry transaction,
+so a deposed leader can neither decide nor answer a read.
 """
 
 import os
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
-
-from msgspec.structs import replace
+from collections.abc import Callable, Mapping
+from itertools import islice
+from math import inf
 
 from chanmesh.core.io import LeaderOutput
-from chanmesh.core.leader.ledger import Ledger
-from chanmesh.core.leader.reuse import Reuse
-from chanmesh.core.leader.roster import Roster
-from chanmesh.core.leader.scheduler import Scheduler
-from chanmesh.core.leader.startup import Startup
-from chanmesh.core.leader.status import AttemptKind, AttemptStatus, LeaderStatus
-from chanmesh.core.leader.tally import Tally
-from chanmesh.core.leader.timeouts import AttemptTimeouts
+from chanmesh.core.leader.attempts import MAX_LISTED_NAME_COUNT, AttemptTable
+from chanmesh.core.leader.changes import ChangeTable
+from chanmesh.core.leader.decisions import AttemptDecider
+from chanmesh.core.leader.migration import migrate_registry
+from chanmesh.core.leader.nightly import NightlyRun
+from chanmesh.core.leader.proofs import ProofTable
+from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.core.leader.repeated_audit import RepeatedAudit
+from chanmesh.core.leader.rows import HEADER_KEY, RESTORED_KEY
+from chanmesh.core.leader.sessions import SessionTable
+from chanmesh.core.leader.solves import SolveScheduler
+from chanmesh.core.leader.status import AuditStatus, LeaderStatus, format_attempt_id
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
+from chanmesh.core.timeline import UNSATISFIABLE
 from chanmesh.errors import ConflictError
-from chanmesh.protocol.control import (
-    AgentMessage,
-    Audited,
-    Presence,
-    Progress,
-    RefutationRecord,
-    Refuted,
-    Retry,
-    Sync,
-    Vote,
-)
+from chanmesh.protocol.control import AgentMessage, ChangeState, Outcome, Presence, Rechecked, Sync
+from chanmesh.protocol.peer import FIRST_AUDIT_ROUND
+
+MAINTENANCE_INTERVAL_S = 0.5
 
 
 class Leader:
@@ -43,28 +41,43 @@ class Leader:
         now: float,
         random_bytes: Callable[[int], bytes] = os.urandom,
         options: LeaderOptions = DEFAULT_LEADER_OPTIONS,
+        minimum_epoch: int = 0,
+        wall_clock: Callable[[], float] = lambda: 0.0,
     ) -> None:
+        """`minimum_epoch` exceeds every epoch of an earlier term, also of a history that the registry lost."""
         self.counters: Counter[str] = Counter()
         self._options = options
-        self._ledger = ledger = Ledger(stored, random_bytes, options.history_length)
-        self._roster = Roster(ledger)
-        self._scheduler, self._reuse = Scheduler(options), Reuse()
-        opened = ledger.open_attempt
-        self._tally = Tally(opened, ledger, now, options.max_listed_changes) if opened else None
-        is_large = self._tally is not None and self._tally.description.changed is None
-        self._timeouts = AttemptTimeouts(
-            ledger, options, options.max_slice_s if is_large else options.slice_s
-        )
-        self._is_held = options.is_held and ledger.header.last_attempt == ledger.header.base_epoch == 0
-        self._has_new_removal = bool(ledger.header.removed)
-        self._startup = Startup(
-            options, now, is_recovering=ledger.header.base_epoch == ledger.header.epoch > 0
-        )
-        self._requested_solve: AttemptKind | None = None
-        """The pending solve, if it was requested in this term. One from an old registry is not repeated."""
-        self._provisional_count = 0
+        writes, removed = migrate_registry(stored)
+        if writes:
+            stored = {key: row for key, row in {**stored, **writes}.items() if row is not None}
+        self._registry = registry = RegistryState(stored, random_bytes, options.history_length, minimum_epoch)
+        registry.writes = writes | registry.writes
+        if options.is_held and HEADER_KEY not in stored:
+            registry.header.hold = "first"
+            registry.save_header()
+        self._sessions = SessionTable(registry, options.reconnect_timeout_s, now)
+        self._attempts = AttemptTable(options)
+        self._proofs = ProofTable(stored, registry, self._sessions)
+        self._changes = ChangeTable(stored, registry, wall_clock)
+        tables = (registry, self._sessions, self._attempts, self._proofs, self._changes)
+        self._updates = UpdateQueue(*tables, options.max_step_update_count)
+        self._decider = AttemptDecider(*tables, self._updates, options, self.counters)
+        self._solves = SolveScheduler(*tables, self._updates, options, self.counters, random_bytes, now)
+        self._nightly: NightlyRun | None = None
+        self._audit: RepeatedAudit | None = None
         self._events: list[tuple[str, AgentMessage | None]] = []
-        self._updates = UpdateQueue(ledger, self._roster, options.max_step_update_count)
+        self._removed = dict.fromkeys(removed)
+        """The members that were removed in this term, in case it starts a new history."""
+        self._requested_solves: set[bool] = set()
+        self._maintenance_at = self._followers_due_at = inf
+        self._followers_pushed_at = -inf
+        if RESTORED_KEY in stored:
+            registry.writes[RESTORED_KEY] = None
+            self._start_new_history(int(stored[RESTORED_KEY] or 0), now)
+        elif registry.is_below_minimum or registry.timeline.get_verdict(self.epoch) == UNSATISFIABLE:
+            registry.open_epoch().kind = "recovery"
+        for operator in removed:
+            self.remove_member(operator)
 
     # Events
 
@@ -75,395 +88,236 @@ class Leader:
         self._events.append((operator, None))
 
     def remove_member(self, operator: str) -> None:
-        """The member left or was revoked. The next solved epoch drops its links."""
+        """The member left or was revoked. The next step's epoch drops its links."""
         self._events = [event for event in self._events if event[0] != operator]
-        self._end_session(operator)
-        self._roster.remove_member(operator)
-        header = self._ledger.header
-        is_initiator = self._tally is not None and operator in self._tally.record.requests
-        is_voter = self._tally is not None and operator in self._tally.votes
-        if operator in self._ledger.records and operator not in header.removed:
-            self._set_removed((*header.removed, operator))
-        elif is_initiator or is_voter:
-            self._abandon_attempt("removal")
+        self._events.insert(0, (operator, None))
+        self._removed[operator] = None
+        for number in self._proofs.list_proofs(operator):
+            self._proofs.remove_proof(number)
+        for attempt in list(self._attempts.open.values()):
+            if operator in attempt.listeners:
+                self._decider.close_attempt(attempt, Outcome.ABORTED)
+        self._changes.remove_change(operator)
+        self._registry.remove_member(operator)
 
     def request_solve(self, is_cold: bool) -> None:
-        header = self._ledger.header
-        header.pending_solve = "cold" if is_cold or header.pending_solve == "cold" else "nightly"
-        self._requested_solve = "cold" if is_cold else self._requested_solve or "nightly"
-        self._ledger.save_header()
-        self._is_held = False
+        header = self._registry.header
+        self._requested_solves.add(is_cold)
+        if is_cold or (header.hold == "first" and not header.is_cold_due):
+            header.is_cold_due = True
+            for number in list(self._proofs.proofs) if header.hold == "first" else ():
+                self._proofs.remove_proof(number)
+        else:
+            header.is_nightly_due = True
+        self._registry.save_header()
+
+    def cancel_attempt(self, attempt_id: str) -> None:
+        """End an attempt. Its owner retries after its next save or in the next nightly run."""
+        attempts = {format_attempt_id(number): attempt for number, attempt in self._attempts.open.items()}
+        if attempt_id not in attempts:
+            raise ConflictError(f"no attempt {attempt_id!r} is open")
+        self._decider.close_attempt(attempts[attempt_id], Outcome.CANCELLED)
 
     def request_audit(self) -> int:
-        """Have the participants of the latest refutation recheck it. Return the audit's round."""
-        refutation = self._ledger.restart_audit()
-        if refutation is None:
-            raise ConflictError(
-                f"epoch {self._ledger.header.epoch} is not unsatisfiable, so it has no refutation"
-            )
-        self._updates.add_recipient(refutation.refuter)
-        return refutation.round
+        """Have the participants of every standing refutation recheck it. Return the audit's round."""
+        if not (standing := self._proofs.list_standing()):
+            raise ConflictError(f"epoch {self.epoch} leaves out no refuted revision, so it has no refutation")
+        self._audit = RepeatedAudit(self.epoch, self._sessions.take_number(), standing)
+        for number in standing:
+            self._updates.add_recipients(self._proofs.proofs[number].members)
+        return self._audit.status.round
 
     # Queries
 
+    @property
+    def epoch(self) -> int:
+        return self._registry.header.epoch
+
     def get_presence(self, operator: str) -> Presence:
-        return self._roster.get_presence(operator)
+        return self._sessions.get_presence(operator)
 
     def get_status(self, now: float) -> LeaderStatus:
-        ledger, roster, scheduler, tally = self._ledger, self._roster, self._scheduler, self._tally
-        attempt = (
-            None
-            if tally is None
-            else AttemptStatus(
-                tally.record.attempt.number,
-                tally.record.attempt.epoch,
-                tally.record.kind,
-                now - tally.opened_at,
-                len(tally.record.requests) + len(tally.record.others),
-                len(tally.votes),
-                len(tally.missing),
-                sum(now - time < 1.0 + (now - tally.opened_at) / 2 for time, _ in tally.progress.values()),
-            )
-        )
+        registry, sessions, nightly = self._registry, self._sessions, self._nightly
         return LeaderStatus(
-            epoch=ledger.header.epoch,
-            verdict=ledger.verdict,
-            history=tuple(ledger.history),
-            attempt=attempt,
-            online_count=len(roster.sessions),
-            offline=tuple(roster.list_offline()),
-            waiting_count=len(scheduler.fresh),
-            deferred_count=len(scheduler.deferred),
-            blocked_count=len(scheduler.blocked),
-            refuted=tuple(ledger.refuted),
-            audit=ledger.get_audit_status(),
-            is_starting=self._startup.is_waiting,
+            epoch=self.epoch,
+            verdict=registry.verdict,
+            history=tuple(registry.list_summaries()),
+            attempts=tuple(attempt.get_status(now) for attempt in self._attempts.open.values()),
+            changes=tuple(self._changes.list_statuses(sessions, self._proofs.list_dependencies())),
+            online_count=len(sessions.sessions),
+            offline=tuple(sessions.list_offline()),
+            unavailable=tuple(sessions.list_unavailable()),
+            refuted=tuple(sorted(registry.refuted)),
+            audit=self._get_audit_status(),
+            nightly_waiting_for=tuple(islice(nightly.missing, MAX_LISTED_NAME_COUNT)) if nightly else None,
         )
+
+    def _get_audit_status(self) -> AuditStatus | None:
+        depths = [self._proofs.proofs[number].depth for number in self._proofs.list_standing()]
+        if self._audit is not None and (depths or self._audit.status.failed_at):
+            return self._audit.status
+        return AuditStatus(self.epoch, FIRST_AUDIT_ROUND, "verified", max(depths)) if depths else None
 
     # Stepping
 
     def step(self, now: float) -> LeaderOutput:
+        """Handle the queued events. A step decides at most one epoch."""
+        registry, sessions, updates = self._registry, self._sessions, self._updates
+        self._handle_events(now)
+        if now >= self._maintenance_at:
+            self._run_maintenance(now)
+        sessions.expire_unseen(now)
+        wake_at = self._decider.commit_attempts(now)
+        for attempt, outcome in self._decider.take_closed():
+            self._solves.on_attempt_closed(attempt, outcome)
+        if self._proofs.is_changed:
+            self._decide_refutations(now)
+        self._solves.open_global_attempt(now)
+        wake_at = min(wake_at, self._advance_nightly(now))
+        if (epoch := registry.close_epoch()) is not None:
+            updates.add_recipients(epoch.entries)
+            self._followers_due_at = self._followers_pushed_at + self._options.follower_interval_s
+        if now >= self._followers_due_at:
+            updates.add_broadcast(sessions.followers)
+            self._followers_pushed_at, self._followers_due_at = now, inf
+        if self._maintenance_at == inf and self._needs_maintenance():
+            self._maintenance_at = now + MAINTENANCE_INTERVAL_S
+        output = LeaderOutput(messages=updates.take_updates(self._nightly, self._audit))
+        wake_at = min(
+            wake_at, self._maintenance_at, self._followers_due_at, sessions.reconnect_deadline or inf
+        )
+        output.wake_at = now if updates.has_recipients else wake_at if wake_at < inf else None
+        output.presence = sessions.take_presence_changes()
+        output.writes, registry.writes = registry.writes, {}
+        output.needs_fence = bool(output.messages)
+        return output
+
+    def _handle_events(self, now: float) -> None:
         events, self._events = self._events, []
         for operator, message in events:
             if isinstance(message, Sync):
                 self._handle_sync(operator, message, now)
             elif message is None:
-                self._end_session(operator)
-            elif isinstance(message, Audited):
-                self._handle_audit(operator, message, now)
-            elif operator in self._roster.sessions:
-                self._handle_attempt_message(operator, message, now)
-        output = LeaderOutput()
-        output.wake_at = self._wait_for_members(now)
-        if not self._startup.is_waiting:
-            self._startup.wait_for_requests(self._roster, self._ledger.header.lineage, now)
-            self._advance_attempt(now)
-            retry_at = self._startup.requests_due_at or self._scheduler.get_next_retry()
-            output.wake_at = (
-                self._timeouts.get_deadline(self._tally, self._scheduler) if self._tally else retry_at
-            )
-            if output.wake_at is not None and self._tally is None and output.wake_at <= now:
-                output.wake_at = None  # No attempt can open until an event changes that.
-            if self._updates.has_recipients:
-                generation = self._reuse.get_retained_number()
-                output.messages = self._updates.take_updates(self._scheduler, self._tally, generation)
-            if self._updates.has_recipients:
-                output.wake_at = now
-        output.presence = self._roster.take_presence_changes()
-        output.writes, self._ledger.writes = self._ledger.writes, {}
-        output.needs_fence = bool(output.messages)
-        return output
-
-    def _wait_for_members(self, now: float) -> float | None:
-        """Return until when the leader waits for members to reconnect, or None once it has started."""
-        if not self._startup.is_waiting:
-            return None
-        if (ready_at := self._startup.wait_for_members(self._roster, now)) is not None:
-            return ready_at
-        for operator in list(self._roster.unseen):
-            self._end_session(operator)
-        if self._tally is not None:
-            self._tally.active_at = now
-        return None
+                self._sessions.remove_session(operator)
+                self._decider.handle_disconnection(operator, now)
+                self._update_global_voter(operator)
+                if self._nightly is not None:
+                    self._nightly.missing.pop(operator, None)
+            elif isinstance(message, Rechecked):
+                if self._nightly is not None and message.number == self._nightly.number:
+                    self._nightly.add_answer(operator, now)
+            elif operator in self._sessions.sessions:
+                self._decider.handle_message(operator, message, now)
 
     def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
-        roster, ledger = self._roster, self._ledger
-        was_available = roster.is_available(operator)
-        if operator not in roster.sessions:
-            self._startup.on_member_connected(now)
-        if not roster.accept_sync(operator, sync):
+        sessions, registry = self._sessions, self._registry
+        previous = sessions.sessions.get(operator)
+        previous_saved = previous.sync.saved if previous else sync.saved
+        if not sessions.accept_sync(operator, sync):
             return
-        self._updates.add_recipient(operator)
+        is_new_session = sessions.sessions[operator] is not previous
+        self._removed.pop(operator, None)
+        self._updates.answer_sync(operator, sync.applied_epoch)
         if self._is_registry_behind(operator, sync):
-            self._start_lineage(sync.applied_epoch, now)
-        if operator in ledger.header.removed:
-            self._set_removed(tuple(name for name in ledger.header.removed if name != operator))
-        self._handle_request(operator, sync)
-        if not was_available and self._scheduler.blocked and roster.is_available(operator):
-            self._scheduler.unblock(operator)
+            self._start_new_history(sync.applied_epoch, now)
+        if sync.cluster_id == registry.header.cluster_id:
+            registry.truncate_log(operator, sync.durable_epoch)
+        if sync.saved != previous_saved:
+            self._solves.on_revision_saved()
+        self._changes.add_revision(operator, sync.saved)
+        self._decider.handle_sync(operator, sync, is_new_session, now)
+        self._update_global_voter(operator)
+        self._proofs.update_roles(operator)
+        if self._audit is not None and self._audit.remaining:
+            self._continue_audit(self._audit, operator, sync, is_new_session)
+        if sync.state is ChangeState.BLOCKED:
+            self._maintenance_at = min(self._maintenance_at, now + MAINTENANCE_INTERVAL_S)
+
+    def _update_global_voter(self, operator: str) -> None:
+        if (attempt := self._solves.global_attempt) is None:
+            return
+        if not self._solves.is_participant(operator):
+            self._decider.excuse_voter(attempt, operator)
+        elif operator not in attempt.votes:
+            attempt.missing[operator] = None
+
+    def _continue_audit(self, audit: RepeatedAudit, operator: str, sync: Sync, is_new_session: bool) -> None:
+        proofs = self._proofs
+        if (
+            is_new_session
+            and audit.remaining.keys() & proofs.list_proofs(operator)
+            and proofs.list_standing()
+        ):
+            self.request_audit()  # A restarted participant has lost its part of the round.
+            return
+        for report in sync.proofs:
+            if not audit.add_report(operator, report) and report.attempt in proofs.proofs:
+                proofs.remove_proof(report.attempt)
 
     def _is_registry_behind(self, operator: str, sync: Sync) -> bool:
-        ledger, header = self._ledger, self._ledger.header
-        if sync.lineage != header.lineage:
-            return sync.lineage != 0 and sync.applied_epoch >= header.base_epoch
-        if sync.applied_epoch > header.epoch or sync.highest_attempt > header.last_attempt:
+        registry = self._registry
+        if sync.cluster_id != registry.header.cluster_id:
+            return sync.cluster_id != 0 and sync.applied_epoch >= max(registry.header.base_epoch, 1)
+        if not registry.has_decided(sync.applied_epoch):
             return True
-        if sync.vote_epoch <= ledger.get_record(operator).vote_epoch:
+        if sync.state_epoch <= registry.get_record(operator).state_epoch:
             return False
-        return not any(name == operator for _, name in ledger.get_resets_after(sync.applied_epoch))
+        return not any(name == operator for _, name in registry.list_resets_after(sync.applied_epoch))
 
-    def _start_lineage(self, highest_epoch: int, now: float) -> None:
-        self.counters["lineage_count"] += 1
-        self._roster.stale.update(dict.fromkeys(self._ledger.records))
-        self._ledger.start_lineage(highest_epoch)
-        if self._requested_solve is not None:
-            self.request_solve(is_cold=self._requested_solve == "cold")
-        self._tally, self._has_new_removal, self._is_held = None, False, False
-        self._startup.restart_for_lineage(now)
-        self._scheduler, self._reuse = Scheduler(self._options), Reuse()
-        self._updates.add_recipients(self._roster.sessions)
-
-    def _handle_request(self, operator: str, sync: Sync) -> None:
-        ledger, scheduler, request = self._ledger, self._scheduler, sync.request
-        record = ledger.get_record(operator)
-        admitted = self._tally.record.requests.get(operator) if self._tally else None
-        if request is not None:
-            is_foreign = sync.lineage not in (0, ledger.header.lineage)
-            is_answered = sync.applied_epoch < record.vote_epoch and request.revision == record.solved
-            # The open attempt may yet cover what it admitted, and no later epoch may go back from that.
-            newest = admitted.revision if admitted else record.covered
-            is_lost = request.revision.number <= newest.number and request.revision != newest
-            if is_foreign or is_answered or is_lost:
-                request = None
-            elif request.is_rejoining and sync.applied_epoch < record.vote_epoch:
-                return  # The agent may have rejoined in an epoch that it has yet to apply.
-        if admitted and (
-            not sync.is_available or (request and request.is_rejoining != admitted.is_rejoining)
-        ):
-            self._abandon_attempt("rejoin")
-        elif self._tally is not None and not self._roster.is_available(operator):
-            self._tally.remove_optional_voter(operator)
-        if request is None:
-            scheduler.remove_request(operator)
-        elif request != scheduler.requests.get(operator):
-            is_refuted = ledger.verdict == "unsatisfiable" and request.revision == record.covered
-            is_admitted = self._tally is not None and request == admitted
-            scheduler.add_request(operator, request, not is_refuted and not is_admitted)
-
-    def _end_session(self, operator: str) -> None:
-        self._roster.remove_session(operator)
-        self._scheduler.remove_request(operator)
-        self._reuse.remove_owners((operator,))
-        if self._tally is not None:
-            self._tally.remove_optional_voter(operator)
-
-    def _set_removed(self, removed: tuple[str, ...]) -> None:
-        self._ledger.header.removed = removed
-        self._ledger.save_header()
-        self._has_new_removal = True
-        if self._tally is not None:
-            self._abandon_attempt("removal")
-
-    def _handle_attempt_message(
-        self, operator: str, message: Vote | Progress | Refuted | Retry, now: float
-    ) -> None:
-        tally = self._tally
-        number = message.attempt.number if isinstance(message, Refuted) else message.attempt
-        if tally is None or number != tally.record.attempt.number:
-            self._updates.add_recipient(operator)
-            return
-        tally.listeners[operator] = None
-        if isinstance(message, Vote):
-            if message.term != self._ledger.header.term or tally.is_stale(operator, message):
-                self.counters["stale_vote_count"] += 1
-                self._updates.add_recipient(operator)
-            elif not tally.is_valid(operator, message):
-                self.counters["invalid_vote_count"] += 1
-            elif tally.add_vote(operator, message):
-                tally.active_at = now  # A repeated vote is no progress, and must not postpone the timeout.
-        elif isinstance(message, Progress) and message.is_stalled:
-            self.counters["silent_peer_count"] += 1
-            tally.stalled_causes.add(message.cause)
-        elif isinstance(message, Progress):
-            tally.active_at = now
-            tally.progress[operator] = (now, message.cause)
-        elif self._startup.is_waiting:
-            pass  # The agent repeats its report.
-        elif not isinstance(message, Refuted):
-            self._expire_attempt(tally, now, is_stalled=True)
-        elif message.attempt == tally.record.attempt:
-            self._handle_refutation(tally, operator, message, now)
-
-    def _handle_refutation(self, tally: Tally, operator: str, message: Refuted, now: float) -> None:
-        scheduler, requests = self._scheduler, tally.record.requests
-        is_inherited = tally.record.attempt.generation is not None
-        if any(name in requests and requests[name].is_rejoining for name in message.offline):
-            # Its admission makes a rejoining operator online, and the reporter has yet to hear of that. The
-            # stall timeout retries without a gap, whereas blocking would make the operator offline again.
-            self.counters["lagging_presence_count"] += 1
-            tally.has_lagging_presence = True
-            return
-        if message.offline:
-            # Only a lone initiator, or one that names itself, is known to be the blocked one.
-            is_certain = len(requests) == 1 or not message.nogood_id
-            suspects = [message.cause] if message.cause in requests else list(requests)
-            if any(suspect in self._ledger.refuted for suspect in suspects):
-                suspects, is_certain = list(requests), True  # No attempt may omit a refuted change.
-            can_rejoin = set(message.offline) <= set(scheduler.find_rejoining()) - requests.keys()
-            # No return will unblock a change that waits for an operator whose session is already open.
-            is_connected = any(map(self._roster.is_available, message.offline))
-            is_brief = is_connected or (is_inherited and message.nogood_id)
-            delay_s = self._options.unreachable_retry_s if is_brief else self._options.blocked_retry_s
-            retry_at = now + delay_s if is_certain and not can_rejoin else now
-            for suspect in suspects:
-                scheduler.block(suspect, message.offline, retry_at)
-            self._abandon_attempt("blocked")
-            return
-        behind = [
-            name for name in message.provisional if name not in requests and self._roster.is_available(name)
+    def _start_new_history(self, highest_epoch: int, now: float) -> None:
+        self.counters["new_history_count"] += 1
+        header = self._registry.header
+        solves = [
+            each for each in self._requested_solves if (header.is_cold_due if each else header.is_nightly_due)
         ]
-        refutation = RefutationRecord(tally.record.attempt, operator, message.nogood_id)
-        is_provisional = bool(behind) and self._provisional_count < self._options.max_provisional_retries
-        if is_inherited or is_provisional:
-            self._provisional_count += is_provisional
-            self._reuse.unaudited = refutation
-            scheduler.reserve_slice(2 * (now - tally.opened_at))
-            self._abandon_attempt("inherited" if is_inherited else "provisional")
-        else:
-            self._decide_unsatisfiable(tally, refutation, now)
+        for attempt in list(self._attempts.open.values()):
+            self._decider.close_attempt(attempt, Outcome.ABORTED)
+        for number in list(self._proofs.proofs):
+            self._proofs.remove_proof(number)
+        self._registry.start_new_history(highest_epoch)
+        self._nightly = None
+        self._solves.on_new_history(now)
+        for is_cold in solves:
+            self.request_solve(is_cold)
+        for operator in self._removed:
+            self._registry.remove_member(operator)
+        self._sessions.republish([*self._registry.records, *self._sessions.sessions])
+        self._updates.add_broadcast(self._sessions.sessions)
 
-    def _handle_audit(self, operator: str, report: Audited, now: float) -> None:
-        self._ledger.record_audit(operator, report)
-        self._updates.add_recipient(operator)
-        tally = self._tally
-        prior = tally.description.prior if tally and not self._startup.is_waiting else None
-        if tally is None or prior is None or not prior.is_awaiting(operator, report):
-            return
-        if report.finding.failed_at is None:
-            self.counters["verified_prior_count"] += 1
-            self._decide_unsatisfiable(tally, replace(prior, round=1, finding=report.finding), now)
-        else:
-            self.counters["failed_prior_count"] += 1
-            tally.description = replace(tally.description, prior=None)
+    def _decide_refutations(self, now: float) -> None:
+        self._updates.add_recipients(self._proofs.decide_refutations())
+        if self._audit is not None:
+            for number in [each for each in self._audit.remaining if each not in self._proofs.proofs]:
+                self._audit.finish_proof(number)
+        self._solves.open_joint_attempts(now)
 
-    def _decide_unsatisfiable(self, tally: Tally, refutation: RefutationRecord, now: float) -> None:
-        scheduler = self._scheduler
-        self._ledger.decide_unsatisfiable(refutation, now - tally.opened_at)
-        for name, request in tally.record.requests.items():
-            if scheduler.requests.get(name) == request:
-                scheduler.add_request(name, request, is_fresh=False)
-        self._finish_decision(tally)
+    def _advance_nightly(self, now: float) -> float:
+        """Start or finish the nightly run. Return when it times out."""
+        header, sessions = self._registry.header, self._sessions
+        is_ready = header.hold is None or self._proofs.is_first_solve_refuted
+        if self._nightly is None and header.is_nightly_due and is_ready and not sessions.reconnect_deadline:
+            quiet_s = self._options.nightly_quiet_s
+            self._nightly = NightlyRun(sessions.take_number(), sessions.sessions, quiet_s, now)
+            self._updates.add_broadcast(sessions.sessions)
+            return now
+        if self._nightly is not None and self._nightly.decide_if_finished(self._registry, now):
+            self._nightly = None
+        return inf if self._nightly is None else self._nightly.deadline
 
-    def _advance_attempt(self, now: float) -> None:
-        if self._tally is not None:
-            self._try_decision(self._tally, now)
-        if self._tally is not None and now >= self._timeouts.get_deadline(self._tally, self._scheduler):
-            self._expire_attempt(self._tally, now, self._timeouts.is_stalled(self._tally, now))
-        if self._tally is not None and self._timeouts.is_split_due(self._tally, self._scheduler, now):
-            self._expire_attempt(self._tally, now, is_stalled=False)
-        if self._tally is None and not self._is_held and self._startup.requests_due_at is None:
-            self._open_attempt(now)
-            if self._tally is not None and not self._tally.missing:
-                self._advance_attempt(now)
+    def _needs_maintenance(self) -> bool:
+        is_rebuilding = self._registry.header.hold == "rebuild"
+        return (
+            bool(self._attempts.open)
+            or is_rebuilding
+            or self._solves.has_cycles
+            or self._changes.has_unstored
+        )
 
-    def _try_decision(self, tally: Tally, now: float) -> None:
-        if not tally.is_balanced:
-            self._timeouts.conflict_at = None
-        elif tally.has_conflict:
-            if self._timeouts.conflict_at is None:
-                self._timeouts.conflict_at = now
-        else:
-            self._ledger.decide_solved(tally.votes, now - tally.opened_at)
-            for operator, request in tally.record.requests.items():
-                waiting = self._scheduler.requests.get(operator)
-                if waiting == request or (waiting and waiting.is_rejoining):
-                    self._scheduler.remove_request(operator)
-                if request.is_rejoining:
-                    self._scheduler.unblock(operator)
-            self._scheduler.requeue(self._scheduler.requests)
-            for operator, vote in tally.votes.items():
-                self._updates.add_recipients(vote.bypassed)
-                if operator not in self._roster.sessions:
-                    self._roster.stale[operator] = None
-            self._finish_decision(tally)
-
-    def _finish_decision(self, tally: Tally) -> None:
-        if tally.record.others or self._ledger.refuted or any(vote.vote_id for vote in tally.votes.values()):
-            # An epoch that changed nothing is no sign that the timeouts suffice.
-            self._timeouts.abandon_count = 0
-        self._provisional_count = 0
-        self._has_new_removal = False
-        if self._ledger.header.pending_solve is None:
-            self._requested_solve = None
-        self._reuse.remove_owners(tally.record.requests)
-        self._scheduler.end_deferral(tally.record.requests)
-        self._updates.add_recipients(self._roster.followers)
-        self._close_tally(tally)
-
-    def _close_tally(self, tally: Tally) -> None:
-        self._tally = self._timeouts.conflict_at = None
-        self._updates.add_recipients(tally.listeners)
-        self._updates.add_recipients(tally.record.others)
-        self._roster.on_admissions_changed()
-
-    def _abandon_attempt(self, reason: str) -> None:
-        assert self._tally is not None
-        self.counters[f"{reason}_abandon_count"] += 1
-        self._scheduler.requeue(self._tally.record.requests)
-        if reason != "slice":
-            self._reuse.remove_owners(self._tally.record.requests)
-        self._ledger.close_attempt()
-        self._close_tally(self._tally)
-
-    def _expire_attempt(self, tally: Tally, now: float, is_stalled: bool) -> None:
-        """Abandon an attempt that is stalled or has used its slice, and defer the likely causes."""
-        scheduler, requests = self._scheduler, tally.record.requests
-        self._timeouts.abandon_count += 1
-        if tally.has_lagging_presence and scheduler.repeat_selection(requests):
-            self._abandon_attempt("presence")
-            return
-        slow, is_searching = self._timeouts.find_causes(tally, scheduler, now, is_stalled)
-        scheduler.end_deferral(sorted(requests.keys() - slow))
-        if slow:
-            self.counters["deferral_count"] += 1
-            self._reuse.keep_generation(tally.record.attempt, slow, scheduler.deferred)
-            scheduler.defer(slow, now, now - tally.opened_at, is_stalled=not is_searching)
-            if not is_searching:
-                scheduler.prefer_requests(operator for operator in requests if operator not in slow)
-        is_conflict = self._timeouts.conflict_at is not None
-        self._abandon_attempt("conflict" if is_conflict else "stall" if is_stalled else "slice")
-
-    def _open_attempt(self, now: float) -> None:
-        ledger, scheduler, roster = self._ledger, self._scheduler, self._roster
-        header = ledger.header
-        if not (scheduler.requests or header.pending_solve or self._has_new_removal):
-            return
-        required = [operator for operator in ledger.refuted if operator not in header.removed]
-        if any(operator not in scheduler.requests for operator in required):
-            return  # A solution without a refuted change would merely omit it.
-        is_blocked = any(operator in scheduler.blocked for operator in required)
-        kind: AttemptKind = "change" if is_blocked else header.pending_solve or "change"
-        if kind == "cold" or self._reuse.unaudited is not None:
-            selected = scheduler.take_unblocked()
-        else:
-            selected = scheduler.select_initiators(now) if kind == "change" else scheduler.take_waiting()
-        if not (selected or kind != "change" or (self._has_new_removal and not is_blocked)):
-            return
-        slice_s = scheduler.slice_s
-        if required:
-            # Any waiting change may be the one that lifts a refutation.
-            selected += scheduler.take_unblocked()
-        requests = {operator: scheduler.requests[operator] for operator in (*selected, *required)}
-        others: Iterable[str] = () if kind == "change" else filter(roster.is_available, roster.sessions)
-        origin, prior = self._reuse.find_generation(requests), self._reuse.take_prior(header.refutation)
-        if kind == "cold":
-            origin = prior = None
-        if prior is not None:
-            slice_s = max(slice_s, self._options.audit_slice_s)
-        others = tuple(name for name in others if name not in requests)
-        record = ledger.start_attempt(kind, requests, others, origin, prior)
-        self._tally = Tally(record, ledger, now, self._options.max_listed_changes)
-        self._timeouts.start_slice(slice_s, len(record.others), has_refuted_changes=bool(required))
-        self._updates.add_recipients(self._tally.listeners)
-        self._updates.add_recipients(record.others)
-        roster.on_admissions_changed()
+    def _run_maintenance(self, now: float) -> None:
+        self._maintenance_at = inf
+        self._decider.expire_attempts(now)
+        if (attempt := self._solves.global_attempt) is not None and self._solves.is_overdue(attempt, now):
+            self._decider.close_attempt(attempt, Outcome.ABORTED)
+        if self._registry.header.hold is None:
+            self._solves.open_joint_attempts(now)
+            self._changes.store_changes()

@@ -4,56 +4,75 @@ from typing import Literal
 
 from msgspec import Struct
 
-AttemptKind = Literal["change", "nightly", "cold"]
-Verdict = Literal["solved", "unsatisfiable"]
+EpochKind = Literal["change", "nightly", "cold", "recovery"]
+Verdict = Literal["solved", "partial", "unsatisfiable"]
+"""A partial epoch leaves out refuted revisions. In an unsatisfiable one, no revision is in force."""
 
 
 class EpochSummary(Struct, frozen=True):
     epoch: int
     verdict: Verdict
-    kind: AttemptKind
+    kind: EpochKind
     initiator_count: int
     voter_count: int
     duration_s: float
+    refuted_count: int = 0
+    unanswered: tuple[str, ...] = ()
+    """The members that did not answer a nightly run."""
 
 
 class AttemptStatus(Struct, frozen=True):
-    number: int
-    epoch: int
-    kind: AttemptKind
+    id: str
+    kind: Literal["change", "what-if", "cold", "recovery"]
+    initiators: tuple[str, ...]
+    """Empty if the attempt covers the whole cooperative."""
     age_s: float
-    initiator_count: int
     voter_count: int
-    missing_initiator_count: int
     searching_count: int
     """Agents that have reported a continuing search in the last few seconds."""
+    waiting_for: tuple[str, ...]
+    """Some of the operators whose votes are missing."""
+
+
+class ChangeStatus(Struct, frozen=True):
+    """A saved revision that is not in force."""
+
+    operator: str
+    revision: int
+    state: Literal["queued", "searching", "blocked", "refuted", "offline"]
+    age_s: float
+    waiting_for: tuple[str, ...] = ()
 
 
 class AuditStatus(Struct, frozen=True):
-    """The audit of the latest epoch's refutation."""
+    """The last audit of the standing refutations."""
 
     epoch: int
     round: int
     state: Literal["running", "verified", "failed"]
     depth: int = 0
-    """The longest chain of derivation steps that was checked."""
+    """The largest distance of a checked step from its empty nogood."""
     failed_at: str | None = None
 
 
 class LeaderStatus(Struct, frozen=True):
     epoch: int
     verdict: Verdict | None
-    """None before the first epoch of the registry's lineage."""
+    """None before the first epoch."""
     history: tuple[EpochSummary, ...]
-    """Oldest first."""
-    attempt: AttemptStatus | None
+    """Oldest first. Nightly runs and cold solves stay in it however many changes follow them."""
+    attempts: tuple[AttemptStatus, ...]
+    changes: tuple[ChangeStatus, ...]
     online_count: int
     offline: tuple[str, ...]
-    waiting_count: int
-    deferred_count: int
-    blocked_count: int
+    unavailable: tuple[str, ...] = ()
+    """Connected members that cannot write, or have lost their document or links."""
     refuted: tuple[str, ...] = ()
-    """The operators whose changes the latest epoch refuted."""
+    """The operators whose saved revisions the latest epoch leaves out as refuted."""
     audit: AuditStatus | None = None
-    is_starting: bool = False
-    """The leader is waiting for members to reconnect, and answers none yet."""
+    nightly_waiting_for: tuple[str, ...] | None = None
+    """Some of the members that the nightly run waits for, or None unless one is running."""
+
+
+def format_attempt_id(number: int) -> str:
+    return f"{number:014x}"

@@ -3,84 +3,126 @@
 from collections.abc import Iterable
 from itertools import islice
 
-from chanmesh.core.leader.ledger import Ledger
-from chanmesh.core.leader.roster import Roster
-from chanmesh.core.leader.scheduler import Scheduler
-from chanmesh.core.leader.tally import Tally
-from chanmesh.protocol.control import Update
-
-_MAX_WAITING_FOR_COUNT = 100
+from chanmesh.core.leader.attempts import AttemptTable
+from chanmesh.core.leader.changes import ChangeTable
+from chanmesh.core.leader.nightly import NightlyRun
+from chanmesh.core.leader.proofs import ProofTable
+from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.core.leader.repeated_audit import RepeatedAudit
+from chanmesh.core.leader.sessions import SessionTable
+from chanmesh.protocol.control import Closure, ProofNotice, Update
+from chanmesh.protocol.peer import AttemptId
 
 
 class UpdateQueue:
-    def __init__(self, ledger: Ledger, roster: Roster, max_step_update_count: int) -> None:
-        self._ledger = ledger
-        self._roster = roster
+    def __init__(
+        self,
+        registry: RegistryState,
+        sessions: SessionTable,
+        attempts: AttemptTable,
+        proofs: ProofTable,
+        changes: ChangeTable,
+        max_step_update_count: int,
+    ) -> None:
+        self._registry = registry
+        self._sessions = sessions
+        self._attempts = attempts
+        self._proofs = proofs
+        self._changes = changes
         self._max_step_update_count = max_step_update_count
         self._recipients: dict[str, None] = {}
+        self._broadcast: dict[str, None] = {}
+        """Recipients of an update for all members, who wait behind the others."""
+        self._sent_epochs: dict[str, int] = {}
+        self._closures: dict[str, list[Closure]] = {}
+        self._stale_votes: dict[str, list[int]] = {}
         self._update_count = 0
 
     @property
     def has_recipients(self) -> bool:
-        return bool(self._recipients)
-
-    def add_recipient(self, operator: str) -> None:
-        self._recipients[operator] = None
+        return bool(self._recipients or self._broadcast)
 
     def add_recipients(self, operators: Iterable[str]) -> None:
         self._recipients.update(dict.fromkeys(operators))
 
+    def add_broadcast(self, operators: Iterable[str]) -> None:
+        self._broadcast.update(dict.fromkeys(operators))
+
+    def answer_sync(self, operator: str, applied_epoch: int) -> None:
+        self._sent_epochs[operator] = applied_epoch
+        self._recipients[operator] = None
+
+    def add_closure(self, operator: str, closure: Closure) -> None:
+        self._closures.setdefault(operator, []).append(closure)
+        self._recipients[operator] = None
+
+    def add_stale_vote(self, operator: str, number: int) -> None:
+        self._stale_votes.setdefault(operator, []).append(number)
+        self._recipients[operator] = None
+
     def take_updates(
-        self, scheduler: Scheduler, tally: Tally | None, generation: int
+        self, nightly: NightlyRun | None, audit: RepeatedAudit | None
     ) -> list[tuple[str, Update]]:
         """Return one step's share of the updates. A recipient without a session gets none."""
-        ledger, header, roster = self._ledger, self._ledger.header, self._roster
+        registry, header = self._registry, self._registry.header
         self._update_count += 1
-        version = (header.term, self._update_count)
-        may_wait = bool(scheduler.blocked or ledger.refuted)
         updates = []
         for operator in self._take_recipients():
-            if (session := roster.sessions.get(operator)) is None:
+            closures, stale_votes = self._closures.pop(operator, ()), self._stale_votes.pop(operator, ())
+            if (session := self._sessions.sessions.get(operator)) is None:
                 continue
-            sync, vote = session.sync, tally.votes.get(operator) if tally else None
+            previous, self._sent_epochs[operator] = self._sent_epochs[operator], header.epoch
+            record = registry.get_record(operator)
             update = Update(
-                header.lineage,
-                version,
-                sync.boot_id,
-                sync.sequence,
-                session.incarnation,
+                header.cluster_id,
+                (header.term, self._update_count),
+                session.sync.boot_id,
+                session.sync.sequence,
+                session.id,
                 header.epoch,
-                header.first_epoch,
-                ledger.get_ranges_after(sync.applied_epoch) if ledger.unsatisfiable else (),
-                ledger.get_resets_after(sync.applied_epoch) if ledger.resets else (),
-                header.refutation,
-                ledger.get_record(operator),
-                header.last_attempt,
-                tally.description if tally else None,
-                tally.get_admission(operator) if tally else None,
-                roster.requested_revisions.get(operator, 0),
-                vote.order if vote else None,
-                operator in scheduler.deferred,
-                self._get_waiting_for(operator, scheduler, tally) if may_wait else (),
-                generation,
+                previous,
+                record.truncated_epoch,
+                registry.list_entries_after(operator, previous),
+                record.state_epoch,
+                record.in_force,
+                record.refuted,
+                self._changes.get_saved(operator),
+                registry.timeline.list_changes_after(previous),
+                registry.list_resets_after(previous),
+                header.hold is not None,
+                tuple([vote.number for vote in self._attempts.get_votes(operator).values()]),
+                tuple(stale_votes),
+                tuple(closures),
+                self._list_announced(operator),
+                self._list_proofs(operator, audit) if self._proofs.proofs else (),
+                nightly.number if nightly is not None and nightly.is_awaiting(operator) else 0,
             )
             updates.append((operator, update))
         return updates
 
     def _take_recipients(self) -> list[str]:
-        recipients = list(islice(self._recipients, self._max_step_update_count))
-        if len(recipients) == len(self._recipients):
-            self._recipients = {}
-        else:
-            for operator in recipients:
-                del self._recipients[operator]
-        return recipients
+        recipients = dict.fromkeys(islice(self._recipients, self._max_step_update_count))
+        recipients.update(
+            dict.fromkeys(islice(self._broadcast, self._max_step_update_count - len(recipients)))
+        )
+        for operator in recipients:
+            self._recipients.pop(operator, None)
+            self._broadcast.pop(operator, None)
+        # An emptied dictionary keeps its table, which makes each later iteration slow.
+        self._recipients, self._broadcast = self._recipients or {}, self._broadcast or {}
+        return list(recipients)
 
-    def _get_waiting_for(self, operator: str, scheduler: Scheduler, tally: Tally | None) -> tuple[str, ...]:
-        ledger = self._ledger
-        if operator in scheduler.blocked:
-            return scheduler.blocked[operator][1][:_MAX_WAITING_FOR_COUNT]
-        if tally is not None or operator not in scheduler.fresh or not ledger.refuted:
-            return ()
-        absent = ledger.refuted.keys() - scheduler.requests.keys() - set(ledger.header.removed)
-        return tuple(sorted(absent)[:_MAX_WAITING_FOR_COUNT])
+    def _list_announced(self, operator: str) -> tuple[AttemptId, ...]:
+        announced = [each.id for each in self._attempts.list_initiated(operator) if each.is_announced]
+        global_attempt = self._registry.header.global_attempt
+        return (*announced, global_attempt) if global_attempt else tuple(announced)
+
+    def _list_proofs(self, operator: str, audit: RepeatedAudit | None) -> tuple[ProofNotice, ...]:
+        return tuple(
+            ProofNotice(
+                number,
+                audit.status.round if audit is not None and number in audit.remaining else 0,
+                self._proofs.lifters[number],
+            )
+            for number in self._proofs.list_proofs(operator)
+        )

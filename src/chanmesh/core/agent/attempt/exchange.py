@@ -1,0 +1,202 @@
+"""The frames of one attempt: a reliable stream to each peer, which carries link state and search items."""
+
+from collections.abc import Container, Hashable, Iterable, Mapping
+from math import inf
+
+from msgspec import Struct, field
+
+from chanmesh.backoff import Backoff
+from chanmesh.core.agent.attempt.overlay import NO_HANDSHAKE, LinkOverlay, TentativeLink
+from chanmesh.core.agent.attempt.stream import ReliableStream
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.protocol.peer import AttemptId, Frame, LinkHandshake, PeerMessage
+from chanmesh.search.interface import Priority
+from chanmesh.search.messages import SearchItem
+
+# Stream keys of the link state. They cannot equal a key that the search chooses.
+_HANDSHAKE, _VALUES = _LINK_KEYS = object(), object()
+_NO_VALUES: dict[str, int] = {}
+
+
+class PeerSession(Struct, eq=False, gc=False):
+    stream: ReliableStream = field(default_factory=ReliableStream)
+    sent_handshake: LinkHandshake | None = NO_HANDSHAKE
+    """What the peer has, or will have once the stream drains. None if that is unknown."""
+    sent_values: dict[str, int] | None = field(default_factory=lambda: _NO_VALUES)
+    has_items: bool = False
+    has_replied: bool = False
+    is_paced: bool = False
+    """The last frame asked the peer to pace its frames."""
+
+
+class Exchange:
+    def __init__(
+        self, context: AgentContext, attempt: AttemptId, incarnation: int, overlay: LinkOverlay
+    ) -> None:
+        self.sessions: dict[str, PeerSession] = {}
+        self.wake_at = inf
+        """When `take_frames` has a paced frame to send."""
+        self._context = context
+        self._attempt = attempt
+        self._incarnation = incarnation
+        self._overlay = overlay
+        self._outgoing: dict[str, None] = {}
+        self._is_quiet = attempt.initiators == (context.operator,)
+        """While a change fits the committed links, their other ends hear of it only through the registry."""
+        options = context.options
+        factor = options.get_timer_factor(attempt.is_global)
+        self.ack_delay_s = options.ack_delay_s * factor
+        self._backoff = Backoff(options.retransmit_timeout_s * factor, options.max_retry_interval_s)
+
+    @property
+    def has_outgoing(self) -> bool:
+        return bool(self._outgoing)
+
+    def open_session(self, peer: str) -> PeerSession:
+        session = self.sessions.get(peer)
+        if session is None:
+            session = self.sessions[peer] = PeerSession()
+        return session
+
+    def on_links_changed(self, peers: dict[str, None]) -> None:
+        self._outgoing.update(peers)
+
+    def announce_changes(self) -> None:
+        """Send the own end of every changed link from now on, because other agents take part."""
+        if self._is_quiet:
+            self._is_quiet = False
+            self._outgoing.update(dict.fromkeys(self._overlay.links))
+
+    def resend_ends(self, peers: Iterable[str]) -> None:
+        """Send the own end to `peers` also if it is the committed one, in case they hold another."""
+        for peer in peers:
+            self._overlay.open_link(peer)
+            self.open_session(peer).sent_handshake = None
+            self._outgoing[peer] = None
+
+    def retransmit_frames(self, peer: str) -> None:
+        """Resend what `peer` may have lost. A restarted peer answers with its new incarnation."""
+        if (session := self.sessions.get(peer)) is not None:
+            session.stream.retransmit()
+            self._outgoing[peer] = None
+
+    def send_item(self, peer: str, key: Hashable, item: SearchItem) -> None:
+        session = self.sessions.get(peer)
+        if session is None:
+            self._overlay.open_link(peer)
+            session = self.open_session(peer)
+        session.stream.enqueue(key, item)
+        session.has_items = True
+        self._outgoing[peer] = None
+
+    def receive_frame(self, peer: str, frame: Frame, now: float) -> tuple[bool, list[Frame]]:
+        """Apply `frame`. Return whether the peer restarted, and the frames that it made deliverable."""
+        overlay, load = self._overlay, self._context.load
+        link, session = overlay.open_link(peer), self.open_session(peer)
+        stream = session.stream
+        load.record_frame(peer, now)
+        has_restarted = stream.observe_incarnation(frame.incarnation)
+        if has_restarted:
+            self._context.counters["peer_restart_count"] += 1
+            overlay.receive_end(peer, NO_HANDSHAKE, None)
+            self.resend_ends((peer,))
+        frames = stream.accept(frame, self._incarnation, now)
+        for delivered in frames:
+            overlay.receive_end(peer, delivered.handshake, delivered.values)
+            if (
+                delivered.handshake is not None
+                and delivered.handshake.needs_reply
+                and not session.has_replied
+            ):
+                session.has_replied = True
+                self.resend_ends((peer,))
+        if self._is_quiet and not link.is_full:
+            self.announce_changes()
+        if frames and session.is_paced != (load.pace_ms > 0):
+            stream.is_frame_due = True
+        if stream.is_frame_due or stream.has_queued:
+            self._outgoing[peer] = None
+        return has_restarted, frames
+
+    def check_timers(self, now: float) -> float:
+        """Queue overdue acknowledgements and retransmissions. Return the earliest remaining deadline."""
+        deadline = inf
+        for peer, session in self.sessions.items():
+            stream = session.stream
+            if stream.awaits_ack:
+                due_at = stream.sent_at + self._backoff.get_delay_s(stream.retransmit_count + 1)
+                deadline = min(deadline, due_at)
+                if now >= due_at:
+                    self._context.counters["retransmit_count"] += 1
+                    stream.retransmit_count += 1
+                    self.retransmit_frames(peer)
+            if stream.owes_ack:
+                due_at = stream.received_at + self.ack_delay_s
+                if now >= due_at:
+                    stream.is_frame_due = True
+                    self._outgoing[peer] = None
+                else:
+                    deadline = min(deadline, due_at)
+        return deadline
+
+    def take_frames(
+        self, now: float, priority: Priority, fixed: Container[str]
+    ) -> list[tuple[str, PeerMessage]]:
+        """Return the frames that are due. The peers in `fixed` get none."""
+        frames: list[tuple[str, PeerMessage]] = []
+        paced: dict[str, float] = {}
+        overlay, pace_ms = self._overlay, self._context.load.pace_ms
+        for peer in self._outgoing:
+            link, session = overlay.links[peer], self.sessions.get(peer)
+            if peer in fixed or (session is None and not self._needs_session(peer, link)):
+                continue
+            session = session or self.open_session(peer)
+            stream = session.stream
+            self._enqueue_end(peer, link, session)
+            taken = stream.take_frame(now)
+            if stream.paced_until > now and stream.has_queued:
+                paced[peer] = stream.paced_until
+                self._context.counters["paced_frame_count"] += 1
+            if taken is None:
+                continue
+            base, sequence, payload = taken
+            handshake, values = payload.get(_HANDSHAKE), payload.get(_VALUES)
+            has_items = len(payload) > (handshake is not None) + (values is not None)
+            items = [item for key, item in payload.items() if key not in _LINK_KEYS] if has_items else []
+            numbers = (self._incarnation, stream.peer_incarnation, base, sequence, stream.received)
+            frames.append((peer, Frame(self._attempt, *numbers, priority, handshake, values, items, pace_ms)))
+            session.is_paced = pace_ms > 0
+        self._outgoing = dict.fromkeys(paced)
+        self.wake_at = min(paced.values()) if paced else inf
+        return frames
+
+    def _needs_session(self, peer: str, link: TentativeLink) -> bool:
+        if link.is_full:
+            return True
+        is_ready = not self._is_quiet and link.is_verified and self._overlay.values is not None
+        return is_ready and self._context.peers.is_reachable(peer, self._attempt)
+
+    def _enqueue_end(self, peer: str, link: TentativeLink, session: PeerSession) -> None:
+        handshake, values = self._overlay.build_handshake(link), self._overlay.build_values(link)
+        previous = session.sent_values
+        if handshake != session.sent_handshake:
+            session.sent_handshake, session.sent_values = handshake, None
+            session.stream.enqueue(_HANDSHAKE, handshake)
+            session.stream.enqueue(_VALUES, None)
+        if values is not None and values != session.sent_values:
+            session.sent_values = values
+            session.stream.enqueue(_VALUES, values)
+        if previous and previous is not session.sent_values:
+            self._record_shown(peer, previous, session.sent_values or _NO_VALUES)
+
+    def record_last_values(self) -> None:
+        """At the end of the attempt: note the values that were sent last and are not committed."""
+        committed = self._context.committed.header.values
+        for peer, session in self.sessions.items():
+            if session.sent_values:
+                self._record_shown(peer, session.sent_values, committed)
+
+    def _record_shown(self, peer: str, shown: Mapping[str, int], current: Mapping[str, int]) -> None:
+        for cell, channel in shown.items():
+            if current.get(cell) != channel:
+                self._context.disclosure.add_channel(peer, cell, channel)

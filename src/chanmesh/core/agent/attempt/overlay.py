@@ -1,0 +1,210 @@
+"""An agent's links in one attempt, as differences from its committed state.
+
+A link has an entry only once the attempt has reached it, so the cost is what the attempt changed and not the
+agent's degree. Each end sends its difference from the committed link. When an epoch changes that link, the
+differences apply to the new one. Without a verified link the ends send everything: the link is then *full*.
+"""
+
+from collections.abc import Iterable, Mapping
+
+from msgspec import Struct
+from msgspec.msgpack import encode
+
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.binding import validate_declaration
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end, map_values
+from chanmesh.errors import PeerProtocolError
+from chanmesh.protocol.declaration import Declaration
+from chanmesh.protocol.peer import AttemptId, LinkHandshake
+
+NO_HANDSHAKE = LinkHandshake()
+MAX_RELAYED_BYTES = 1 << 20
+"""Changed declarations beyond this size go directly to online neighbours, and not through the registry."""
+
+
+class TentativeLink(Struct, eq=False, gc=False):
+    own: Declaration
+    base: Link | None = None
+    handshake: LinkHandshake = NO_HANDSHAKE
+    """The peer's."""
+    received_values: dict[str, int] | None = None
+    declaration: Declaration | None = None
+    """The peer's, or None if it is unknown or there is no link."""
+    end: LinkEnd | None = None
+    """The peer's, once its values are known too."""
+    is_full: bool = False
+    is_oversized: bool = False
+    needs_reply: bool = False
+    has_received_frame: bool = False
+
+    @property
+    def is_verified(self) -> bool:
+        return self.base is not None and self.base.state is LinkState.VERIFIED
+
+    @property
+    def held_values(self) -> dict[str, int] | None:
+        """The peer's committed values, if it has asked for them."""
+        base = self.base
+        if not self.handshake.needs_held_values or base is None or base.state is LinkState.REMEMBERED:
+            return None
+        return map_values(base.peer)
+
+
+class LinkOverlay:
+    def __init__(self, context: AgentContext, attempt: AttemptId, index: DeclarationIndex) -> None:
+        self.index = index
+        self.values: Mapping[str, int] | None = None
+        self.links: dict[str, TentativeLink] = {}
+        self.awaited: dict[str, None] = {}
+        """The links whose other end is needed and not known yet."""
+        self._context = context
+        self._committed = context.committed
+        self._attempt = attempt
+        self._is_global = attempt.is_global
+        self._is_initiator = attempt.is_global or context.operator in attempt.initiators
+        self._changed: dict[str, None] = {}
+        self._kept: dict[str, Link] = {}
+
+    def take_changed(self) -> dict[str, None]:
+        """Return the peers at which either end of the link may have changed since the last call."""
+        changed, self._changed = self._changed, {}
+        return changed
+
+    def open_changed_links(self) -> None:
+        """Add the links that the initiator's document changes, and those that it has to verify."""
+        committed, index = self._committed, self.index
+        if self._is_global or not committed.is_in_force:
+            self.update_links(index.declarations | committed.links)
+            return
+        relayed_bytes = 0
+        for peer in index.find_changed_peers(committed.index):
+            relayed_bytes += len(encode(index.get_declaration(peer)))
+            self.open_link(peer).is_oversized = relayed_bytes > MAX_RELAYED_BYTES
+        oversized = [peer for peer, link in self.links.items() if link.is_oversized]
+        self.update_links([*oversized, *filter(self._is_reachable, committed.unverified)])
+
+    def open_link(self, peer: str) -> TentativeLink:
+        if peer not in self.links:
+            self.update_links((peer,))
+        return self.links[peer]
+
+    def request_reply(self, peer: str) -> None:
+        """Wait for the end of `peer`, although a committed one is known."""
+        self.open_link(peer).needs_reply = True
+        self.update_links((peer,))
+
+    def update_links(self, peers: Iterable[str]) -> None:
+        """Add or refresh the entries of `peers` from the document, the committed state and the directory."""
+        for peer in peers:
+            own, link = self.index.get_declaration(peer), self.links.get(peer)
+            if link is None:
+                link = self.links[peer] = TentativeLink(own)
+            link.own, link.base = own, self._committed.links.get(peer) or self._kept.get(peer)
+            is_reachable = link.has_received_frame or (peer not in self._kept and self._is_reachable(peer))
+            link.is_full = is_reachable and (link.is_full or self._needs_full_link(peer, link))
+            self._resolve_end(peer, link)
+
+    def _is_reachable(self, peer: str) -> bool:
+        return self._context.peers.is_reachable(peer, self._attempt)
+
+    def _needs_full_link(self, peer: str, link: TentativeLink) -> bool:
+        if link.is_verified:
+            return self._is_global or link.is_oversized
+        if link.handshake.declaration is not None or link.received_values:
+            return True
+        return self._is_initiator and (link.base is not None or bool(link.own.cells))
+
+    def _resolve_end(self, peer: str, link: TentativeLink) -> None:
+        handshake, base, values = link.handshake, link.base, link.received_values
+        link.declaration = link.end = None
+        if link.is_full:
+            link.declaration = handshake.declaration if handshake.is_full else None
+        elif base is not None:
+            link.declaration = handshake.declaration or base.peer.declaration
+            if values or handshake.declaration is not None:
+                values = map_values(base.peer) | (values or {})
+            else:
+                link.end = base.peer
+        if link.end is None and link.declaration is not None and values is not None:
+            try:
+                link.end = build_end(link.declaration, values)
+            except KeyError:
+                link.end = None  # The peer has applied an epoch that changed this link, or this agent has.
+        self._changed[peer] = None
+        is_unknown = link.end is None and (link.is_full or base is not None)
+        if is_unknown or (link.needs_reply and not link.has_received_frame):
+            self.awaited[peer] = None
+        else:
+            self.awaited.pop(peer, None)
+
+    def receive_end(self, peer: str, handshake: LinkHandshake | None, values: dict[str, int] | None) -> None:
+        link = self.open_link(peer)
+        is_first, link.has_received_frame = not link.has_received_frame, True
+        if handshake is not None:
+            if handshake.declaration is not None:
+                validate_declaration(handshake.declaration, self._context.operator)
+            elif handshake.is_full:
+                raise PeerProtocolError(f"{peer!r} sent a full handshake without a declaration")
+            link.handshake, link.received_values = handshake, None
+        if values is not None:
+            link.received_values = values
+        if is_first or handshake is not None or values is not None:
+            link.is_full = link.is_full or link.handshake.is_full or self._needs_full_link(peer, link)
+            self._resolve_end(peer, link)
+
+    def build_handshake(self, link: TentativeLink) -> LinkHandshake:
+        if link.is_full:
+            return LinkHandshake(link.own, True, False, self._committed.header.is_rejoining, link.held_values)
+        is_changed = link.is_verified and link.base is not None and link.own != link.base.own.declaration
+        return LinkHandshake(link.own if is_changed else None, False, link.needs_reply)
+
+    def build_values(self, link: TentativeLink) -> dict[str, int] | None:
+        """Return the own values that the other end cannot take from the committed link."""
+        values, base = self.values, link.base
+        if values is None:
+            return None
+        if link.is_full:
+            return {cell: values[cell] for cell in link.own.cells}
+        if base is None or not link.is_verified:
+            return {}
+        committed = map_values(base.own)
+        return {cell: values[cell] for cell in link.own.cells if committed.get(cell) != values[cell]}
+
+    def set_values(self, values: Mapping[str, int]) -> None:
+        previous, self.values = self.values, values
+        links, peers_by_cell = self.links, self.index.peers_by_cell
+        if previous is None:
+            previous = self._committed.header.values
+            self._changed.update(dict.fromkeys(links))
+        for cell, channel in values.items() if values is not previous else ():
+            if previous.get(cell) != channel:
+                for peer in peers_by_cell.get(cell, ()):
+                    if peer in links:
+                        self._changed[peer] = None
+                    else:
+                        self.update_links((peer,))
+
+    def rebase_state(self, index: DeclarationIndex) -> None:
+        """The own committed state has changed. `set_values` then supplies values for `index`."""
+        previous, self.index, self.values = self.index, index, None
+        changed = [peer for peer in index.find_changed_peers(previous) if peer in self.links]
+        self.update_links([*changed, *index.find_changed_peers(self._committed.index)])
+
+    @property
+    def has_handshakes(self) -> bool:
+        """Whether every awaited peer has at least sent its declaration."""
+        links = self.links
+        return all(links[peer].has_received_frame and links[peer].declaration for peer in self.awaited)
+
+    def collect_held_values(self) -> dict[str, int]:
+        """Return this agent's committed values, as far as the neighbours have sent them."""
+        return {k: v for link in self.links.values() for k, v in (link.handshake.held_values or {}).items()}
+
+    def keep_lost_links(self, channels: Mapping[str, int]) -> None:
+        """Give each offline neighbour's link the own end with `channels`, if they cover it."""
+        for peer, link in self.links.items():
+            is_offline = not (link.is_full or self._context.peers.is_absent(peer))
+            if is_offline and link.own.cells and channels.keys() >= set(link.own.cells):
+                self._kept[peer] = Link(build_end(link.own, channels), UNKNOWN_END, LinkState.LOST)
+        self.update_links(self._kept)

@@ -1,0 +1,30 @@
+"""Finds the peers that an attempt has waited for too long."""
+
+from math import inf
+
+from chanmesh.core.agent.attempt.exchange import Exchange
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.protocol.peer import AttemptId
+
+
+def find_silent_peers(
+    context: AgentContext, attempt: AttemptId, exchange: Exchange, started_at: float, now: float
+) -> tuple[list[str], float]:
+    """Return the peers that are offline or acknowledge nothing for their timeout, and the next such deadline.
+
+    The longer the attempt had run, the more a retry loses, and the longer a peer gets to return.
+    """
+    options, peers = context.options, context.peers
+    least_s = (
+        options.peer_timeout_s * options.get_timer_factor(attempt.is_global) * (1 << attempt.retry_count)
+    )
+    silent, deadline = [], inf
+    for peer, session in exchange.sessions.items():
+        since = session.stream.silent_since if session.stream.awaits_ack else inf
+        if not peers.is_reachable(peer, attempt):
+            since = min(since, max(peers.unreachable[peer], session.stream.received_at, started_at))
+        expires_at = since + max(least_s, since - started_at)
+        deadline = min(deadline, expires_at)
+        if now >= expires_at:
+            silent.append(peer)
+    return silent, deadline

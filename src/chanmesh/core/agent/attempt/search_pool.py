@@ -1,0 +1,107 @@
+"""The agent's search engines. Each serves one attempt at a time, and is updated only where it is outdated."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable
+
+from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.link.state import Link, LinkState, derive_literal_key, map_values
+from chanmesh.core.options import AgentOptions
+from chanmesh.model.document import Document
+from chanmesh.model.rules import Allowed
+from chanmesh.protocol.declaration import Declaration
+from chanmesh.search.engine import SearchEngine
+from chanmesh.search.interface import BoundConstraint, Search
+
+MAX_IDLE_COUNT = 2
+_PLACEHOLDER_CELL = "lost"
+
+
+class SearchAdapter:
+    """Translates links for one engine, and skips those that it already has."""
+
+    __slots__ = ("_links", "document", "outdated", "search")
+
+    def __init__(self, search: Search, peers: Iterable[str]) -> None:
+        self.search = search
+        self.document: Document | None = None
+        self.outdated = dict.fromkeys(peers)
+        """While idle: the peers whose link may differ from the committed one."""
+        self._links: dict[str, tuple[object, object, tuple[int, ...] | None]] = {}
+
+    def set_link(
+        self, peer: str, own: Declaration, other: Declaration | None, values: tuple[int, ...] | None
+    ) -> None:
+        """`other` is None until the peer's declaration arrives. Such a link only counts as a neighbour."""
+        old = self._links.get(peer)
+        self._links[peer] = (own, other, values)
+        if old is None or old[0] != own or old[1] != other:
+            constraints = bind_constraints(own, other) if other else ()
+            self.search.set_link(peer, constraints, derive_literal_key(own, other or own))
+        elif old[2] == values:
+            return
+        if other is None or values is None:
+            self.search.set_view(peer, None)
+        else:
+            self.search.set_view(peer, dict(zip(other.cells, values, strict=True)))
+
+    def set_committed_link(self, peer: str, own: Declaration, link: Link | None) -> None:
+        """Install the other end of `link` with the declaration `own`."""
+        if link is None:
+            if self._links.pop(peer, None) is not None:
+                self.search.remove_link(peer)
+        elif link.state is not LinkState.LOST:
+            self.set_link(peer, own, link.peer.declaration, link.peer.values)
+        elif self._links.get(peer) != (own, link, None):
+            self._links[peer] = (own, link, None)
+            self._pin_cells(peer, own, link)
+
+    def _pin_cells(self, peer: str, own: Declaration, link: Link) -> None:
+        """The constraints of a lost link are unknown, but they hold while the own end keeps its channels."""
+        reference = f"{peer}/{_PLACEHOLDER_CELL}"
+        constraints = [
+            BoundConstraint(cell, _PLACEHOLDER_CELL, Allowed((cell, reference), ((channel, 0),)), cell, True)
+            for cell, channel in map_values(link.own).items()
+            if cell in own.cells
+        ]
+        self.search.set_link(peer, constraints, derive_literal_key(own, own))
+        self.search.set_view(peer, {_PLACEHOLDER_CELL: 0})
+
+
+class SearchPool:
+    __slots__ = ("_busy", "_idle", "_operator", "_options", "_random_bytes", "_retired_counters")
+
+    def __init__(self, operator: str, options: AgentOptions, random_bytes: Callable[[int], bytes]) -> None:
+        self._operator = operator
+        self._options = options
+        self._random_bytes = random_bytes
+        self._idle: list[SearchAdapter] = []
+        self._busy: list[SearchAdapter] = []
+        self._retired_counters: Counter[str] = Counter()
+
+    def sum_counters(self) -> Counter[str]:
+        counters = self._retired_counters.copy()
+        for adapter in (*self._idle, *self._busy):
+            counters.update(adapter.search.counters)
+        return counters
+
+    def acquire_adapter(self, linked_peers: Iterable[str]) -> SearchAdapter | None:
+        """Return an engine that no attempt uses, or None while `max_search_count` are in use."""
+        if len(self._busy) >= self._options.max_search_count:
+            return None
+        if not self._idle:
+            engine = SearchEngine(self._operator, self._options.search, int.from_bytes(self._random_bytes(8)))
+            self._idle.append(SearchAdapter(engine, linked_peers))
+        self._busy.append(self._idle.pop())
+        return self._busy[-1]
+
+    def release_adapter(self, adapter: SearchAdapter, changed_peers: Iterable[str]) -> None:
+        self._busy.remove(adapter)
+        if len(self._idle) < MAX_IDLE_COUNT:
+            adapter.outdated = dict.fromkeys(changed_peers)
+            self._idle.append(adapter)
+        else:
+            self._retired_counters.update(adapter.search.counters)
+
+    def on_links_changed(self, peers: dict[str, None]) -> None:
+        for adapter in self._idle:
+            adapter.outdated.update(peers)

@@ -1,0 +1,109 @@
+"""Drives one search engine for one attempt, and stores its rows once the attempt has lasted."""
+
+from collections.abc import Iterable, Mapping
+from math import inf
+
+from chanmesh.core.agent.attempt.overlay import LinkOverlay
+from chanmesh.core.agent.attempt.search_pool import SearchAdapter
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.protocol.control import Revision
+from chanmesh.protocol.peer import AttemptId, AttemptKind
+from chanmesh.search.interface import AttemptContext, SearchOutput
+
+SYNC_INTERVAL_S = 1.0
+"""A crash loses the rows of this long. If the refutation needs one, its audit fails and the search restarts."""
+
+
+class SearchRun:
+    def __init__(
+        self,
+        context: AgentContext,
+        attempt: AttemptId,
+        overlay: LinkOverlay,
+        adapter: SearchAdapter,
+        now: float,
+    ) -> None:
+        self.search = adapter.search
+        self.wake_at = now
+        self._context = context
+        self._attempt = attempt
+        self._overlay = overlay
+        self._adapter = adapter
+        self._unwritten: dict[str, bytes | None] = {}
+        self._factor = context.options.get_timer_factor(attempt.is_global)
+        self._write_at = now + context.options.row_delay_s * self._factor
+        committed, links = context.committed, overlay.links
+        self.held_values = overlay.collect_held_values() if committed.header.is_rejoining else {}
+        if committed.header.is_rejoining and committed.header.state_epoch:
+            known = committed.header.values if committed.header.in_force.number else self.held_values
+            overlay.keep_lost_links(known)
+        self.fixed = {
+            peer
+            for peer in (*context.peers.unreachable, *committed.unverified)
+            if not (peer in links and (links[peer].has_received_frame or links[peer].is_full))
+            and self._is_fixed(peer)
+        }
+        """The peers whose committed ends hold for the whole attempt."""
+        if adapter.document is not overlay.index.document:
+            adapter.document = overlay.index.document
+            self.search.set_document(adapter.document)
+        self.install_links(adapter.outdated | dict.fromkeys(links))
+        saved = context.rows.load_state(attempt.number)
+        preferred = self._get_preferred()
+        self.search.begin_attempt(
+            AttemptContext(attempt.tag, attempt.is_global, preferred, self.fixed, saved), now
+        )
+
+    def _is_fixed(self, peer: str) -> bool:
+        tentative = self._overlay.links.get(peer)
+        link = tentative.base if tentative else self._context.committed.links.get(peer)
+        return link is not None and bool(
+            link.state or not self._context.peers.is_reachable(peer, self._attempt)
+        )
+
+    def _get_preferred(self) -> Mapping[str, int]:
+        if self._attempt.kind is AttemptKind.COLD:
+            return {}
+        return self._context.committed.header.values | self.held_values
+
+    def install_links(self, peers: Iterable[str]) -> None:
+        adapter, overlay = self._adapter, self._overlay
+        for peer in peers:
+            link = overlay.links.get(peer)
+            if link is None:
+                own = overlay.index.get_declaration(peer)
+                adapter.set_committed_link(peer, own, self._context.committed.links.get(peer))
+            elif link.is_full or link.is_verified:
+                adapter.set_link(peer, link.own, link.declaration, link.end.values if link.end else None)
+            else:
+                adapter.set_committed_link(peer, link.own, link.base)
+
+    def rebase_state(self) -> None:
+        self._adapter.document = self._overlay.index.document
+        self.search.rebase(self._adapter.document, self._get_preferred())
+
+    def step(self, now: float) -> SearchOutput:
+        output = self.search.step(now)
+        self.wake_at = inf if output.wake_at is None else output.wake_at
+        self._unwritten.update(output.writes)
+        for peer, cell, channels in output.disclosed:
+            for channel in channels:
+                self._context.disclosure.add_channel(peer, cell, channel)
+        return output
+
+    def write_due_rows(self, revision: Revision, now: float) -> float:
+        """Return when the rows that remain unwritten are due."""
+        if self._unwritten and now >= self._write_at:
+            self.write_rows(revision)
+            self._context.transaction.require_sync()
+            self._write_at = now + SYNC_INTERVAL_S * self._factor
+        return self._write_at if self._unwritten else inf
+
+    def write_rows(self, revision: Revision) -> None:
+        if self._unwritten:
+            self._context.rows.write_rows(self._attempt, revision, self._unwritten)
+            self._unwritten = {}
+
+    def close(self) -> None:
+        self.search.end_attempt()
+        self._context.searches.release_adapter(self._adapter, self._overlay.links)

@@ -1,0 +1,329 @@
+"""One agent's part in one attempt. Data flows from frames to the overlay, the search and the vote.
+
+An agent that is not an initiator starts with its committed values and no search. It only checks its
+neighbours' tentative ends, until one violates a constraint or a search item arrives.
+"""
+
+from collections.abc import Callable, Mapping
+from math import inf
+
+from chanmesh.core.agent.attempt.exchange import Exchange
+from chanmesh.core.agent.attempt.overlay import LinkOverlay
+from chanmesh.core.agent.attempt.peer_timeouts import find_silent_peers
+from chanmesh.core.agent.attempt.search_run import SearchRun
+from chanmesh.core.agent.attempt.vote_builder import VoteBuilder
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.link.guard import satisfies_link
+from chanmesh.core.agent.link.state import build_end
+from chanmesh.core.io import AgentOutput
+from chanmesh.errors import PeerProtocolError
+from chanmesh.protocol.control import Abort, Progress, Revision, Vote
+from chanmesh.protocol.declaration import Declaration
+from chanmesh.protocol.peer import AttemptId, Frame
+
+MIN_TIMER_INTERVAL_S = 0.5
+"""Each check of the timers visits every session."""
+MAX_VOTE_DELAY_S = 1.0
+MAX_GLOBAL_VOTE_DELAY_S = 10.0
+MAX_PROGRESS_INTERVAL_S = 10.0
+DRAIN_SECONDS_PER_SESSION = 0.000_1
+"""For how long an agent only receives while its driver has more frames. A hub's decision costs its degree, so
+with one for each batch of frames it would fall ever further behind."""
+
+
+class AttemptState:
+    def __init__(
+        self,
+        context: AgentContext,
+        attempt: AttemptId,
+        incarnation: int,
+        revision: Revision,
+        take_vote_number: Callable[[], int],
+        now: float,
+        unsaved_index: DeclarationIndex | None = None,
+    ) -> None:
+        """`unsaved_index` is that of a what-if's document, which replaces the document of `revision`."""
+        self.id = attempt
+        self.revision = revision
+        self.started_at = self.wake_at = now
+        self.vote: Vote | None = None
+        self.voted_values: Mapping[str, int] | None = None
+        self.is_vote_postponed = False
+        """The driver has refused a vote, and steps the agent again when it grants one."""
+        self.abort: Abort | None = None
+        self.empty_nogood_id: bytes | None = None
+        self._context = context
+        self._take_vote_number = take_vote_number
+        self._is_initiator = attempt.is_global or context.operator in attempt.initiators
+        self._is_unsaved = unsaved_index is not None
+        self._overlay = LinkOverlay(context, attempt, unsaved_index or context.committed.get_index(revision))
+        self._exchange = Exchange(context, attempt, incarnation, self._overlay)
+        self._builder = VoteBuilder(context, attempt, self._overlay)
+        self._run: SearchRun | None = None
+        self._needs_search = self._is_initiator or attempt.number in context.rows.stored
+        self._is_refuted = False
+        self._postponed: list[tuple[str, Frame]] = []
+        self._disturbed_at = now
+        self._progress_interval_s = context.options.progress_interval_s * context.options.get_timer_factor(
+            attempt.is_global
+        )
+        self._progress_at = now + self._progress_interval_s
+        self._timer_at = self._drain_started_at = inf
+        self._vote_count = 0
+        if self._is_initiator:
+            self._overlay.open_changed_links()
+        elif not self._needs_search:
+            self._overlay.set_values(context.committed.header.values)
+        if attempt.number in context.rows.stored:
+            self._exchange.announce_changes()
+            self._exchange.resend_ends(context.committed.links)
+
+    @property
+    def index(self) -> DeclarationIndex:
+        return self._overlay.index
+
+    @property
+    def is_searching(self) -> bool:
+        return self._run is not None
+
+    def collect_declarations(self) -> dict[str, Declaration]:
+        """Return the neighbours' declarations for the links that this attempt has reached."""
+        return {peer: link.declaration for peer, link in self._overlay.links.items() if link.declaration}
+
+    # Events
+
+    def receive_frame(self, peer: str, frame: Frame, now: float) -> None:
+        run, self.wake_at = self._run, now
+        if run is not None and peer in run.fixed:
+            if frame.base != frame.sequence:
+                self._request_abort()  # Only a new attempt can include this peer.
+            return
+        has_restarted, frames = self._exchange.receive_frame(peer, frame, now)
+        self._start_timer(now)
+        if run is None:
+            self._postponed += [(peer, each) for each in frames if each.items or each.priority]
+            self._needs_search = self._needs_search or any(each.items for each in frames)
+            if not self._needs_search and len(self._postponed) > 2 * len(self._exchange.sessions):
+                self._postponed = list(dict(self._postponed).items())
+            return
+        self._propagate_changes()
+        if has_restarted:
+            run.search.reset_peer(peer)
+            run.wake_at = now
+        for delivered in frames:
+            if delivered.values is not None:
+                self._disturbed_at = now
+            run.wake_at = now
+            run.search.receive(peer, delivered.priority, delivered.items)
+
+    def on_reachability_changed(self, peer: str, now: float) -> None:
+        if peer in self._overlay.links and not (self._run and peer in self._run.fixed):
+            self._overlay.update_links((peer,))
+            if self._context.peers.is_reachable(peer, self.id):
+                self._exchange.retransmit_frames(peer)
+            self.wake_at = now
+            self._start_timer(now)
+
+    def rebase(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
+        """An epoch has changed the committed links to `peers`, and with `is_state_changed` the own state."""
+        overlay, committed, run = self._overlay, self._context.committed, self._run
+        reached = {peer: None for peer in peers if peer in overlay.links or self.id.is_global}
+        if not (reached or is_state_changed or run):
+            return
+        self.wake_at = now
+        if (
+            self.vote is None
+            or is_state_changed
+            or self.id.is_global
+            or not reached.keys().isdisjoint(self.vote.links)
+        ):
+            self._context.counters["revote_count"] += self.vote is not None
+            self.vote = None
+            self._builder.invalidate_vote(reached)
+        if is_state_changed:
+            if self.revision.number <= committed.header.in_force.number:
+                self.revision = committed.header.in_force
+            overlay.rebase_state(overlay.index if self._is_unsaved else committed.get_index(self.revision))
+            if run is not None:
+                run.rebase_state()
+            elif not self._is_initiator:
+                overlay.set_values(committed.header.values)
+        overlay.update_links(reached)
+        if run is not None:
+            run.install_links(peers)
+            run.wake_at = now
+            self._propagate_changes()
+
+    def begin_audit(self) -> None:
+        """An empty nogood exists. Stop the search, and store its derivation log."""
+        self._is_refuted = True
+        if self._run is not None:
+            self._run.write_rows(self.revision)
+
+    def report_progress(self, now: float, output: AgentOutput) -> None:
+        if now >= self._progress_at:
+            interval_s = max(
+                self._progress_interval_s, min((now - self.started_at) / 8, MAX_PROGRESS_INTERVAL_S)
+            )
+            self._progress_at = now + interval_s
+            output.control_messages.append(Progress(self.id))
+
+    def close(self) -> None:
+        self._exchange.record_last_values()
+        if self._run is not None:
+            self._run.close()
+
+    # Stepping
+
+    def step(self, now: float, output: AgentOutput, has_backlog: bool) -> None:
+        """Add this step's messages to `output`, and set `wake_at`."""
+        if has_backlog:
+            self._drain_started_at = min(self._drain_started_at, now)
+            if now < self._drain_started_at + DRAIN_SECONDS_PER_SESSION * len(self._exchange.sessions):
+                return
+        self._drain_started_at, self.is_vote_postponed = inf, False
+        if now >= self._timer_at:
+            self._check_timers(now)
+        self._propagate_changes()
+        self.wake_at = inf if self.abort or self._is_refuted else self._advance_search(now, output)
+        run, exchange = self._run, self._exchange
+        if self.id.is_global and run is not None and self._overlay.values is None and now < run.wake_at < inf:
+            output.is_batching = True
+            return  # The search delays its first values, and the handshakes wait for them.
+        if exchange.has_outgoing:
+            frames = exchange.take_frames(now, run.search.priority if run else (), run.fixed if run else ())
+            if frames:
+                self._context.counters["message_count"] += len(frames)
+                output.peer_messages += frames
+                self._start_timer(now)
+        self.wake_at = min(self.wake_at, self._timer_at, exchange.wake_at)
+
+    def _propagate_changes(self, is_own_move: bool = False) -> None:
+        if changed := self._overlay.take_changed():
+            self._builder.on_links_changed(changed)
+            self._exchange.on_links_changed(changed)
+            if self._run is not None and not is_own_move:
+                self._run.install_links(changed)
+                self._run.wake_at = -inf
+
+    def _advance_search(self, now: float, output: AgentOutput) -> float:
+        """Search and vote as far as possible. Return when to continue."""
+        overlay = self._overlay
+        if not self._needs_search and overlay.values is not None:
+            self._needs_search = not self._builder.check_candidate(overlay.values)
+        if self._needs_search and self._run is None:
+            self._start_search(now)
+        if (run := self._run) is None:
+            return now + self._progress_interval_s if self._needs_search else self._try_vote(now)
+        if now >= run.wake_at:
+            self._step_search(run, now, output)
+        vote_at = self._try_vote(now) if run.search.is_consistent and not self.abort else inf
+        return min(run.wake_at, vote_at, run.write_due_rows(self.revision, now))
+
+    def _start_search(self, now: float) -> None:
+        context, overlay = self._context, self._overlay
+        if self.id.retry_count or len(self.id.initiators) > 1:
+            # A nogood from a constraint that an initiator has deleted would fail the audit again.
+            for peer in self.id.initiators:
+                if peer in context.committed.links and not overlay.open_link(peer).has_received_frame:
+                    overlay.request_reply(peer)
+                    self._exchange.open_session(peer)
+        if self.id.is_global or overlay.has_handshakes:
+            adapter = context.searches.acquire_adapter(context.committed.links)
+            self._run = None if adapter is None else SearchRun(context, self.id, overlay, adapter, now)
+        self._propagate_changes(is_own_move=True)
+        if self._run is not None:
+            postponed, self._postponed = self._postponed, []
+            for peer, frame in postponed:
+                try:
+                    self._run.search.receive(peer, frame.priority, frame.items)
+                except PeerProtocolError:
+                    context.counters["bad_message_count"] += 1
+
+    def _step_search(self, run: SearchRun, now: float, output: AgentOutput) -> None:
+        result, values, is_consistent = run.step(now), run.search.values, run.search.is_consistent
+        has_moved = values is not None and values is not self._overlay.values
+        if values is not None and has_moved:
+            if self._overlay.values is not None or not self._vote_count:
+                self._disturbed_at = now  # A rebase is no disturbance: the vote that it voided is overdue.
+            self._overlay.set_values(values)
+        for peer, key, item in result.items:
+            self._exchange.send_item(peer, key, item)
+        self._propagate_changes(is_own_move=True)
+        if result.items or (values is not None and not is_consistent):
+            self._exchange.announce_changes()
+        if result.refutation is not None and result.refutation.offline:
+            self._request_abort(result.refutation.offline)
+        elif result.refutation is not None:
+            self.empty_nogood_id = result.refutation.nogood_id
+        if result.items or (has_moved and not is_consistent) or result.wake_at == now:
+            self.report_progress(now, output)
+
+    def _try_vote(self, now: float) -> float:
+        """Vote if the candidate has settled. Otherwise return when it will have."""
+        context, builder, overlay = self._context, self._builder, self._overlay
+        if overlay.values is None or overlay.awaited:
+            return inf
+        if now < (vote_at := self._disturbed_at + self._get_vote_delay()):
+            return vote_at
+        if self.id.is_global and builder.has_work(overlay.values) and not context.request_vote():
+            self.is_vote_postponed = True
+            return inf
+        if not builder.check_candidate(overlay.values):
+            context.counters["guard_rejection_count"] += 1
+        elif blockers := builder.list_blockers():
+            self._request_abort(blockers)
+        elif (
+            context.committed.header.is_rejoining
+            and self._run
+            and self._run.held_values != overlay.collect_held_values()
+        ):
+            self._request_abort()  # A neighbour had not applied the last epoch, so a kept channel may be wrong.
+        elif builder.is_revised and (self._is_initiator or builder.has_joint_link):
+            self._vote_count, self.voted_values = self._vote_count + 1, overlay.values
+            self.vote = builder.cast_vote(self.revision, self._take_vote_number())
+        return inf
+
+    def _get_vote_delay(self) -> float:
+        """A vote costs a durable write, so an agent that keeps being disturbed waits longer for each."""
+        age_s = self._disturbed_at - self.started_at
+        if self.id.is_global:
+            return min(self._context.options.global_vote_delay_s + 0.03 * age_s, MAX_GLOBAL_VOTE_DELAY_S)
+        return min(0.005 * self._vote_count**2, 0.02 + 0.04 * age_s, MAX_VOTE_DELAY_S)
+
+    def _start_timer(self, now: float) -> None:
+        """Check the timers no later than any deadline that starts at `now`."""
+        self._timer_at = min(self._timer_at, now + self._exchange.ack_delay_s)
+
+    def _check_timers(self, now: float) -> None:
+        deadline = self._exchange.check_timers(now)
+        silent, silent_at = find_silent_peers(self._context, self.id, self._exchange, self.started_at, now)
+        self._timer_at = max(min(deadline, silent_at), now + MIN_TIMER_INTERVAL_S)
+        for peer in silent:
+            link = self._overlay.links[peer]
+            if self._is_refuted or not self._is_needed(peer):
+                continue
+            self._context.counters["peer_timeout_count"] += 1
+            self._context.peers.mark_unresponsive(peer, now)
+            if link.is_full and not link.has_received_frame and peer not in self.id.initiators:
+                self._overlay.update_links((peer,))
+            else:
+                self._request_abort()
+
+    def _is_needed(self, peer: str) -> bool:
+        """Return whether this agent may be unable to finish the attempt without an answer from `peer`."""
+        link, values, run = self._overlay.links[peer], self._overlay.values, self._run
+        if self._needs_search and (peer in self._overlay.awaited or self._builder.needs_peer(peer)):
+            return True
+        if run is None or run.search.is_consistent or peer in run.fixed:
+            return False
+        is_violated = (
+            values is not None and link.end and not satisfies_link(build_end(link.own, values), link.end)
+        )
+        return bool(is_violated) or self._exchange.sessions[peer].has_items
+
+    def _request_abort(self, waiting_for: tuple[str, ...] = ()) -> None:
+        if self.abort is None:
+            self._context.counters["blocked_count" if waiting_for else "retry_count"] += 1
+            self.abort = Abort(self.id, waiting_for)

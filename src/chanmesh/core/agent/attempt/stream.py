@@ -1,0 +1,153 @@
+"""Reliable, ordered, coalescing delivery to one peer within one attempt.
+
+A stream carries state, not a log: a queued entry is replaced by a newer one with the same key, and a
+retransmission merges everything unacknowledged into one frame. A frame covers the sequence numbers
+(base, sequence], so the receiver can use any frame whose base it has reached.
+"""
+
+from collections.abc import Hashable
+from typing import Any
+
+from msgspec import Struct
+
+from chanmesh.protocol.peer import Frame
+
+WINDOW_FRAMES = 16
+"""Unacknowledged frames after which new entries only coalesce in the queue."""
+ACK_AFTER_FRAMES = 12
+PACE_BURST_FRAMES = 2
+"""Frames that a paced link may send at once after a pause, beyond the first."""
+
+Payload = dict[Hashable, Any]
+
+
+def _merge_payload(target: Payload, source: Payload) -> None:
+    for key, entry in source.items():
+        target.pop(key, None)
+        target[key] = entry
+
+
+class ReliableStream(Struct, eq=False, gc=False):
+    peer_incarnation: int = 0
+    received: int = 0
+    is_frame_due: bool = False
+    received_at: float = 0.0
+    """When the oldest frame that this end has not acknowledged arrived."""
+    sent_at: float = 0.0
+    """When the retransmission timer last started."""
+    silent_since: float = 0.0
+    """While `awaits_ack`: since when the peer has acknowledged nothing."""
+    retransmit_count: int = 0
+    paced_until: float = 0.0
+    """Queued entries wait until this time, because the peer is overloaded."""
+    _pace_s: float = 0.0
+    _sequence: int = 0
+    _acknowledged: int = 0
+    _reported: int = 0
+    _is_resending: bool = False
+    _queued: Payload = {}
+    _unacknowledged: list[tuple[int, Payload]] = []
+    _early: dict[int, Frame] | None = None
+
+    @property
+    def owes_ack(self) -> bool:
+        return self._reported < self.received
+
+    @property
+    def awaits_ack(self) -> bool:
+        return bool(self._unacknowledged)
+
+    @property
+    def has_queued(self) -> bool:
+        return bool(self._queued)
+
+    def enqueue(self, key: Hashable, entry: object) -> None:
+        self._queued.pop(key, None)
+        self._queued[key] = entry
+
+    def retransmit(self) -> None:
+        self._is_resending = True
+
+    def observe_incarnation(self, incarnation: int) -> bool:
+        """Return True if the peer restarted, so that it lost what it had acknowledged."""
+        if incarnation <= self.peer_incarnation:
+            return False
+        has_restarted = self.peer_incarnation != 0
+        self.peer_incarnation = incarnation
+        if has_restarted:
+            self.received = self._reported = self._acknowledged = 0
+            self._early = None
+            self._is_resending = True
+        return has_restarted
+
+    def accept(self, frame: Frame, own_incarnation: int, now: float) -> list[Frame]:
+        """Return the frames that `frame` makes deliverable, in order."""
+        if frame.incarnation < self.peer_incarnation:
+            return []
+        self._pace_s = frame.pace_ms / 1000
+        if not frame.pace_ms:
+            self.paced_until = 0.0
+        if frame.peer_incarnation == own_incarnation:
+            if self._acknowledged < frame.ack <= self._sequence:
+                self._acknowledged = frame.ack
+                while self._unacknowledged and self._unacknowledged[0][0] <= frame.ack:
+                    del self._unacknowledged[0]
+                self.sent_at, self.silent_since, self.retransmit_count = now, now, 0
+        elif frame.peer_incarnation:
+            self.is_frame_due = True  # The peer has yet to learn of this end's restart.
+        if frame.base == frame.sequence:
+            return []
+        if frame.sequence <= self.received:
+            self.is_frame_due = True
+            return []
+        if frame.base > self.received:
+            if self._early is None:
+                self._early = {}
+            if len(self._early) < WINDOW_FRAMES:
+                self._early[frame.base] = frame
+            return []
+        if not self.owes_ack:
+            self.received_at = now
+        delivered = [frame]
+        self.received = frame.sequence
+        while self._early and (base := min(self._early)) <= self.received:
+            early = self._early.pop(base)
+            if early.sequence > self.received:
+                delivered.append(early)
+                self.received = early.sequence
+        if self.received - self._reported >= ACK_AFTER_FRAMES:
+            self.is_frame_due = True
+        return delivered
+
+    def take_frame(self, now: float) -> tuple[int, int, Payload] | None:
+        """Return (base, sequence, payload) of the frame to send now, if any. It must acknowledge `received`."""
+        base = self._sequence
+        payload: Payload = {}
+        if not self._unacknowledged:
+            self.silent_since = now
+        if self._is_resending:
+            self._is_resending = False
+            base = self._acknowledged
+            for _, earlier in self._unacknowledged:
+                _merge_payload(payload, earlier)
+            _merge_payload(payload, self._queued)
+            self._unacknowledged = []
+        elif self._queued and len(self._unacknowledged) < WINDOW_FRAMES and now >= self.paced_until:
+            payload = self._queued
+            if self._pace_s:
+                earliest = now - PACE_BURST_FRAMES * self._pace_s
+                self.paced_until = max(self.paced_until, earliest) + self._pace_s
+        elif self.is_frame_due:
+            self.is_frame_due = False
+            self._reported = self.received
+            return base, base, payload
+        else:
+            return None
+        self._queued = {}
+        if not self._unacknowledged:
+            self.sent_at = now
+        self._sequence += 1
+        self._unacknowledged.append((self._sequence, payload))
+        self.is_frame_due = False
+        self._reported = self.received
+        return base, self._sequence, payload

@@ -1,0 +1,148 @@
+"""The attempts that an agent takes part in: joining, leaving, and sharing the agent's steps among them."""
+
+from collections import deque
+from collections.abc import Container
+from math import inf
+
+from chanmesh.core.agent.attempt.state import AttemptState
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.io import AgentOutput
+from chanmesh.errors import PeerProtocolError
+from chanmesh.model.what_if import NeighbourWhatIf
+from chanmesh.protocol.control import Revision
+from chanmesh.protocol.peer import AttemptId, AttemptKind, Frame
+
+MAX_CLOSED_COUNT = 1_024
+MAX_WHAT_IF_COUNT = 100
+YOUNG_AGE_S = 1.0
+
+
+class AttemptTable:
+    def __init__(self, context: AgentContext, proved: Container[int]) -> None:
+        """The stored attempts with a number in `proved` are over."""
+        self._context = context
+        self.open: dict[int, AttemptState] = {}
+        self.dormant = {number: row for number, row in context.rows.stored.items() if number not in proved}
+        """The attempts that were open before a restart, until they are resumed."""
+        self.incarnation = 0
+        self.vote_count = 0
+        self.what_ifs: deque[NeighbourWhatIf] | tuple[()] = ()
+        self._closed: dict[int, None] = {}
+        self._has_skipped_old = False
+
+    def list_ids(self) -> tuple[AttemptId, ...]:
+        return (*(each.id for each in self.open.values()), *(attempt for attempt, _ in self.dormant.values()))
+
+    def list_revisions(self) -> list[Revision]:
+        return [*(each.revision for each in self.open.values()), *(each for _, each in self.dormant.values())]
+
+    def start_attempt(
+        self,
+        kind: AttemptKind,
+        revision: Revision,
+        retry_count: int,
+        now: float,
+        index: DeclarationIndex | None = None,
+    ) -> AttemptState:
+        context = self._context
+        number = int.from_bytes(context.random_bytes(7))
+        attempt = AttemptId(
+            context.committed.header.cluster_id, number, kind, (context.operator,), retry_count
+        )
+        return self._add_attempt(attempt, revision, now, index)
+
+    def join_attempt(self, attempt: AttemptId, now: float) -> AttemptState | None:
+        """Return this agent's part in an attempt that the leader or a peer names, or None if it has none."""
+        if (state := self.open.get(attempt.number)) is not None:
+            return state if state.id == attempt else None
+        context = self._context
+        if attempt.number in self._closed or attempt.cluster_id != context.committed.header.cluster_id:
+            return None
+        revision = self._select_revision(attempt)
+        if revision is None or not revision.number or len(self.open) >= context.options.max_attempt_count:
+            return None
+        if attempt.kind is AttemptKind.WHAT_IF:
+            self.what_ifs = deque(self.what_ifs, MAX_WHAT_IF_COUNT)
+            self.what_ifs.extend(NeighbourWhatIf(name, context.wall_clock()) for name in attempt.initiators)
+        context.counters["resume_count" if self.dormant.pop(attempt.number, None) else "join_count"] += 1
+        return self._add_attempt(attempt, revision, now)
+
+    def _select_revision(self, attempt: AttemptId) -> Revision | None:
+        context, committed = self._context, self._context.committed
+        in_force, saved = committed.header.in_force, context.revisions.saved
+        if attempt.kind in (AttemptKind.FIRST, AttemptKind.REBUILD):
+            return (
+                None
+                if committed.header.state_epoch
+                else saved
+                if attempt.kind is AttemptKind.FIRST
+                else in_force
+            )
+        if context.operator not in attempt.initiators:
+            return in_force if committed.is_in_force else None
+        if attempt.kind is not AttemptKind.CHANGE:
+            return None
+        if attempt.number in self.dormant:
+            revision = self.dormant[attempt.number][1]
+            is_usable = revision.number >= in_force.number and context.revisions.find_document(revision)
+            return revision if is_usable else None
+        return saved if len(attempt.initiators) > 1 else None
+
+    def _add_attempt(
+        self, attempt: AttemptId, revision: Revision, now: float, index: DeclarationIndex | None = None
+    ) -> AttemptState:
+        state = AttemptState(
+            self._context, attempt, self.incarnation, revision, self._take_vote_number, now, index
+        )
+        self.open[attempt.number] = state
+        return state
+
+    def _take_vote_number(self) -> int:
+        self.vote_count += 1
+        return self.vote_count
+
+    def resume_attempts(self, now: float) -> None:
+        for attempt, _ in list(self.dormant.values()):
+            if self.join_attempt(attempt, now) is None:
+                self.leave_attempt(attempt.number)
+
+    def leave_attempt(self, number: int) -> AttemptState | None:
+        self.dormant.pop(number, None)
+        self._closed[number] = None
+        if len(self._closed) > MAX_CLOSED_COUNT:
+            self._closed = dict.fromkeys(list(self._closed)[MAX_CLOSED_COUNT // 2 :])
+        if (state := self.open.pop(number, None)) is not None:
+            state.close()
+        return state
+
+    def leave_all_attempts(self) -> None:
+        for attempt in self.list_ids():
+            self.leave_attempt(attempt.number)
+
+    def deliver_frame(self, sender: str, frame: Frame, now: float) -> None:
+        state = self.open.get(frame.attempt.number)
+        if state is None and frame.base != frame.sequence:
+            state = self.join_attempt(frame.attempt, now)
+        try:
+            if state is not None:
+                state.receive_frame(sender, frame, now)
+        except PeerProtocolError:
+            self._context.counters["bad_message_count"] += 1
+
+    def step(self, now: float, output: AgentOutput, has_backlog: bool) -> float:
+        """Step every young attempt that is due, and the old searches in turn. Return when to step again."""
+        old, has_young = None, False
+        for state in self.open.values():
+            if now < state.wake_at and not state.is_vote_postponed:
+                continue
+            if state.is_searching and now - state.started_at >= YOUNG_AGE_S and not state.is_vote_postponed:
+                old = old or state
+            else:
+                state.step(now, output, has_backlog)
+                has_young = True
+        self._has_skipped_old = old is not None and has_young and not self._has_skipped_old
+        if old is not None and not self._has_skipped_old:
+            old.step(now, output, has_backlog)
+            self.open[old.id.number] = self.open.pop(old.id.number)
+        return min([state.wake_at for state in self.open.values()], default=inf)

@@ -1,0 +1,162 @@
+"""Verifies an agent's candidate link by link, and turns it into a vote.
+
+A vote lists each link whose own end changes, with every way in which the link can commit: alone, if the new
+end fits the other's committed end, and jointly, if it fits the other's tentative end.
+"""
+
+from collections.abc import Mapping
+
+from chanmesh.core.agent.attempt.overlay import LinkOverlay, TentativeLink
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
+from chanmesh.core.agent.link.sealing import seal_link_update
+from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState, build_end, compute_digest
+from chanmesh.core.agent.storage.rows import Candidate, LinkChange
+from chanmesh.protocol.control import LinkVote, Revision, SkipReason, Vote
+from chanmesh.protocol.peer import DIGEST_MODULUS, AttemptId, AttemptKind
+
+
+class VoteBuilder:
+    def __init__(self, context: AgentContext, attempt: AttemptId, overlay: LinkOverlay) -> None:
+        self._context = context
+        self._attempt = attempt
+        self._tag = attempt.tag
+        self._overlay = overlay
+        self._unchecked: dict[str, None] = {}
+        self._changes: dict[str, LinkChange] = {}
+        self._link_votes: dict[str, LinkVote] = {}
+        """Those that were built for the present `_changes`."""
+        self._joint_peers: dict[str, None] = {}
+        self._absent_peers: dict[str, None] = {}
+        self._checked_values: Mapping[str, int] | None = None
+        self.is_revised = True
+        """The checked state differs from that of the last vote."""
+
+    def on_links_changed(self, peers: dict[str, None]) -> None:
+        self._unchecked.update(peers)
+
+    def invalidate_vote(self, peers: dict[str, None]) -> None:
+        """An epoch has changed the own state, or the committed links to `peers`."""
+        self.is_revised, self._checked_values = True, None
+        for peer in peers:
+            self._link_votes.pop(peer, None)
+
+    @property
+    def has_joint_link(self) -> bool:
+        """Whether another agent's vote may need this agent's."""
+        return bool(self._joint_peers)
+
+    def has_work(self, values: Mapping[str, int]) -> bool:
+        """Return whether anything may have changed since the last vote."""
+        return self.is_revised or bool(self._unchecked) or values is not self._checked_values
+
+    def needs_peer(self, peer: str) -> bool:
+        return peer in self._changes and self._changes[peer].needs_peer
+
+    def list_blockers(self) -> tuple[str, ...]:
+        """Return the operators in force whose links need their votes, and that cannot take part."""
+        return tuple([peer for peer in self._absent_peers if not self._context.peers.is_absent(peer)])
+
+    def check_candidate(self, values: Mapping[str, int]) -> bool:
+        """Check what has changed since the last call. Return False if a rule or a known link is violated."""
+        overlay = self._overlay
+        if values is not self._checked_values:
+            is_committed = values is self._context.committed.header.values
+            if not is_committed and not satisfies_document(overlay.index.document, values):
+                return False
+            self.is_revised = self.is_revised or values != self._checked_values
+            self._checked_values = values
+        while self._unchecked:
+            peer, _ = self._unchecked.popitem()
+            if not self._check_link(peer, overlay.links[peer], values):
+                self._unchecked[peer] = None
+                return False
+        return True
+
+    def _check_link(self, peer: str, link: TentativeLink, values: Mapping[str, int]) -> bool:
+        own, base, end = build_end(link.own, values), link.base, link.end
+        if end is not None and not satisfies_link(own, end):
+            return False
+        self._absent_peers.pop(peer, None)
+        self._joint_peers.pop(peer, None)
+        change = None
+        if link.is_full:
+            change = None if end is None else LinkChange(own, end, needs_peer=True)
+        elif base is None or not link.is_verified:
+            change = self._skip_link(peer, own, base)
+        elif end is not None and own != base.own:
+            change = (
+                LinkChange(own)
+                if end == base.peer
+                else LinkChange(own, end, not satisfies_link(own, base.peer))
+            )
+        handshake = link.handshake
+        if change != self._changes.pop(peer, None) or handshake.needs_held_values or handshake.held_values:
+            self._link_votes.pop(peer, None)
+            self.is_revised = True
+        if change is not None:
+            self._changes[peer] = change
+            if change.peer is not None:
+                self._joint_peers[peer] = None
+        return True
+
+    def _skip_link(self, peer: str, own: LinkEnd, base: Link | None) -> LinkChange | None:
+        """Return the change of a link that cannot be verified, and note if that needs `peer` to be absent."""
+        committed = self._context.committed
+        if base is None:
+            was_named = committed.is_in_force and peer in committed.index.declarations
+            needs_absence, is_changed = not was_named, was_named or bool(own.declaration.cells)
+        elif base.state is LinkState.LOST and committed.header.is_rejoining:
+            return LinkChange(own, is_kept=True)
+        else:
+            needs_absence = base.state is not LinkState.LOST_BY_PEER
+            is_changed = own != base.own or not committed.is_in_force
+        if is_changed and needs_absence and own.declaration.cells:
+            self._absent_peers[peer] = None
+        return LinkChange(own) if is_changed else None
+
+    def _build_link_vote(self, peer: str, change: LinkChange) -> LinkVote:
+        link, operator = self._overlay.links[peer], self._context.operator
+        digest, sealed = b"", None
+        if change.peer is not None:
+            held = (link.held_values, link.handshake.held_values)
+            if operator < peer:
+                digest = compute_digest(change.own, change.peer, self._tag, held)
+            else:
+                digest = compute_digest(change.peer, change.own, self._tag, held[::-1])
+        if not change.needs_peer and link.is_verified and link.base is not None:
+            is_what_if = self._attempt.kind is AttemptKind.WHAT_IF
+            sealed = b"" if is_what_if else seal_link_update(link.base, change.own, operator, self._tag)
+        if change.is_kept:
+            return LinkVote(skip_reason=SkipReason.KEPT)
+        return LinkVote(digest, sealed, SkipReason.ABSENT if peer in self._absent_peers else SkipReason.NONE)
+
+    def cast_vote(self, revision: Revision, number: int) -> Vote:
+        """Store the checked candidate and return its vote, which waits for the write to be durable."""
+        assert self._checked_values is not None
+        context, header, values = self._context, self._context.committed.header, self._checked_values
+        self.is_revised = False
+        links, digest_sum = {}, 0
+        for peer, change in self._changes.items():
+            link_vote = self._link_votes.get(peer)
+            if link_vote is None or not (link_vote.digest or link_vote.sealed):
+                link_vote = self._link_votes[peer] = self._build_link_vote(peer, change)
+            if change.needs_peer and self._attempt.is_global:
+                digest_sum += int.from_bytes(link_vote.digest) * (1 if context.operator < peer else -1)
+            else:
+                links[peer] = link_vote
+        is_locking = (
+            not context.committed.is_in_force or revision != header.in_force or values != header.values
+        )
+        vote_id = context.random_bytes(16)
+        if self._attempt.kind is not AttemptKind.WHAT_IF:
+            held_values = self._overlay.collect_held_values() if header.is_rejoining else None
+            candidate = Candidate(
+                revision, dict(values) if is_locking else None, dict(self._changes), held_values
+            )
+            context.committed.add_candidate(vote_id, candidate)
+        context.counters["vote_count"] += 1
+        digest = (digest_sum % DIGEST_MODULUS).to_bytes(16) if digest_sum else b""
+        return Vote(
+            0, 0, self._attempt, number, vote_id, revision, is_locking, header.is_rejoining, links, digest
+        )

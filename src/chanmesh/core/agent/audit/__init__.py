@@ -1,0 +1,1 @@
+"""An agent's part in checking refutations, and in noticing when they stop holding."""

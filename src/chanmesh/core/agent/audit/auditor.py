@@ -1,0 +1,229 @@
+"""The proofs that an agent takes part in: their audits, and which of its revisions they hold on."""
+
+from collections.abc import Iterable
+from math import inf
+
+from msgspec import Struct
+
+from chanmesh.core.agent.attempt.state import AttemptState
+from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.core.agent.audit.trace import Trace
+from chanmesh.core.agent.audit.unsat_core import UnsatCore
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.sealing import seal_exclusion
+from chanmesh.core.agent.link.state import LinkState
+from chanmesh.core.io import AgentOutput, format_number
+from chanmesh.errors import PeerProtocolError
+from chanmesh.protocol.control import NO_REVISION, AuditResult, ProofNotice, ProofReport, ProofRole, Revision
+from chanmesh.protocol.declaration import Declaration
+from chanmesh.protocol.peer import FIRST_AUDIT_ROUND, AttemptId, AttemptKind, TraceMessage, TraceRequest
+
+REPORT_INTERVAL_S = 0.1
+
+
+class StoredProof(Struct, array_like=True):
+    """It is stored once the leader has accepted the proof. A restart before that voids the proof."""
+
+    attempt: AttemptId
+    core: UnsatCore
+    empty_nogood_id: bytes | None = None
+
+
+def load_proofs(context: AgentContext) -> dict[int, StoredProof]:
+    return {proof.attempt.number: proof for _, proof in context.transaction.load_all("proof/", StoredProof)}
+
+
+class Auditor:
+    def __init__(self, context: AgentContext, attempts: AttemptTable, stored: dict[int, StoredProof]) -> None:
+        self._context = context
+        self._attempts = attempts
+        self.proofs = stored
+        self._notices = {number: ProofNotice(number, 0, ()) for number in stored}
+        self._traces: dict[int, Trace] = {}
+        self._results: dict[int, AuditResult | None] = {}
+        self._report_at = -inf
+        self._containment: dict[tuple[int, Revision], bool] = {}
+        self._exclusions: tuple[object, dict[str, bytes]] | None = None
+
+    @property
+    def is_auditing(self) -> bool:
+        return bool(self._traces)
+
+    def apply_notices(self, notices: Iterable[ProofNotice]) -> None:
+        """Take the leader's list of this agent's proofs, after leaving the attempts that are over."""
+        previous, self._notices = (
+            self._notices,
+            {each.attempt: each for each in notices if each.attempt in self.proofs},
+        )
+        transaction = self._context.transaction
+        for number, proof in list(self.proofs.items()):
+            notice, trace = self._notices.get(number), self._traces.get(number)
+            if notice is None:
+                if number in previous or number not in self._attempts.open:
+                    self._remove_proof(number, is_stored=number in previous)
+                continue
+            if number not in previous:
+                self._attempts.leave_attempt(number)
+                transaction.put(f"proof/{format_number(number)}", proof)
+                transaction.require_sync()
+            # A peer's request can start a round before the leader's notice of it arrives.
+            last_round = previous[number].round if number in previous else FIRST_AUDIT_ROUND
+            if (
+                trace is not None
+                and trace.round != notice.round
+                and trace.round <= max(last_round, notice.round)
+            ):
+                del self._traces[number]
+            if notice.round and proof.empty_nogood_id is not None:
+                self._find_repeated_trace(proof, notice.round)
+
+    def _remove_proof(self, number: int, is_stored: bool) -> None:
+        del self.proofs[number]
+        self._traces.pop(number, None)
+        self._results.pop(number, None)
+        if is_stored:
+            self._context.transaction.delete(f"proof/{format_number(number)}")
+
+    # Audits
+
+    def receive_message(self, sender: str, message: TraceMessage, now: float) -> None:
+        try:
+            if not isinstance(message, TraceRequest):
+                if (trace := self._traces.get(message.attempt.number)) is not None:
+                    trace.receive_reply(sender, message)
+            elif (trace := self._find_trace(message, now)) is not None:
+                trace.receive_request(sender, message)
+        except PeerProtocolError:
+            self._context.counters["bad_message_count"] += 1
+
+    def _find_trace(self, request: TraceRequest, now: float) -> Trace | None:
+        number = request.attempt.number
+        if request.round == FIRST_AUDIT_ROUND:
+            state = None if number in self._notices else self._attempts.join_attempt(request.attempt, now)
+            return None if state is None else self._open_first_trace(state)
+        return (
+            self._find_repeated_trace(self.proofs[number], request.round) if number in self._notices else None
+        )
+
+    def _open_first_trace(self, state: AttemptState) -> Trace:
+        number = state.id.number
+        if number not in self._traces:
+            state.begin_audit()
+            committed, reached = self._collect_committed_declarations(), state.collect_declarations()
+            trace = Trace(self._context, state.id, FIRST_AUDIT_ROUND, state.index, committed | reached)
+            if not state.id.is_global:
+                # They hold the keys for telling new neighbours what the refutation leaves out.
+                trace.core.declarations.update(
+                    (peer, end) for peer, end in reached.items() if peer not in committed
+                )
+            self._traces[number], self.proofs[number] = trace, StoredProof(state.id, trace.core)
+        return self._traces[number]
+
+    def _find_repeated_trace(self, proof: StoredProof, round_number: int) -> Trace | None:
+        context, number = self._context, proof.attempt.number
+        trace = self._traces.get(number)
+        if trace is None or trace.round < round_number:
+            saved, in_force = context.revisions.saved, context.committed.header.in_force
+            index = context.committed.get_index(saved if self._is_contained(number, saved) else in_force)
+            declarations = self._collect_committed_declarations() | proof.core.declarations
+            trace = self._traces[number] = Trace(context, proof.attempt, round_number, index, declarations)
+            if proof.empty_nogood_id is not None:
+                trace.open_root(proof.empty_nogood_id)
+        return trace if trace.round == round_number else None
+
+    def _collect_committed_declarations(self) -> dict[str, Declaration]:
+        links = self._context.committed.links
+        return {
+            peer: link.peer.declaration for peer, link in links.items() if link.state is LinkState.VERIFIED
+        }
+
+    def step(self, now: float, output: AgentOutput) -> float:
+        """Add this step's messages to `output`, and return when to step again."""
+        for number, state in self._attempts.open.items():
+            if state.empty_nogood_id is not None and number not in self.proofs:
+                self._open_first_trace(state).open_root(state.empty_nogood_id)
+                self.proofs[number].empty_nogood_id = state.empty_nogood_id
+        wake_at = inf
+        for number, trace in self._traces.items():
+            trace_at = trace.step(now, output.peer_messages)
+            wake_at = min(wake_at, trace_at)
+            if trace.take_progress() and number in self._attempts.open:
+                self._attempts.open[number].report_progress(now, output)
+            if trace.result != self._results.get(number):
+                if now >= self._report_at:
+                    self._results[number], self._report_at = trace.result, now + REPORT_INTERVAL_S
+                    self._containment = {}
+                else:
+                    wake_at = min(wake_at, self._report_at)
+        return wake_at
+
+    # Roles
+
+    def list_reports(self) -> tuple[ProofReport, ...]:
+        return tuple(
+            ProofReport(
+                number, self._get_role(number), proof.empty_nogood_id is not None, self._results.get(number)
+            )
+            for number, proof in self.proofs.items()
+            if number in self._notices or number in self._results
+        )
+
+    def _get_role(self, number: int) -> ProofRole:
+        committed, saved = self._context.committed, self._context.revisions.saved
+        in_force = committed.header.in_force
+        if committed.header.lost_revision:
+            return ProofRole.VOID
+        if not (committed.is_in_force and self._is_contained(number, in_force)):
+            return ProofRole.OWNER if self._is_contained(number, saved) else ProofRole.VOID
+        candidates = [candidate.revision for candidate in committed.candidates.values()]
+        later = [
+            each
+            for each in (saved, *candidates, *self._attempts.list_revisions())
+            if each.number > in_force.number
+        ]
+        return (
+            ProofRole.NEUTRAL if all(self._is_contained(number, each) for each in later) else ProofRole.LIFTER
+        )
+
+    def _is_contained(self, number: int, revision: Revision) -> bool:
+        if (number, revision) not in self._containment:
+            if len(self._containment) > 16 * len(self.proofs):
+                self._containment = {}
+            index = self._context.committed.get_index(revision)
+            self._containment[number, revision] = self.proofs[number].core.is_contained_in(index)
+        return self._containment[number, revision]
+
+    def list_owned_notices(self) -> list[ProofNotice]:
+        """Return the accepted proofs against this operator's saved revision."""
+        return [
+            notice for number, notice in self._notices.items() if self._get_role(number) is ProofRole.OWNER
+        ]
+
+    def list_standing_cores(self) -> list[UnsatCore]:
+        return [
+            self.proofs[number].core for number, notice in self._notices.items() if not notice.waiting_for
+        ]
+
+    def build_exclusions(self, reports: Iterable[ProofReport]) -> dict[str, bytes] | None:
+        """Return what the leader needs to refute the saved revision, or None if it needs nothing."""
+        context, committed, saved = self._context, self._context.committed, self._context.revisions.saved
+        owned = [self.proofs[each.attempt] for each in reports if each.role is ProofRole.OWNER]
+        kinds = {proof.attempt.kind for proof in owned} - {AttemptKind.WHAT_IF}
+        if not kinds or committed.header.refuted == saved:
+            return None
+        if AttemptKind.FIRST in kinds:
+            return {}
+        base = committed.index if committed.is_in_force else committed.get_index(NO_REVISION)
+        if self._exclusions is None or self._exclusions[0] != (saved, base, len(owned)):
+            ends = {peer: end for proof in owned for peer, end in proof.core.declarations.items()}
+            ends |= self._collect_committed_declarations()
+            index = committed.get_index(saved)
+            exclusions = {
+                peer: seal_exclusion(index.get_declaration(peer), ends[peer], context.operator)
+                if peer in ends
+                else b""
+                for peer in index.find_changed_peers(base)
+                if peer in index.declarations
+            }
+            self._exclusions = ((saved, base, len(owned)), exclusions)
+        return self._exclusions[1]

@@ -1,0 +1,220 @@
+"""One round of the audit of one refutation, at one agent.
+
+The author of the empty nogood asks the authors of its premises for them. Each author answers at once, asks
+for its own premises in turn, and checks its step with the independent checker. Only nogoods travel, back
+along the paths that they took in the search. Nobody waits for the outcome below: each agent reports its own
+to the leader, which `core.leader.audits` combines. The audit therefore takes one round trip for each level of
+the shortest paths in the derivation, and not of the longest.
+"""
+
+from collections import deque
+from collections.abc import Mapping
+from math import inf
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from chanmesh.core.agent.audit.unsat_core import UnsatCore, list_usable_constraints
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.binding import validate_declaration
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.protocol.control import AuditResult
+from chanmesh.protocol.declaration import Declaration
+from chanmesh.protocol.peer import (
+    DIGEST_MODULUS,
+    AttemptId,
+    PeerMessage,
+    TraceReply,
+    TraceRequest,
+    UsedConstraint,
+)
+from chanmesh.search.derivation import Derivation, compute_nogood_id
+from chanmesh.search.messages import Nogood
+
+if TYPE_CHECKING:
+    from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
+
+RETRY_INTERVAL_S = 1.5
+CHECKS_PER_STEP = 8
+MAX_BATCH_SIZE = 200
+
+
+class Trace:
+    def __init__(
+        self,
+        context: AgentContext,
+        attempt: AttemptId,
+        round_number: int,
+        index: DeclarationIndex,
+        declarations: Mapping[str, Declaration],
+    ) -> None:
+        """The steps are checked against the document of `index` and the neighbours' `declarations`."""
+        self.round = round_number
+        self.core = UnsatCore()
+        self.result: AuditResult | None = None
+        """As of the last time that every received request was checked."""
+        self._context = context
+        self._attempt = attempt
+        self._index = index
+        self._declarations = declarations
+        self._verifier: ProofStepVerifier | None = None
+        self._nogoods: dict[bytes, Nogood] = {}
+        self._steps: dict[bytes, Derivation] = {}
+        """The own steps that are not checked yet."""
+        self._missing_counts: dict[bytes, int] = {}
+        self._dependents: dict[bytes, list[bytes]] = {}
+        """For each premise that its author has yet to send, the steps that use it."""
+        self._ready: deque[bytes] = deque()
+        self._is_checking = self._is_failed = self._has_progress = False
+        self._digest = self._depth = 0
+        self._served: set[bytes] = set()
+        self._unanswered: dict[bytes, tuple[str, TraceRequest]] = {}
+        self._outbox: list[tuple[str, PeerMessage]] = []
+        self._retry_at = inf
+
+    def open_root(self, nogood_id: bytes) -> None:
+        self._open_steps([nogood_id], 1)
+        nogood = self._nogoods.get(nogood_id)
+        self._is_failed = self._is_failed or nogood is None or bool(nogood.terms or nogood.offline)
+
+    def receive_request(self, sender: str, request: TraceRequest) -> None:
+        if request.token not in self._served:
+            if request.declaration is not None:
+                validate_declaration(request.declaration, self._context.operator)
+                self._register_constraints(sender, request.constraints, request.declaration)
+            self._served.add(request.token)
+            self._digest -= int.from_bytes(request.token)
+            self._open_steps(request.nogood_ids, request.depth)
+        nogoods = [self._nogoods[each] for each in request.nogood_ids if each in self._nogoods]
+        own = [nogood for nogood in nogoods if nogood.author == self._context.operator]
+        self._outbox.append((sender, TraceReply(self._attempt, request.token, own)))
+
+    def receive_reply(self, sender: str, reply: TraceReply) -> None:
+        receiver, request = self._unanswered.get(reply.token, (None, None))
+        if request is None or sender != receiver:
+            return
+        del self._unanswered[reply.token]
+        if [nogood.id for nogood in reply.nogoods] != request.nogood_ids:
+            return  # The author lacks a step, and reports that failure itself.
+        for nogood in reply.nogoods:
+            self._nogoods[nogood.id] = nogood
+            for dependent in self._dependents.pop(nogood.id):
+                self._missing_counts[dependent] -= 1
+                if not self._missing_counts[dependent]:
+                    self._ready.append(dependent)
+
+    def step(self, now: float, messages: list[tuple[str, PeerMessage]]) -> float:
+        """Check some steps, add this step's messages to `messages`, and return when to step again."""
+        self._check_steps()
+        if not self._steps or self._is_failed:
+            self._register_used_entries()
+            digest = (self._digest % DIGEST_MODULUS).to_bytes(16)
+            self.result = AuditResult(self.round, digest, self._depth, self._is_failed)
+        messages += self._outbox
+        self._outbox = []
+        if now >= self._retry_at:
+            messages += self._unanswered.values()
+            self._retry_at = inf
+        self._retry_at = min(self._retry_at, now + RETRY_INTERVAL_S) if self._unanswered else inf
+        return now if self._ready and not self._is_failed else self._retry_at
+
+    def take_progress(self) -> bool:
+        """Return whether a step was worked on since the last call."""
+        has_progress, self._has_progress = self._has_progress, False
+        return has_progress
+
+    def _open_steps(self, nogood_ids: list[bytes], depth: int) -> None:
+        """Load the steps of `nogood_ids` and of their own premises, and ask for the other premises."""
+        context, stack = self._context, list(nogood_ids)
+        requests: dict[str, list[bytes]] = {}
+        while stack:
+            if (nogood_id := stack.pop()) in self._nogoods:
+                continue
+            derivation = context.rows.load_derivation(self._attempt.number, nogood_id)
+            if derivation is None or not self._has_own_id(derivation, nogood_id):
+                self._is_failed = True
+                continue
+            self._nogoods[nogood_id], self._steps[nogood_id] = derivation.nogood, derivation
+            self._depth, self._missing_counts[nogood_id] = max(self._depth, depth), 0
+            for premise in derivation.premises:
+                if premise.author == context.operator:
+                    stack.append(premise.id)
+                elif premise.id not in self._nogoods:
+                    if premise.id not in self._dependents:
+                        requests.setdefault(premise.author, []).append(premise.id)
+                    self._dependents.setdefault(premise.id, []).append(nogood_id)
+                    self._missing_counts[nogood_id] += 1
+            if not self._missing_counts[nogood_id]:
+                self._ready.append(nogood_id)
+        for author, premises in requests.items():
+            for start in range(0, len(premises), MAX_BATCH_SIZE):
+                self._send_request(author, depth + 1, premises[start : start + MAX_BATCH_SIZE], [])
+
+    def _has_own_id(self, derivation: Derivation, nogood_id: bytes) -> bool:
+        """The id is a hash over the content and the premises' ids, which rules out cycles and edits."""
+        return nogood_id == compute_nogood_id(
+            self._attempt.tag, self._context.operator, derivation.nogood.terms, derivation.premises
+        )
+
+    def _send_request(
+        self, peer: str, depth: int, nogood_ids: list[bytes], used: list[UsedConstraint]
+    ) -> None:
+        token, declaration = (
+            self._context.random_bytes(16),
+            self._index.get_declaration(peer) if used else None,
+        )
+        request = TraceRequest(self._attempt, self.round, token, depth, nogood_ids, used, declaration)
+        self._digest += int.from_bytes(token)
+        self._unanswered[token] = (peer, request)
+        self._outbox.append((peer, request))
+
+    def _check_steps(self) -> None:
+        for _ in range(CHECKS_PER_STEP):
+            if not self._ready or self._is_failed:
+                return
+            derivation, verifier = self._steps[self._ready[0]], self._get_verifier()
+            if not self._is_checking:
+                verifier.start_step(
+                    derivation, [self._nogoods[premise.id] for premise in derivation.premises]
+                )
+            is_valid = verifier.continue_step()
+            self._is_checking, self._has_progress = is_valid is None, True
+            if is_valid is None:
+                return
+            self._context.counters["audited_step_count"] += 1
+            self._is_failed = not is_valid
+            del self._steps[self._ready.popleft()]
+
+    def _get_verifier(self) -> "ProofStepVerifier":
+        if self._verifier is None:
+            # Most agents never audit, so they do not pay for the checker's imports.
+            from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
+
+            self._verifier = ProofStepVerifier(self._index, self._declarations, self._attempt.tag)
+        return self._verifier
+
+    def _register_used_entries(self) -> None:
+        """Add what the checked steps needed to `core`, and tell the other end of each new constraint."""
+        if self._verifier is None:
+            return
+        entries, core, index = self._verifier.used, self.core, self._index
+        core.cells.update((name, index.document.cells[name]) for name in sorted(entries.cells))
+        core.rules.update((name, index.document.rules[name]) for name in sorted(entries.rules))
+        for peer in sorted({peer for peer, _, _ in entries.constraints}):
+            usable = list_usable_constraints(index.get_declaration(peer), self._declarations[peer])
+            used = [each for each in usable if (peer, each.name, each.is_own) in entries.constraints]
+            core.declarations.setdefault(peer, self._declarations[peer])
+            if new := [
+                replace(each, is_own=not each.is_own)
+                for each in used
+                if core.add_constraint(peer, each, index)
+            ]:
+                self._send_request(peer, 0, [], new)
+
+    def _register_constraints(self, peer: str, used: list[UsedConstraint], declaration: Declaration) -> None:
+        if not set(list_usable_constraints(self._index.get_declaration(peer), declaration)).issuperset(used):
+            self._is_failed = True
+            return
+        self.core.declarations[peer] = declaration
+        for each in used:
+            self.core.add_constraint(peer, each, self._index)

@@ -1,0 +1,90 @@
+"""The entries of one operator that a proof uses. The proof holds on every revision that contains them."""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.model.document import Cell, split_reference
+from chanmesh.model.explanation import Explanation, NeighbourConstraint
+from chanmesh.model.rules import Rule
+from chanmesh.protocol.declaration import Declaration
+from chanmesh.protocol.peer import UsedConstraint
+
+
+class UsedEntries(Struct):
+    """The names of the entries that the checked steps needed."""
+
+    cells: set[str] = set()
+    rules: set[str] = set()
+    constraints: set[tuple[str, str, bool]] = set()
+    """(neighbour, name, whether this operator declares it)."""
+
+
+def list_usable_constraints(own: Declaration, peer: Declaration) -> list[UsedConstraint]:
+    declared = {True: dict(own.constraints), False: dict(peer.constraints)}
+    return [
+        UsedConstraint(bound.name, bound.is_own, declared[bound.is_own][bound.name], bound.constraint)
+        for bound in bind_constraints(own, peer)
+    ]
+
+
+class UnsatCore(Struct, array_like=True):
+    """Both ends of a used constraint hold it, so each operator has to watch only its own revisions."""
+
+    cells: dict[str, Cell] = {}
+    rules: dict[str, Rule] = {}
+    constraints: dict[str, list[UsedConstraint]] = {}
+    """By neighbour."""
+    declarations: dict[str, Declaration] = {}
+    """The neighbours' ends in the refuted attempt, at least for the keys of `constraints`."""
+
+    def add_constraint(self, peer: str, used: UsedConstraint, index: DeclarationIndex) -> bool:
+        """Return False if `used` was there already."""
+        known = self.constraints.setdefault(peer, [])
+        if used in known:
+            return False
+        known.append(used)
+        cell = used.bound.cells[0] if used.is_own else split_reference(used.bound.cells[1])[1]
+        self.cells[cell] = index.document.cells[cell]
+        return True
+
+    def is_contained_in(self, index: DeclarationIndex) -> bool:
+        """Return whether the revision of `index` has every entry, with no further channel on any cell."""
+        document = index.document
+        for name, cell in self.cells.items():
+            if name not in document.cells or not set(cell.domain).issuperset(document.cells[name].domain):
+                return False
+        return all(document.rules.get(name) == rule for name, rule in self.rules.items()) and all(
+            set(list_usable_constraints(index.get_declaration(peer), self.declarations[peer])).issuperset(
+                used
+            )
+            for peer, used in self.constraints.items()
+        )
+
+
+def build_explanation(operator: str, epoch: int, revision: int, cores: Iterable[UnsatCore]) -> Explanation:
+    cells: dict[str, Cell] = {}
+    rules: dict[str, Rule] = {}
+    used: dict[tuple[str, str, bool], UsedConstraint] = {}
+    for core in cores:
+        cells |= core.cells
+        rules |= core.rules
+        used |= {
+            (peer, each.name, each.is_own): each for peer, row in core.constraints.items() for each in row
+        }
+    constraints = [(key[0], used[key]) for key in sorted(used)]
+    return Explanation(
+        operator,
+        epoch,
+        revision,
+        is_complete=True,
+        cells=dict(sorted(cells.items())),
+        rules=dict(sorted(rules.items())),
+        constraints={each.name: each.bound for _, each in constraints if each.is_own},
+        neighbour_constraints=tuple(
+            NeighbourConstraint(peer, each.name, each.bound) for peer, each in constraints if not each.is_own
+        ),
+        neighbours=tuple(dict.fromkeys(peer for peer, _ in constraints)),
+    )

@@ -1,0 +1,175 @@
+"""The state of the operator's saved revision, and the attempts that the agent starts for it."""
+
+from enum import Enum, auto
+from math import inf
+
+from chanmesh.backoff import Backoff
+from chanmesh.core.agent.attempt.state import AttemptState
+from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.options import MAX_RETRY_COUNT
+from chanmesh.protocol.control import NO_REVISION, ChangeState, Closure, Outcome, ProofNotice
+from chanmesh.protocol.peer import AttemptKind
+
+MAX_WAITING_FOR_COUNT = 100
+_RETRY_BACKOFF = Backoff(0.1, 10.0)
+_BLOCKED_BACKOFF = Backoff(2.0, 60.0)
+_PRESENCE_DELAY_S = 0.2
+"""Lets the other participants hear that a peer is back, before a retry needs them to know."""
+
+
+class Event(Enum):
+    SAVE = auto()
+    """The saved revision is a new one, or is no longer in force."""
+    START = auto()
+    ABORT = auto()
+    BLOCK = auto()
+    """It needs an operator that cannot take part, or another's saved revision, or it was cancelled."""
+    RETRY = auto()
+    """What blocked or refuted it may have ended."""
+    REFUTE = auto()
+    COMMIT = auto()
+
+
+_QUEUED, _SEARCHING, _BLOCKED, _REFUTED, _COMMITTED = ChangeState
+_VERDICTS = {Event.SAVE: _QUEUED, Event.REFUTE: _REFUTED, Event.COMMIT: _COMMITTED}
+TRANSITIONS = {
+    _QUEUED: {**_VERDICTS, Event.START: _SEARCHING, Event.BLOCK: _BLOCKED},
+    _SEARCHING: {**_VERDICTS, Event.ABORT: _QUEUED, Event.BLOCK: _BLOCKED},
+    _BLOCKED: {**_VERDICTS, Event.RETRY: _QUEUED},
+    _REFUTED: {**_VERDICTS, Event.RETRY: _QUEUED, Event.BLOCK: _BLOCKED},
+    _COMMITTED: {Event.SAVE: _QUEUED},
+}
+"""An event that a state does not list leaves it unchanged."""
+
+
+class ChangeScheduler:
+    def __init__(self, context: AgentContext, attempts: AttemptTable) -> None:
+        self.state = _COMMITTED
+        self.waiting_for: tuple[str, ...] = ()
+        self._context = context
+        self._attempts = attempts
+        self._revision = NO_REVISION
+        self._is_proved = False
+        self._abort_count = self._block_count = self._repair_count = 0
+        self._retry_at = self._repair_at = -inf
+        self._repair: AttemptState | None = None
+
+    def _apply_event(self, event: Event) -> None:
+        self.state = TRANSITIONS[self.state].get(event, self.state)
+        if self.state is not _BLOCKED:
+            self.waiting_for = ()
+
+    def _block_change(self, waiting_for: tuple[str, ...], retry_at: float) -> None:
+        self._apply_event(Event.BLOCK)
+        self.waiting_for, self._retry_at = waiting_for[:MAX_WAITING_FOR_COUNT], retry_at
+
+    def update_state(self, owned: list[ProofNotice]) -> None:
+        """Follow the saved revision, the applied epochs, and the proofs in `owned` against the revision."""
+        context, saved = self._context, self._context.revisions.saved
+        committed = context.committed
+        if not saved.number or (committed.is_in_force and committed.header.in_force == saved):
+            self._apply_event(Event.COMMIT)
+            return
+        if saved != self._revision or self.state is _COMMITTED:
+            self._revision, self._abort_count, self._block_count, self._retry_at = saved, 0, 0, -inf
+            self._apply_event(Event.SAVE)
+        if committed.header.refuted == saved:
+            self._apply_event(Event.REFUTE)
+        elif owned:
+            lifters = {name for notice in owned for name in notice.waiting_for} - {context.operator}
+            self._block_change(tuple(sorted(lifters)), inf)
+        elif self._is_proved:
+            self._retry_at = -inf
+            self._apply_event(Event.RETRY)
+        self._is_proved = bool(owned) or committed.header.refuted == saved
+
+    def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
+        if attempt is self._repair and closure.outcome is Outcome.SOLVED:
+            self._repair_count, self._repair_at = 0, -inf
+        if attempt is self._repair or not self._is_own(attempt) or attempt.revision != self._revision:
+            return
+        if closure.outcome is Outcome.CANCELLED:
+            self._block_change((), inf)
+        elif closure.waiting_for:
+            self._block_count += 1
+            self._block_change(closure.waiting_for, now + _BLOCKED_BACKOFF.get_delay_s(self._block_count))
+            self._context.peers.watch_peers(self.waiting_for)
+        elif closure.outcome is not Outcome.SOLVED:
+            self._retry_at = now + _RETRY_BACKOFF.get_delay_s(self._abort_count)
+            self._abort_count += closure.outcome is Outcome.ABORTED
+
+    def on_reachability_changed(self, peer: str, now: float) -> None:
+        peers = self._context.peers
+        if peer not in peers.unreachable or peers.is_absent(peer):
+            if peer in self.waiting_for:
+                self.request_retry(now + _PRESENCE_DELAY_S)
+            if peer in self._context.committed.unverified:
+                self._repair_at = min(self._repair_at, now + _PRESENCE_DELAY_S)
+
+    def request_retry(self, retry_at: float) -> None:
+        """Retry the saved revision by `retry_at`, unless a proof against it still holds."""
+        if not self._is_proved:
+            self._retry_at = min(self._retry_at, retry_at)
+
+    def _is_own(self, attempt: AttemptState) -> bool:
+        return attempt.id.kind is AttemptKind.CHANGE and attempt.id.initiators == (self._context.operator,)
+
+    def schedule_attempts(self, now: float) -> float:
+        """Start and withdraw the own attempts. Return when to call again."""
+        return min(self._schedule_change(now), self._schedule_repair(now))
+
+    def _schedule_change(self, now: float) -> float:
+        options, own = self._context.options, self._withdraw_outdated()
+        if self.state is _BLOCKED and now >= self._retry_at:
+            self._apply_event(Event.RETRY)
+        self._apply_event(
+            Event.START if any(each.revision == self._revision for each in own) else Event.ABORT
+        )
+        if self.state is not _QUEUED:
+            return self._retry_at if self.state is _BLOCKED else inf
+        start_at = max(self._retry_at, own[-1].started_at + options.overtake_delay_s if own else -inf)
+        if now < start_at:
+            return start_at
+        if len(own) >= options.max_own_attempt_count:
+            # The ages stay geometrically spaced, so that continual saves starve no search of any length.
+            ages = [now - each.started_at for each in own]
+            index = max(range(1, len(own)), key=lambda index: ages[index] / ages[index - 1], default=0)
+            self._attempts.leave_attempt(own[index].id.number)
+        self._attempts.start_attempt(
+            AttemptKind.CHANGE, self._revision, min(self._abort_count, MAX_RETRY_COUNT), now
+        )
+        self._apply_event(Event.START)
+        return inf
+
+    def _withdraw_outdated(self) -> list[AttemptState]:
+        """Leave the own attempts that a verdict has overtaken. Return the others, oldest first."""
+        committed, remaining = self._context.committed, []
+        in_force = committed.header.in_force.number if committed.is_in_force else 0
+        for attempt in [
+            each for each in self._attempts.open.values() if self._is_own(each) and each is not self._repair
+        ]:
+            if attempt.revision.number <= in_force or self.state is _REFUTED:
+                self._attempts.leave_attempt(attempt.id.number)
+            else:
+                remaining.append(attempt)
+        return sorted(remaining, key=lambda attempt: attempt.started_at)
+
+    def _schedule_repair(self, now: float) -> float:
+        """Verify the links whose other ends were offline or absent, at the revision in force."""
+        committed, peers = self._context.committed, self._context.peers
+        if self._repair is not None and self._repair.id.number not in self._attempts.open:
+            self._repair = None
+        if self._repair is not None or not committed.is_in_force:
+            return inf
+        if not any(peer in peers.presence and peer not in peers.unreachable for peer in committed.unverified):
+            return inf
+        if now < self._repair_at:
+            return self._repair_at
+        retry_count = min(self._repair_count, MAX_RETRY_COUNT)
+        self._repair = self._attempts.start_attempt(
+            AttemptKind.CHANGE, committed.header.in_force, retry_count, now
+        )
+        self._repair_count += 1
+        self._repair_at = now + _BLOCKED_BACKOFF.get_delay_s(self._repair_count)
+        return inf

@@ -1,0 +1,24 @@
+"""The check before every vote. It evaluates the definitions and shares no code with the solver."""
+
+from collections.abc import Mapping
+
+from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.link.state import LinkEnd
+from chanmesh.model.document import Document
+
+
+def satisfies_document(document: Document, values: Mapping[str, int]) -> bool:
+    return (
+        values.keys() == document.cells.keys()
+        and all(values[name] in cell.domain for name, cell in document.cells.items())
+        and all(rule.holds([values[name] for name in rule.cells]) for rule in document.rules.values())
+    )
+
+
+def satisfies_link(own: LinkEnd, peer: LinkEnd) -> bool:
+    for bound in bind_constraints(own.declaration, peer.declaration):
+        own_value = own.values[own.declaration.cells.index(bound.own_cell)]
+        peer_value = peer.values[peer.declaration.cells.index(bound.peer_cell)]
+        if not bound.constraint.holds((own_value, peer_value) if bound.is_own else (peer_value, own_value)):
+            return False
+    return True

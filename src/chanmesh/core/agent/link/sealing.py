@@ -1,0 +1,78 @@
+"""Encrypts what one end of a link sends to the other through the registry's log."""
+
+from hashlib import blake2b
+from typing import TypeVar
+
+import msgspec
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+from msgspec.msgpack import encode
+
+from chanmesh.core.agent.link.binding import validate_declaration
+from chanmesh.core.agent.link.state import Link, LinkEnd, derive_key
+from chanmesh.errors import PeerProtocolError
+from chanmesh.protocol.declaration import Declaration
+
+BLOCK_BYTES = 256
+
+T = TypeVar("T")
+
+
+class _EndUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    declaration: Declaration | None
+    """None when it is unchanged."""
+    values: tuple[int, ...]
+
+
+def _seal_content(key: bytes, context: object, content: object) -> bytes:
+    data = encode(content) + b"\x80"
+    return AESSIV(key).encrypt(data + bytes(-len(data) % BLOCK_BYTES), [encode(context)])
+
+
+def _open_content(key: bytes, context: object, sealed: bytes, content_type: type[T]) -> T:
+    try:
+        padded = AESSIV(key).decrypt(sealed, [encode(context)])
+        return msgspec.msgpack.decode(padded.rstrip(b"\0")[:-1], type=content_type)
+    except (InvalidTag, ValueError, msgspec.MsgspecError) as error:
+        raise PeerProtocolError(f"the sealed content of {context!r} cannot be opened") from error
+
+
+def _derive_update_key(link: Link) -> bytes:
+    return derive_key(link.own.declaration, link.peer.declaration, b"mail")
+
+
+def seal_link_update(base: Link, end: LinkEnd, sender: str, attempt_tag: bytes) -> bytes:
+    """Seal the own `end` that replaces that of `base`. With the tag, equal ends have different ciphertexts."""
+    declaration = None if end.declaration == base.own.declaration else end.declaration
+    return _seal_content(_derive_update_key(base), sender, (declaration, end.values, attempt_tag))
+
+
+def open_link_update(base: Link, sealed: bytes, sender: str, receiver: str, old_epoch: int | None) -> LinkEnd:
+    """Return the new end of `sender`. `old_epoch` is the epoch of an update that format 1 stored."""
+    context = sender if old_epoch is None else (old_epoch, sender)
+    update = _open_content(_derive_update_key(base), context, sealed, _EndUpdate)
+    if update.declaration is not None:
+        validate_declaration(update.declaration, receiver)
+    end = LinkEnd(update.declaration or base.peer.declaration, update.values)
+    if len(end.values) != len(end.declaration.cells):
+        raise PeerProtocolError(f"the link update from {sender!r} has the wrong number of values")
+    return end
+
+
+def _derive_exclusion_key(receiver_end: Declaration) -> bytes:
+    """The receiver's half of the secret suffices, because the link may never have been committed."""
+    return blake2b(b"exclusion", key=receiver_end.nonce, digest_size=32).digest()
+
+
+def seal_exclusion(refuted: Declaration, receiver_end: Declaration, sender: str) -> bytes:
+    return _seal_content(_derive_exclusion_key(receiver_end), sender, refuted)
+
+
+def open_exclusion(sealed: bytes, own: Declaration, sender: str, receiver: str) -> Declaration | None:
+    """Return the refuted declaration of `sender`, or None if the sender or this agent lacked the key."""
+    try:
+        declaration = _open_content(_derive_exclusion_key(own), sender, sealed, Declaration)
+        validate_declaration(declaration, receiver)
+    except PeerProtocolError:
+        return None
+    return declaration

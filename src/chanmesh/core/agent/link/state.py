@@ -1,0 +1,70 @@
+"""Link state: what two neighbours agree on, and the keys and digests derived from it."""
+
+from collections.abc import Mapping
+from enum import IntEnum
+from hashlib import blake2b
+
+from msgspec import Struct
+from msgspec.msgpack import encode
+
+from chanmesh.protocol.declaration import Declaration
+
+
+class LinkEnd(Struct, frozen=True, array_like=True, gc=False):
+    declaration: Declaration
+    values: tuple[int, ...]
+
+
+UNKNOWN_END = LinkEnd(Declaration(bytes(16), (), ()), ())
+
+
+class LinkState(IntEnum):
+    """A link that is not verified is verified again as soon as both its ends are online."""
+
+    VERIFIED = 0
+    """Both ends hold the same link once they have applied the same epoch."""
+    REMEMBERED = 1
+    """The registry was lost. The other end is the last that this agent knew, and is still honoured."""
+    LOST = 2
+    """This agent lost the link with its disk. It keeps its own end, and does not know the other."""
+    LOST_BY_PEER = 3
+
+
+class Link(Struct, frozen=True, array_like=True, gc=False):
+    own: LinkEnd
+    peer: LinkEnd
+    state: LinkState = LinkState.VERIFIED
+
+    @property
+    def is_empty(self) -> bool:
+        """A declaration with a constraint also shares its cell, so no cells means no content."""
+        return not self.own.declaration.cells and not self.peer.declaration.cells
+
+
+def build_end(declaration: Declaration, values: Mapping[str, int]) -> LinkEnd:
+    return LinkEnd(declaration, tuple(map(values.__getitem__, declaration.cells)))
+
+
+def map_values(end: LinkEnd) -> dict[str, int]:
+    return dict(zip(end.declaration.cells, end.values, strict=True))
+
+
+def derive_key(first: Declaration, second: Declaration, purpose: bytes) -> bytes:
+    """Derive a key that only the link's two ends know. It does not depend on the argument order."""
+    a, b = first.nonce, second.nonce
+    return blake2b(purpose, key=a + b if a < b else b + a, digest_size=32).digest()
+
+
+def derive_literal_key(first: Declaration, second: Declaration) -> bytes:
+    return derive_key(first, second, b"literal")
+
+
+def compute_digest(first: LinkEnd, second: LinkEnd, attempt_tag: bytes, held_values: object = None) -> bytes:
+    """Return a keyed hash of a link. `first` is the end whose operator's name sorts first.
+
+    The encoding is frozen, because neighbours may run different releases: a new field of a declaration or a
+    constraint must be omitted at its default. `tests/core/test_links.py` holds the expected digests.
+    """
+    key = first.declaration.nonce + second.declaration.nonce
+    content = encode((attempt_tag, first, second, held_values))
+    return blake2b(content, key=key, digest_size=16, person=b"digest").digest()

@@ -1,0 +1,78 @@
+"""What an agent knows about whether its peers can take part in an attempt."""
+
+from collections.abc import Iterable
+from math import inf
+
+from chanmesh.protocol.control import Presence
+from chanmesh.protocol.peer import AttemptId, AttemptKind
+
+UNRESPONSIVE_DURATION_S = 30.0
+
+
+class PeerDirectory:
+    __slots__ = ("_new_watched", "_unresponsive", "_watched", "presence", "unreachable")
+
+    def __init__(self) -> None:
+        self.presence: dict[str, Presence] = {}
+        """The directory's advice. A peer without any counts as online."""
+        self.unreachable: dict[str, float] = {}
+        """The peers that are not online or do not respond, each with the time at which that became known."""
+        self._unresponsive: dict[str, float] = {}
+        self._watched: set[str] = set()
+        self._new_watched: list[str] = []
+
+    def watch_peers(self, peers: Iterable[str]) -> None:
+        for peer in peers:
+            if peer not in self._watched:
+                self._watched.add(peer)
+                self._new_watched.append(peer)
+
+    def take_new_watched(self) -> list[str]:
+        peers, self._new_watched = self._new_watched, []
+        return peers
+
+    @property
+    def is_complete(self) -> bool:
+        return self._watched <= self.presence.keys()
+
+    def set_presence(self, peer: str, presence: Presence, now: float) -> bool:
+        """Return whether `presence` differs from the previous advice."""
+        previous, self.presence[peer] = self.presence.get(peer, Presence.ONLINE), presence
+        if presence is not previous:
+            self._unresponsive.pop(peer, None)
+            self.unreachable.pop(peer, None)
+            if presence is not Presence.ONLINE:
+                self.unreachable[peer] = now
+        return presence is not previous
+
+    def mark_unresponsive(self, peer: str, now: float) -> None:
+        self._unresponsive[peer] = now + UNRESPONSIVE_DURATION_S
+        self.unreachable.setdefault(peer, now)
+
+    def mark_responsive(self, peer: str) -> bool:
+        """Return whether `peer` was marked as unresponsive."""
+        if self._unresponsive.pop(peer, None) is None:
+            return False
+        if self.presence.get(peer, Presence.ONLINE) is Presence.ONLINE:
+            del self.unreachable[peer]
+        return True
+
+    @property
+    def expires_at(self) -> float:
+        return min(self._unresponsive.values()) if self._unresponsive else inf
+
+    def list_expired(self, now: float) -> list[str]:
+        """Return the unresponsive peers that deserve another try."""
+        return [peer for peer, expires_at in self._unresponsive.items() if now >= expires_at]
+
+    def is_reachable(self, peer: str, attempt: AttemptId) -> bool:
+        if peer not in self.unreachable or peer in attempt.initiators:
+            return True
+        admits_joining = attempt.kind is AttemptKind.FIRST or attempt.kind is AttemptKind.REBUILD
+        return (
+            admits_joining and self.presence.get(peer) is Presence.JOINING and peer not in self._unresponsive
+        )
+
+    def is_absent(self, peer: str) -> bool:
+        """Return whether `peer` has no revision in force."""
+        return self.presence.get(peer) in (Presence.ABSENT, Presence.JOINING)

@@ -1,0 +1,111 @@
+"""Builds an agent's messages to the leader from its state, and orders them against its disk."""
+
+from math import inf
+
+from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.core.agent.audit.auditor import Auditor
+from chanmesh.core.agent.change import ChangeScheduler
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.core.io import AgentOutput
+from chanmesh.protocol.control import ChangeState, ProofReport, Sync, Update
+
+
+class StateReporter:
+    def __init__(
+        self,
+        context: AgentContext,
+        session: LeaderSession,
+        attempts: AttemptTable,
+        auditor: Auditor,
+        change: ChangeScheduler,
+    ) -> None:
+        self._context = context
+        self._session = session
+        self._attempts = attempts
+        self._auditor = auditor
+        self._change = change
+        self._durable_epoch = context.committed.header.applied_epoch
+        self._log_ack_at = inf
+        self._reported: object = None
+        self._reported_attempts: set[int] = set()
+
+    def on_update(self, update: Update, now: float) -> None:
+        self._reported_attempts.difference_update(closure.attempt for closure in update.closures)
+        if any(entry.link_updates or entry.exclusions for entry in update.entries):
+            self._log_ack_at = min(self._log_ack_at, now + self._context.options.log_ack_delay_s)
+
+    def detect_changes(self, is_available: bool) -> None:
+        """Request a sync if the leader lacks something that it acts on."""
+        context, auditor, header = self._context, self._auditor, self._context.committed.header
+        reports = auditor.list_reports() if auditor.proofs else ()
+        is_blocked = self._change.state is ChangeState.BLOCKED
+        state = (
+            (header.cluster_id, header.is_rejoining, context.revisions.saved, is_available),
+            (
+                is_blocked,
+                self._change.waiting_for,
+                reports,
+                (header.refuted, header.in_force) if reports else None,
+            ),
+        )
+        initiated = {each.number for each in self._attempts.list_ids() if context.operator in each.initiators}
+        if state != self._reported or initiated != self._reported_attempts:
+            self._reported, self._reported_attempts = state, initiated
+            self._session.request_sync()
+
+    def send_reports(self, now: float, is_available: bool, is_held: bool, output: AgentOutput) -> float:
+        """Add the messages that are due to `output`. Return when to call again."""
+        context, session, attempts = self._context, self._session, self._attempts.open
+        transaction, header = context.transaction, context.committed.header
+        if now >= self._log_ack_at:
+            self._log_ack_at = inf
+            transaction.require_sync(delays_report=True)
+            session.request_sync()
+        if transaction.delays_report:
+            self._durable_epoch = header.applied_epoch
+        if session.is_sync_due(now):
+            # A sync may be a client's read, which waits for no vote and no row of the search.
+            messages = (
+                output.synced_control_messages if transaction.delays_report else output.control_messages
+            )
+            messages.append(self._build_sync(is_available))
+        if attempts:
+            messages = output.synced_control_messages if transaction.needs_sync else output.control_messages
+            messages += session.collect_reports(attempts.values(), header.applied_epoch)
+        if transaction.needs_sync:
+            self._durable_epoch = header.applied_epoch  # The next step begins after the sync.
+        is_pending = self._change.state is not ChangeState.COMMITTED
+        is_waiting = attempts or is_pending or context.committed.candidates or self._auditor.proofs
+        is_global = is_held or (len(attempts) == 1 and next(iter(attempts.values())).id.is_global)
+        return min(self._log_ack_at, session.schedule_retry(now, bool(is_waiting), is_global))
+
+    def _build_sync(self, is_available: bool) -> Sync:
+        context, attempts, session = self._context, self._attempts, self._session
+        header = context.committed.header
+        votes = {
+            each.vote.vote_id: each.vote.number for each in attempts.open.values() if each.vote is not None
+        }
+        reports: tuple[ProofReport, ...] = self._auditor.list_reports()
+        return Sync(
+            session.boot_id,
+            session.take_sequence(
+                [vote_id for vote_id in context.committed.candidates if vote_id not in votes]
+            ),
+            header.cluster_id,
+            header.applied_epoch,
+            self._durable_epoch,
+            header.state_epoch,
+            header.in_force.number,
+            context.revisions.saved,
+            self._change.state,
+            self._change.waiting_for,
+            is_available,
+            header.is_rejoining,
+            session.is_following,
+            attempts.list_ids(),
+            attempts.vote_count,
+            tuple(votes.values()),
+            reports,
+            self._auditor.build_exclusions(reports) if reports else None,
+        )

@@ -1,0 +1,1 @@
+"""What an agent stores: revisions, the committed state, past results and the rows of attempts."""

@@ -1,0 +1,49 @@
+"""The stored rows of the attempts that last: the search's state, and its derivation log."""
+
+from collections.abc import Mapping
+
+from chanmesh.core.agent.storage.transaction import Transaction
+from chanmesh.core.io import format_number
+from chanmesh.protocol.control import Revision
+from chanmesh.protocol.peer import AttemptId
+from chanmesh.search.derivation import LOG_PREFIX, Derivation, format_log_key
+
+
+def _get_prefix(number: int) -> str:
+    return f"attempt/{format_number(number)}/"
+
+
+class AttemptRows:
+    __slots__ = ("_transaction", "stored")
+
+    def __init__(self, transaction: Transaction) -> None:
+        self._transaction = transaction
+        self.stored = {
+            row[0].number: row for _, row in transaction.load_all("joined/", tuple[AttemptId, Revision])
+        }
+        """The attempts that have rows, each with the revision at which this agent joined."""
+
+    def load_state(self, number: int) -> dict[str, bytes]:
+        """Return the rows from which the search resumes, which exclude its derivation log."""
+        if number not in self.stored:
+            return {}
+        prefix = f"{_get_prefix(number)}state/"
+        return {key[len(prefix) :]: data for key, data in self._transaction.store.scan(prefix)}
+
+    def load_derivation(self, number: int, nogood_id: bytes) -> Derivation | None:
+        return self._transaction.load(_get_prefix(number) + format_log_key(nogood_id), Derivation)
+
+    def write_rows(self, attempt: AttemptId, revision: Revision, rows: Mapping[str, bytes | None]) -> None:
+        if attempt.number not in self.stored:
+            self.stored[attempt.number] = (attempt, revision)
+            self._transaction.put(f"joined/{format_number(attempt.number)}", (attempt, revision))
+        prefix = _get_prefix(attempt.number)
+        for key, data in rows.items():
+            self._transaction.put_bytes(
+                prefix + key if key.startswith(LOG_PREFIX) else f"{prefix}state/{key}", data
+            )
+
+    def delete_rows(self, number: int) -> None:
+        if self.stored.pop(number, None) is not None:
+            self._transaction.delete(f"joined/{format_number(number)}")
+            self._transaction.delete_prefix(_get_prefix(number))

@@ -1,0 +1,63 @@
+"""The channels of each cell that each neighbour has been shown, apart from the committed one."""
+
+from collections.abc import Mapping
+
+from msgspec import Struct
+
+from chanmesh.core.agent.link.state import Link, map_values
+from chanmesh.core.agent.storage.transaction import Transaction
+from chanmesh.model.document import Document
+
+
+class _ShownChannels(Struct, array_like=True, gc=False):
+    indexes: dict[int, int] = {}
+    """Channel to its bit in `masks`."""
+    masks: dict[str, bytes] = {}
+
+
+class DisclosureLog:
+    __slots__ = ("_cells", "_transaction", "_unsaved")
+
+    def __init__(self, transaction: Transaction) -> None:
+        self._transaction = transaction
+        self._cells = dict(transaction.load_all("disclosure/", _ShownChannels))
+        self._unsaved: dict[str, None] = {}
+
+    def add_channel(self, peer: str, cell: str, channel: int) -> None:
+        if (shown := self._cells.get(cell)) is None:
+            shown = self._cells[cell] = _ShownChannels()
+        bit = 1 << shown.indexes.setdefault(channel, len(shown.indexes))
+        mask = int.from_bytes(shown.masks.get(peer, b""))
+        if not mask & bit:
+            shown.masks[peer] = (mask | bit).to_bytes(((mask | bit).bit_length() + 7) // 8)
+            self._unsaved[cell] = None
+
+    def remove_cell(self, cell: str) -> None:
+        if self._cells.pop(cell, None) is not None:
+            self._unsaved.pop(cell, None)
+            self._transaction.delete(f"disclosure/{cell}")
+
+    def save_changes(self) -> None:
+        while self._unsaved:
+            cell, _ = self._unsaved.popitem()
+            self._transaction.put(f"disclosure/{cell}", self._cells[cell])
+
+    def count_channels(self, document: Document, links: Mapping[str, Link]) -> dict[str, dict[str, int]]:
+        """Return, for each cell of `document` and each neighbour, how many of its channels were shown."""
+        known: dict[str, dict[str, set[int]]] = {cell: {} for cell in document.cells}
+        for cell in known.keys() & self._cells.keys():
+            indexes = self._cells[cell].indexes.items()
+            for peer, data in self._cells[cell].masks.items():
+                mask = int.from_bytes(data)
+                known[cell][peer] = {channel for channel, index in indexes if mask >> index & 1}
+        for peer, link in links.items():
+            for cell, channel in map_values(link.own).items():
+                if cell in known:
+                    known[cell].setdefault(peer, set()).add(channel)
+        return {
+            cell: {
+                peer: len(peers[peer].intersection(document.cells[cell].channels)) for peer in sorted(peers)
+            }
+            for cell, peers in known.items()
+            if peers
+        }

@@ -1,0 +1,123 @@
+"""This operator's result for each past epoch, stored as the epochs at which it changed."""
+
+from bisect import bisect_right
+from collections.abc import Iterable
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from chanmesh.core.agent.storage.transaction import Transaction
+from chanmesh.core.io import format_number
+from chanmesh.core.timeline import UNKNOWN, UNSATISFIABLE, VerdictTimeline
+from chanmesh.model.result import InForce, Result, Retuning
+
+Move = tuple[str, int, tuple[str, ...]]
+"""(cell, previous channel, causes)."""
+
+
+class Entry(Struct, frozen=True, array_like=True, gc=False):
+    """Valid from `epoch` until the next entry. Without any revision, it marks epochs that have no result."""
+
+    epoch: int
+    revision: int = 0
+    values: dict[str, int] | None = None
+    unbound: tuple[str, ...] = ()
+    excluded: tuple[str, ...] = ()
+    unverified: tuple[str, ...] = ()
+    refuted_revision: int = 0
+    moves: tuple[Move, ...] | None = None
+    """None in an entry of format 1."""
+    time: float | None = None
+
+
+class History:
+    def __init__(self, operator: str, transaction: Transaction, length: int) -> None:
+        self._operator = operator
+        self._transaction = transaction
+        self._length = length
+        self._entries = [entry for _, entry in transaction.load_all("history/", Entry)]
+        changes = transaction.load("timeline", list[tuple[int, int]])
+        self._timeline = VerdictTimeline(changes or ())
+        if changes is None and self._entries:
+            self._load_old_verdicts()
+
+    def _load_old_verdicts(self) -> None:
+        """Format 1 stored the first known epoch and the unsatisfiable ranges, if there were any."""
+        first_epoch, ranges = self._transaction.load("verdicts", tuple[int, list[tuple[int, int]]]) or (0, [])
+        self._timeline.set_verdict(first_epoch, 0)
+        for first, last in ranges:
+            if last >= first_epoch:
+                self._timeline.set_verdict(max(first, first_epoch), UNSATISFIABLE)
+                self._timeline.set_verdict(last + 1, 0)
+
+    def append(self, entry: Entry) -> None:
+        entries = self._entries
+        while entries and entries[-1].epoch >= entry.epoch:
+            self._transaction.delete(f"history/{format_number(entries.pop().epoch)}")
+        last = entries[-1] if entries else Entry(0)
+        if not entry.moves and replace(last, epoch=entry.epoch, moves=entry.moves, time=entry.time) == entry:
+            return
+        entries.append(entry)
+        self._transaction.put(f"history/{format_number(entry.epoch)}", entry)
+        if len(entries) > self._length:
+            self._transaction.delete(f"history/{format_number(entries.pop(0).epoch)}")
+
+    def add_verdicts(self, changes: Iterable[tuple[int, int]]) -> None:
+        if sum(self._timeline.set_verdict(epoch, verdict) for epoch, verdict in changes):
+            self._transaction.put("timeline", self._timeline.changes)
+
+    def get_refuted_count(self, epoch: int) -> int:
+        return max(self._timeline.get_verdict(epoch), 0)
+
+    def find_result(self, epoch: int) -> Result | None:
+        index = bisect_right(self._entries, epoch, key=lambda entry: entry.epoch)
+        entry, verdict = self._entries[index - 1] if index else Entry(0), self._timeline.get_verdict(epoch)
+        revision = entry.refuted_revision or entry.revision
+        if verdict == UNKNOWN or not revision:
+            return None
+        if verdict == UNSATISFIABLE:
+            solved = (
+                InForce(each.revision, each.values) for each in self._entries[index - 1 :: -1] if each.values
+            )
+            return Result(self._operator, epoch, revision, "unsatisfiable", in_force=next(solved, None))
+        if entry.refuted_revision:
+            in_force = None if entry.values is None else InForce(entry.revision, entry.values)
+            return Result(
+                self._operator, epoch, revision, "unsatisfiable", in_force=in_force, refuted_count=verdict
+            )
+        if entry.values is None:
+            return None
+        return Result(
+            self._operator,
+            epoch,
+            revision,
+            "incomplete" if entry.unbound or entry.excluded or entry.unverified else "solved",
+            entry.values,
+            entry.unbound,
+            excluded=entry.excluded,
+            unverified=entry.unverified,
+            refuted_count=verdict,
+        )
+
+    def find_next_result(self, after_epoch: int) -> Result | None:
+        """Return the first result above `after_epoch` that differs from the one before it."""
+        index = bisect_right(self._entries, after_epoch, key=lambda entry: entry.epoch)
+        return next(filter(None, (self.find_result(entry.epoch) for entry in self._entries[index:])), None)
+
+    def list_retunings(self) -> list[Retuning]:
+        retunings: list[Retuning] = []
+        previous: dict[str, int] = {}
+        for entry in self._entries:
+            if (values := entry.values) is None:
+                continue
+            moves = entry.moves
+            if moves is None:
+                moves = tuple(
+                    (cell, old, ()) for cell, old in previous.items() if values.get(cell, old) != old
+                )
+            retunings += [
+                Retuning(entry.epoch, entry.time, cell, old, values[cell], causes)
+                for cell, old, causes in moves
+            ]
+            previous = values
+        return retunings

@@ -1,0 +1,103 @@
+"""The operator's what-ifs: attempts at a document that is not saved, which never commit."""
+
+from dataclasses import dataclass
+
+from chanmesh.core.agent.attempt.state import AttemptState
+from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.core.agent.audit.unsat_core import UnsatCore, build_explanation
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.options import MAX_RETRY_COUNT
+from chanmesh.errors import ConflictError
+from chanmesh.model.document import Document
+from chanmesh.model.what_if import WhatIfResult
+from chanmesh.protocol.control import Closure, Outcome
+from chanmesh.protocol.peer import AttemptKind
+
+MAX_OPEN_COUNT = 2
+MAX_WINDOW_COUNT = 30
+WINDOW_S = 600.0
+"""Each answer tells the operator something about its neighbours, so it gets `MAX_WINDOW_COUNT` in this time."""
+
+
+@dataclass(slots=True)
+class _WhatIf:
+    document: Document
+    attempt: AttemptState | None = None
+    retry_count: int = 0
+    result: WhatIfResult | None = None
+
+
+class WhatIfTable:
+    __slots__ = ("_attempts", "_context", "_last_ticket", "_start_times", "finished_count", "what_ifs")
+
+    def __init__(self, context: AgentContext, attempts: AttemptTable) -> None:
+        self._context = context
+        self._attempts = attempts
+        self._last_ticket = self.finished_count = 0
+        self._start_times: tuple[float, ...] = ()
+        self.what_ifs: dict[int, _WhatIf] = {}
+
+    def add_what_if(self, document: Document) -> int:
+        if len(self.what_ifs) >= MAX_OPEN_COUNT:
+            raise ConflictError(f"{MAX_OPEN_COUNT} what-ifs are asking the neighbours already")
+        self._last_ticket += 1
+        self.what_ifs[self._last_ticket] = _WhatIf(document)
+        return self._last_ticket
+
+    def remove_what_if(self, ticket: int) -> None:
+        what_if = self.what_ifs.pop(ticket, None)
+        if what_if is not None and what_if.attempt is not None:
+            self._attempts.leave_attempt(what_if.attempt.id.number)
+
+    def start_attempts(self, now: float) -> None:
+        context, committed = self._context, self._context.committed
+        for what_if in self.what_ifs.values():
+            if what_if.result is None and what_if.attempt is None and not self._take_token(now):
+                reason = f"the limit of {MAX_WINDOW_COUNT} what-ifs that ask neighbours in {WINDOW_S:g} s is reached"
+                what_if.result = WhatIfResult("undecided", reason=reason)
+                self.finished_count += 1
+            is_open = what_if.attempt is not None and what_if.attempt.id.number in self._attempts.open
+            if what_if.result is None and not is_open and committed.is_in_force:
+                index = DeclarationIndex(what_if.document, committed.header.secret, committed.index)
+                context.peers.watch_peers(index.find_changed_peers(committed.index))
+                arguments = (committed.header.in_force, what_if.retry_count, now, index)
+                what_if.attempt = self._attempts.start_attempt(AttemptKind.WHAT_IF, *arguments)
+
+    def _take_token(self, now: float) -> bool:
+        self._start_times = tuple(time for time in self._start_times if now < time + WINDOW_S)
+        if len(self._start_times) >= MAX_WINDOW_COUNT:
+            return False
+        self._start_times += (now,)
+        return True
+
+    def on_attempt_closed(self, attempt: AttemptState, closure: Closure, core: UnsatCore | None) -> None:
+        for what_if in self.what_ifs.values():
+            if what_if.attempt is attempt:
+                what_if.result = self._build_result(attempt, closure, core)
+                what_if.retry_count = min(what_if.retry_count + 1, MAX_RETRY_COUNT)
+                self.finished_count += what_if.result is not None
+
+    def _build_result(
+        self, attempt: AttemptState, closure: Closure, core: UnsatCore | None
+    ) -> WhatIfResult | None:
+        """Return None if the attempt has to be repeated."""
+        context = self._context
+        if closure.outcome is Outcome.SOLVED and attempt.voted_values is not None:
+            return WhatIfResult(
+                "retunes_neighbours" if closure.retuned_count else "fits",
+                dict(attempt.voted_values),
+                retuned_neighbour_count=closure.retuned_count,
+            )
+        if closure.outcome is Outcome.REFUTED:
+            numbers = (context.committed.header.applied_epoch, context.revisions.saved.number + 1)
+            explanation = build_explanation(context.operator, *numbers, [core] if core else [])
+            return WhatIfResult("unsatisfiable", explanation=explanation)
+        if closure.outcome is Outcome.CANCELLED:
+            return WhatIfResult("undecided", reason="the cooperative cancelled the attempt")
+        if closure.waiting_for:
+            names = ", ".join(closure.waiting_for)
+            return WhatIfResult(
+                "undecided", reason=f"the answer depends on {names}, who cannot take part now"
+            )
+        return None

@@ -1,0 +1,170 @@
+"""The open attempts and their votes. None of it is durable: agents tell a new leader again."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import Literal
+
+from chanmesh.core.leader.status import AttemptStatus, format_attempt_id
+from chanmesh.core.options import LeaderOptions
+from chanmesh.protocol.control import Closure, Sync, Vote
+from chanmesh.protocol.peer import DIGEST_MODULUS, AttemptId, AttemptKind
+
+MAX_CLOSURE_COUNT = 200_000
+MAX_STALL_TIMEOUT_S = 180.0
+MAX_LISTED_NAME_COUNT = 100
+_SEARCHING_INTERVAL_S = 12.0
+_KIND_NAMES: dict[AttemptKind, Literal["change", "what-if", "cold", "recovery"]] = {
+    AttemptKind.CHANGE: "change",
+    AttemptKind.WHAT_IF: "what-if",
+    AttemptKind.FIRST: "cold",
+    AttemptKind.COLD: "cold",
+    AttemptKind.REBUILD: "recovery",
+}
+
+
+@dataclass(eq=False, slots=True)
+class OpenAttempt:
+    id: AttemptId
+    opened_at: float
+    active_at: float
+    orphaned_at: float
+    missing: dict[str, None]
+    """The initiators that have no vote."""
+    is_announced: bool = False
+    """The leader opened it, and tells its initiators to join."""
+    confirmed: set[str] = field(default_factory=set)
+    """The initiators whose current session lists it."""
+    listeners: dict[str, None] = field(default_factory=dict)
+    votes: dict[str, Vote] = field(default_factory=dict)
+    digest_sum: int = 0
+    progress: dict[str, float] = field(default_factory=dict)
+
+    def find_closed_set(self) -> dict[str, Vote] | None:
+        """Return the initiators' votes with every vote that they need, or None while one is missing."""
+        if self.missing or self.digest_sum % DIGEST_MODULUS:
+            return None
+        if self.id.is_global:
+            return self.votes
+        closed = {}
+        for operator in self._iterate_needed():
+            if operator not in self.votes:
+                return None
+            closed[operator] = self.votes[operator]
+        return closed
+
+    def _iterate_needed(self) -> Iterator[str]:
+        stack, visited = list(self.id.initiators), set(self.id.initiators)
+        while stack:
+            yield (operator := stack.pop())
+            if operator in self.votes:
+                for peer, link in self.votes[operator].links.items():
+                    if link.needs_peer and peer not in visited:
+                        visited.add(peer)
+                        stack.append(peer)
+
+    def get_status(self, now: float) -> AttemptStatus:
+        missing = self.missing or (name for name in self._iterate_needed() if name not in self.votes)
+        return AttemptStatus(
+            format_attempt_id(self.id.number),
+            _KIND_NAMES[self.id.kind],
+            self.id.initiators,
+            now - self.opened_at,
+            len(self.votes),
+            sum(now - time < _SEARCHING_INTERVAL_S for time in self.progress.values()),
+            tuple(sorted(islice(missing, MAX_LISTED_NAME_COUNT))),
+        )
+
+
+class AttemptTable:
+    def __init__(self, options: LeaderOptions) -> None:
+        self._options = options
+        self.open: dict[int, OpenAttempt] = {}
+        self._closures: tuple[dict[int, Closure], dict[int, Closure]] = ({}, {})
+        """The recent ones, and those before them."""
+        self._voted: dict[str, dict[OpenAttempt, Vote]] = {}
+        self._initiated: dict[str, dict[OpenAttempt, None]] = {}
+
+    def find_closure(self, number: int) -> Closure | None:
+        return self._closures[0].get(number) or self._closures[1].get(number)
+
+    def get_votes(self, operator: str) -> Mapping[OpenAttempt, Vote]:
+        return self._voted.get(operator, {})
+
+    def list_initiated(self, operator: str) -> list[OpenAttempt]:
+        return list(self._initiated.get(operator, ()))
+
+    def open_attempt(self, attempt_id: AttemptId, now: float) -> OpenAttempt:
+        attempt = self.open.get(attempt_id.number)
+        if attempt is None:
+            attempt = OpenAttempt(attempt_id, now, now, now, dict.fromkeys(attempt_id.initiators))
+            self.open[attempt_id.number] = attempt
+            attempt.listeners.update(attempt.missing)
+            for operator in attempt_id.initiators:
+                self._initiated.setdefault(operator, {})[attempt] = None
+        return attempt
+
+    def announce_attempt(self, attempt_id: AttemptId, initiators: Iterable[str], now: float) -> OpenAttempt:
+        attempt = self.open_attempt(attempt_id, now)
+        attempt.is_announced, attempt.missing = True, dict.fromkeys(initiators)
+        attempt.listeners.update(attempt.missing)
+        return attempt
+
+    def close_attempt(self, attempt: OpenAttempt, closure: Closure) -> None:
+        del self.open[attempt.id.number]
+        for operator in attempt.votes:
+            del self._voted[operator][attempt]
+        for operator in attempt.id.initiators:
+            self._initiated[operator].pop(attempt, None)
+        if len(self._closures[0]) >= MAX_CLOSURE_COUNT // 2:
+            self._closures = ({}, self._closures[0])
+        self._closures[0][closure.attempt] = closure
+
+    def add_vote(self, attempt: OpenAttempt, operator: str, vote: Vote, now: float) -> None:
+        """Keep `vote`, unless the operator's current vote is at least as new."""
+        previous = attempt.votes.get(operator)
+        if previous is not None:
+            if (previous.number, previous.applied_epoch) >= (vote.number, vote.applied_epoch):
+                return
+            attempt.digest_sum -= int.from_bytes(previous.digest_sum)
+        if previous is None or (previous.links, previous.digest_sum) != (vote.links, vote.digest_sum):
+            attempt.active_at = now  # A repeated vote is no progress, and must not postpone the timeout.
+        attempt.votes[operator] = self._voted.setdefault(operator, {})[attempt] = vote
+        attempt.digest_sum += int.from_bytes(vote.digest_sum)
+        attempt.missing.pop(operator, None)
+
+    def withdraw_votes(self, operator: str, sync: Sync | None) -> None:
+        """Drop the votes of `operator` that `sync` withdraws, or all of them if it is None."""
+        votes = self._voted.get(operator, {})
+        for attempt in [each for each, vote in votes.items() if sync is None or is_withdrawn(vote, sync)]:
+            attempt.digest_sum -= int.from_bytes(votes.pop(attempt).digest_sum)
+            del attempt.votes[operator]
+            if attempt.id.is_global or operator in attempt.id.initiators:
+                attempt.missing[operator] = None
+
+    def confirm_attempts(self, operator: str, sync: Sync | None, now: float) -> list[OpenAttempt]:
+        """Note which attempts of `operator` its `sync` lists. Return those that it has given up."""
+        abandoned = []
+        for attempt in self._initiated.get(operator, ()):
+            if sync is not None and attempt.id in sync.attempts:
+                attempt.confirmed.add(operator)
+            elif operator in attempt.confirmed:
+                attempt.confirmed.remove(operator)
+                attempt.orphaned_at = now
+                if sync is not None:
+                    abandoned.append(attempt)
+        return abandoned
+
+    def get_deadline(self, attempt: OpenAttempt) -> float:
+        """Return when `attempt` is given up. The longer it has run, the more a retry loses."""
+        options = self._options
+        first_s = options.global_stall_timeout_s if attempt.id.is_global else options.stall_timeout_s
+        timeout_s = max(first_s * (1 << attempt.id.retry_count), attempt.active_at - attempt.opened_at)
+        deadline = attempt.active_at + min(timeout_s, MAX_STALL_TIMEOUT_S)
+        if attempt.confirmed or attempt.id.is_global:
+            return deadline
+        return min(deadline, attempt.orphaned_at + options.initiator_timeout_s)
+
+
+def is_withdrawn(vote: Vote, sync: Sync) -> bool:
+    return vote.number <= sync.vote_count and vote.number not in sync.live_votes

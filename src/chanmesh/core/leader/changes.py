@@ -1,0 +1,80 @@
+"""The saved revisions that are not in force. Those that last are stored, so that a new leader knows them."""
+
+from collections.abc import Callable, Mapping, Sequence
+
+from msgspec.msgpack import decode, encode
+
+from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.core.leader.rows import PendingChange
+from chanmesh.core.leader.sessions import SessionTable
+from chanmesh.core.leader.status import ChangeStatus
+from chanmesh.protocol.control import NO_REVISION, ChangeState, Revision
+
+
+class ChangeTable:
+    def __init__(
+        self, stored: Mapping[str, bytes], registry: RegistryState, wall_clock: Callable[[], float]
+    ) -> None:
+        self._registry = registry
+        self._wall_clock = wall_clock
+        self._changes = {
+            key.removeprefix("change/"): decode(stored[key], type=PendingChange)
+            for key in sorted(key for key in stored if key.startswith("change/"))
+        }
+        self._stored = dict(self._changes)
+
+    def list_owners(self) -> list[str]:
+        return list(self._changes)
+
+    def get_saved(self, operator: str) -> Revision:
+        change = self._changes.get(operator)
+        return NO_REVISION if change is None else change.revision
+
+    def add_revision(self, operator: str, revision: Revision) -> None:
+        change = self._changes.get(operator)
+        known = change.revision if change else self._registry.get_record(operator).in_force
+        if revision.number > known.number:
+            self._changes[operator] = PendingChange(
+                revision, change.saved_at if change else self._wall_clock()
+            )
+
+    def on_committed(self, operator: str, revision: Revision) -> None:
+        if (saved := self.get_saved(operator)).number <= revision.number:
+            self.remove_change(operator)
+        elif revision != self._registry.get_record(operator).in_force:
+            self._changes[operator] = PendingChange(saved, self._wall_clock())
+
+    def remove_change(self, operator: str) -> None:
+        self._changes.pop(operator, None)
+        if self._stored.pop(operator, None) is not None:
+            self._registry.writes[f"change/{operator}"] = None
+
+    @property
+    def has_unstored(self) -> bool:
+        return self._registry.header.hold is None and self._changes != self._stored
+
+    def store_changes(self) -> None:
+        if self.has_unstored:
+            for operator, change in self._changes.items():
+                if self._stored.get(operator) != change:
+                    self._registry.writes[f"change/{operator}"] = encode(change)
+            self._stored = dict(self._changes)
+
+    def list_statuses(
+        self, sessions: SessionTable, dependencies: Mapping[str, Sequence[str]]
+    ) -> list[ChangeStatus]:
+        statuses, now = [], self._wall_clock()
+        for operator, change in self._changes.items():
+            sync, fields = sessions.find_sync(operator), (operator, change.revision.number)
+            age_s = max(now - change.saved_at, 0.0)
+            if self._registry.refuted.get(operator) == change.revision:
+                statuses.append(ChangeStatus(*fields, "refuted", age_s))
+            elif sync is None:
+                statuses.append(ChangeStatus(*fields, "offline", age_s))
+            elif operator in dependencies or sync.state is ChangeState.BLOCKED:
+                waiting_for = tuple(sorted({*dependencies.get(operator, ()), *sync.waiting_for}))
+                statuses.append(ChangeStatus(*fields, "blocked", age_s, waiting_for))
+            else:
+                is_searching = sync.state is ChangeState.SEARCHING
+                statuses.append(ChangeStatus(*fields, "searching" if is_searching else "queued", age_s))
+        return statuses

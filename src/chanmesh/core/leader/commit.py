@@ -1,0 +1,97 @@
+"""The commit rule: optimistic concurrency control over operators' states and links.
+
+The committed state is a solution if every operator's values satisfy its document, every link's two ends
+satisfy its constraints, and every end is the projection of its operator's state. A vote writes its sender's
+state if it locks, and each link whose end changes with that. It reads nothing else that can invalidate it.
+A set of votes therefore keeps the solution valid if:
+
+1. no epoch has written one of those since the voter's `applied_epoch` (`is_stale`);
+2. where both ends write a link, they verified the same state (`is_balanced`);
+3. where one end writes it, that end verified it against the other's committed end, or the other is absent.
+"""
+
+from collections.abc import Collection, Iterator, Mapping
+
+from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.protocol.control import SkipReason, Vote
+
+STATE_KEY = ""
+"""Stands for an operator's own state, beside the neighbours' names that stand for its links."""
+Keys = Collection[str] | None
+"""What a vote writes at one operator. None means everything."""
+
+
+def get_written_keys(vote: Vote) -> Keys:
+    if vote.attempt.is_global:
+        return None
+    return {STATE_KEY, *vote.links} if vote.is_locking else vote.links
+
+
+def iterate_writes(votes: Mapping[str, Vote]) -> Iterator[tuple[str, Keys]]:
+    """Yield (operator, keys) for everything that `votes` write, at both ends of each link."""
+    for operator, vote in votes.items():
+        yield operator, get_written_keys(vote)
+        for peer in vote.links:
+            yield peer, (operator,)
+
+
+def is_overlapping(vote: Vote, keys: Keys) -> bool:
+    if keys is None or vote.attempt.is_global:
+        return True
+    return any(vote.is_locking if key == STATE_KEY else key in vote.links for key in keys)
+
+
+class CommitRule:
+    def __init__(self, registry: RegistryState) -> None:
+        self._registry = registry
+        self._floors = {operator: registry.get_head_epoch(operator) for operator in registry.records}
+        """For each operator, an epoch that counts as having written all its keys."""
+        self._versions: dict[str, dict[str, int]] = {}
+
+    def is_stale(self, operator: str, vote: Vote) -> bool:
+        if vote.applied_epoch < max(self._floors.get(operator, 0), self._registry.last_reset_epoch):
+            return True
+        versions = self._versions.get(operator)
+        if not versions:
+            return False
+        keys = get_written_keys(vote)
+        return any(versions.get(key, 0) > vote.applied_epoch for key in (versions if keys is None else keys))
+
+    def is_balanced(self, votes: Mapping[str, Vote]) -> bool:
+        for operator, vote in votes.items():
+            for peer, link in vote.links.items():
+                other = votes[peer].links.get(operator) if peer in votes else None
+                if link.needs_peer if other is None else not link.digest or link.digest != other.digest:
+                    return False
+        return True
+
+    def is_admissible(self, operator: str, vote: Vote) -> bool:
+        """Return whether the revision and the skipped links of `vote` agree with the registry."""
+        registry = self._registry
+        in_force = registry.get_record(operator).in_force
+        if vote.is_locking and vote.revision != in_force and vote.revision.number <= in_force.number:
+            return False
+        return not any(
+            link.skip_reason is SkipReason.ABSENT and registry.is_in_force(peer)
+            for peer, link in vote.links.items()
+        )
+
+    def commit_votes(self, votes: Mapping[str, Vote]) -> None:
+        registry = self._registry
+        epoch = registry.open_epoch().number
+        for operator, vote in votes.items():
+            joint = []
+            for peer, link in vote.links.items():
+                if peer in votes and operator in votes[peer].links:
+                    joint.append(peer)
+                elif (link.sealed or link.skip_reason is SkipReason.KEPT) and registry.is_in_force(peer):
+                    registry.open_entry(peer).link_updates[operator] = link.sealed or b""
+            registry.open_entry(operator).votes[vote.vote_id] = tuple(joint)
+            if vote.is_locking:
+                registry.set_in_force(operator, vote.revision, vote.is_rejoining)
+        for operator, keys in iterate_writes(votes):
+            if keys is None:
+                self._floors[operator] = epoch
+                self._versions.pop(operator, None)
+            else:
+                self._versions.setdefault(operator, {}).update(dict.fromkeys(keys, epoch))

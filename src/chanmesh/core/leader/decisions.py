@@ -1,0 +1,202 @@
+"""Takes the agents' messages about attempts, and commits, refutes or aborts each attempt."""
+
+from collections import Counter
+from collections.abc import Mapping
+from math import inf
+
+from chanmesh.core.leader.attempts import AttemptTable, OpenAttempt, is_withdrawn
+from chanmesh.core.leader.audits import AuditTracker
+from chanmesh.core.leader.changes import ChangeTable
+from chanmesh.core.leader.commit import CommitRule
+from chanmesh.core.leader.proofs import ProofTable
+from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.core.leader.reservations import ReservationTable
+from chanmesh.core.leader.sessions import SessionTable
+from chanmesh.core.leader.updates import UpdateQueue
+from chanmesh.core.options import LeaderOptions
+from chanmesh.protocol.control import Abort, Closure, Outcome, Progress, ProofReport, Sync, Vote
+from chanmesh.protocol.peer import FIRST_AUDIT_ROUND, AttemptId, AttemptKind
+
+
+class AttemptDecider:
+    def __init__(
+        self,
+        registry: RegistryState,
+        sessions: SessionTable,
+        attempts: AttemptTable,
+        proofs: ProofTable,
+        changes: ChangeTable,
+        updates: UpdateQueue,
+        options: LeaderOptions,
+        counters: Counter[str],
+    ) -> None:
+        self._registry = registry
+        self._sessions = sessions
+        self._attempts = attempts
+        self._proofs = proofs
+        self._changes = changes
+        self._updates = updates
+        self._counters = counters
+        self._rule = CommitRule(registry)
+        self._reservations = ReservationTable(attempts, options)
+        self._audits = AuditTracker()
+        self._undecided: dict[OpenAttempt, None] = {}
+        """The attempts that may be ready to commit."""
+        self._closed: list[tuple[OpenAttempt, Outcome]] = []
+
+    def handle_sync(self, operator: str, sync: Sync, is_new_session: bool, now: float) -> None:
+        attempts = self._attempts
+        attempts.withdraw_votes(operator, None if is_new_session else sync)
+        for attempt_id in sync.attempts:
+            self._find_attempt(operator, attempt_id, now)
+        for abandoned in attempts.confirm_attempts(operator, sync, now):
+            self.close_attempt(abandoned, Outcome.ABORTED)
+        self._undecided.update(dict.fromkeys(attempts.get_votes(operator)))
+        for report in sync.proofs:
+            if report.attempt in attempts.open:
+                self._handle_audit(attempts.open[report.attempt], operator, report)
+
+    def handle_disconnection(self, operator: str, now: float) -> None:
+        self._attempts.withdraw_votes(operator, None)
+        self._attempts.confirm_attempts(operator, None, now)
+
+    def handle_message(self, operator: str, message: Vote | Progress | Abort, now: float) -> None:
+        attempt = self._find_attempt(operator, message.attempt, now)
+        if attempt is None:
+            return
+        if isinstance(message, Vote):
+            session = self._sessions.sessions[operator]
+            if message.session_id != session.id:
+                self._updates.add_recipients((operator,))
+            elif not is_withdrawn(message, session.sync):
+                self._attempts.add_vote(attempt, operator, message, now)
+                self._undecided[attempt] = None
+        elif isinstance(message, Progress):
+            attempt.active_at = attempt.progress[operator] = now
+        else:
+            self._counters["blocked_count" if message.waiting_for else "retry_count"] += 1
+            self.close_attempt(attempt, Outcome.ABORTED, message.waiting_for)
+
+    def excuse_voter(self, attempt: OpenAttempt, operator: str) -> None:
+        """Let a global attempt commit without the vote of `operator`."""
+        attempt.missing.pop(operator, None)
+        self._undecided[attempt] = None
+
+    def _find_attempt(self, operator: str, attempt_id: AttemptId, now: float) -> OpenAttempt | None:
+        """Return the attempt that `operator` takes part in, or tell `operator` that it is over."""
+        attempt, header = self._attempts.open.get(attempt_id.number), self._registry.header
+        if attempt is None:
+            closure = self._attempts.find_closure(attempt_id.number)
+            if closure or attempt_id.is_global or attempt_id.cluster_id != header.cluster_id:
+                self._updates.add_closure(operator, closure or Closure(attempt_id.number, Outcome.ABORTED))
+                return None
+            attempt = self._attempts.open_attempt(attempt_id, now)
+        attempt.listeners[operator] = None
+        return attempt
+
+    def _handle_audit(self, attempt: OpenAttempt, operator: str, report: ProofReport) -> None:
+        finished = self._audits.add_report(operator, report, FIRST_AUDIT_ROUND)
+        if finished is None:
+            return
+        is_proved = finished.failed_at is None and (
+            attempt.id.kind is AttemptKind.WHAT_IF
+            or self._proofs.add_proof(attempt.id, finished.participants, finished.depth)
+        )
+        name = "proof" if is_proved else "failed_audit" if finished.failed_at else "outdated_proof"
+        self._counters[f"{name}_count"] += 1
+        self.close_attempt(attempt, Outcome.REFUTED if is_proved else Outcome.ABORTED)
+
+    def close_attempt(
+        self,
+        attempt: OpenAttempt,
+        outcome: Outcome,
+        waiting_for: tuple[str, ...] = (),
+        retuned_count: int = 0,
+    ) -> None:
+        closure = Closure(attempt.id.number, outcome, waiting_for, retuned_count)
+        self._attempts.close_attempt(attempt, closure)
+        self._reservations.remove_attempt(attempt)
+        self._audits.remove_reports(attempt.id.number)
+        self._undecided.pop(attempt, None)
+        self._closed.append((attempt, outcome))
+        for operator in attempt.listeners:
+            self._updates.add_closure(operator, closure)
+
+    def take_closed(self) -> list[tuple[OpenAttempt, Outcome]]:
+        closed, self._closed = self._closed, []
+        return closed
+
+    def expire_attempts(self, now: float) -> None:
+        for attempt in list(self._attempts.open.values()):
+            if now >= self._attempts.get_deadline(attempt):
+                self._counters[
+                    "stall_count" if attempt.confirmed or attempt.is_announced else "orphan_count"
+                ] += 1
+                self.close_attempt(attempt, Outcome.ABORTED)
+
+    def commit_attempts(self, now: float) -> float:
+        """Commit every attempt that is ready, oldest first. Return when a reservation that delays one ends."""
+        undecided, self._undecided = self._undecided, {}
+        wake_at = inf
+        for attempt in sorted(undecided, key=lambda each: each.opened_at):
+            votes = attempt.find_closed_set()
+            if not votes or not self._rule.is_balanced(votes) or not self._is_current(attempt, votes, now):
+                continue
+            if attempt.id.kind is AttemptKind.WHAT_IF:
+                others = [vote for name, vote in votes.items() if name not in attempt.id.initiators]
+                self.close_attempt(attempt, Outcome.SOLVED, (), sum(vote.is_locking for vote in others))
+                continue
+            conflicting = self._reservations.list_conflicting(attempt, votes)
+            if (delayed_until := self._reservations.find_delay(attempt, conflicting, now)) is not None:
+                self._undecided[attempt] = None
+                wake_at = min(wake_at, delayed_until)
+                continue
+            self._commit_attempt(attempt, votes, now)
+            for other in conflicting:
+                # So many ends of a global attempt or a join are in transit that it is never balanced.
+                is_wide = other.id.is_global or any(self._is_joining(other, n) for n in other.id.initiators)
+                if is_wide and not other.missing:
+                    self._record_conflict(other, now)
+        return wake_at
+
+    def _is_joining(self, attempt: OpenAttempt, operator: str) -> bool:
+        vote = attempt.votes.get(operator)
+        return vote is not None and (vote.is_rejoining or not self._registry.is_in_force(operator))
+
+    def _record_conflict(self, attempt: OpenAttempt, now: float) -> None:
+        if attempt.id.kind is not AttemptKind.WHAT_IF:
+            self._counters["reservation_count"] += self._reservations.record_conflict(attempt, now)
+
+    def _is_current(self, attempt: OpenAttempt, votes: Mapping[str, Vote], now: float) -> bool:
+        stale = [operator for operator, vote in votes.items() if self._rule.is_stale(operator, vote)]
+        for operator in stale:
+            self._counters["stale_vote_count"] += 1
+            self._updates.add_stale_vote(operator, votes[operator].number)
+        if stale:
+            self._record_conflict(attempt, now)
+            return False
+        # The sync that names a revision also reports which proofs that revision invalidates.
+        sessions = self._sessions.sessions
+        return all(
+            vote.revision.number <= sessions[operator].sync.saved.number
+            and self._rule.is_admissible(operator, vote)
+            for operator, vote in votes.items()
+        )
+
+    def _commit_attempt(self, attempt: OpenAttempt, votes: Mapping[str, Vote], now: float) -> None:
+        locking = [operator for operator, vote in votes.items() if vote.is_locking]
+        for operator in locking:
+            self._changes.on_committed(operator, votes[operator].revision)
+        self._rule.commit_votes(votes)
+        self._sessions.republish(locking)
+        if self._proofs.proofs:
+            for operator in locking:
+                self._proofs.update_roles(operator)
+        epoch = self._registry.open_epoch()
+        if attempt.id.is_global:
+            epoch.kind = "recovery" if attempt.id.kind is AttemptKind.REBUILD else "cold"
+        epoch.initiator_count += len(attempt.id.initiators or votes)
+        epoch.voter_count += len(votes)
+        epoch.duration_s = max(epoch.duration_s, now - attempt.opened_at)
+        self._counters["commit_count"] += 1
+        self.close_attempt(attempt, Outcome.SOLVED)

@@ -1,0 +1,36 @@
+"""A nightly run: every connected member rechecks its committed state and retries its saved revision."""
+
+from collections.abc import Iterable
+
+from chanmesh.core.leader.registry_state import RegistryState
+
+
+class NightlyRun:
+    def __init__(self, number: int, members: Iterable[str], quiet_s: float, now: float) -> None:
+        self.number = number
+        self.missing = dict.fromkeys(members)
+        self._answered: set[str] = set()
+        self._quiet_s = quiet_s
+        self._started_at = now
+        self.deadline = now + quiet_s
+
+    def is_awaiting(self, operator: str) -> bool:
+        return operator not in self._answered
+
+    def add_answer(self, operator: str, now: float) -> None:
+        if operator not in self._answered:
+            self._answered.add(operator)
+            self.missing.pop(operator, None)
+            self.deadline = now + self._quiet_s
+
+    def decide_if_finished(self, registry: RegistryState, now: float) -> bool:
+        """Make this step's epoch the run's, once no further answer is expected. Return whether it did."""
+        if self.missing and now < self.deadline:
+            return False
+        epoch = registry.open_epoch()
+        epoch.kind, epoch.duration_s = "nightly", now - self._started_at
+        epoch.unanswered = tuple(sorted((registry.records.keys() | self.missing.keys()) - self._answered))
+        epoch.voter_count = len(self._answered)
+        epoch.initiator_count = epoch.voter_count + len(epoch.unanswered)
+        registry.header.is_nightly_due = False
+        return True

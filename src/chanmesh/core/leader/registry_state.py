@@ -1,0 +1,271 @@
+"""The leader's durable state, and how an epoch changes it.
+
+Everything that one step decides forms one epoch. Each member has a log of what the epochs did to it, which
+is truncated once the member has applied it durably.
+"""
+
+from bisect import bisect_right
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+
+from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
+
+from chanmesh.core.io import format_number
+from chanmesh.core.leader.rows import FORMAT_VERSION, HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
+from chanmesh.core.leader.status import EpochKind, EpochSummary, Verdict
+from chanmesh.core.timeline import UNKNOWN, VerdictTimeline
+from chanmesh.protocol.control import NO_REVISION, LogEntry, Revision
+
+NO_RECORD = MemberRecord()
+MAX_SKIPPED_RANGE_COUNT = 10_000
+MAX_SOLVE_SUMMARY_COUNT = 30
+
+
+@dataclass(slots=True)
+class OpenEpoch:
+    number: int
+    kind: EpochKind = "change"
+    initiator_count: int = 0
+    voter_count: int = 0
+    duration_s: float = 0.0
+    unanswered: tuple[str, ...] = ()
+    entries: dict[str, LogEntry] = field(default_factory=dict)
+
+
+class RegistryState:
+    def __init__(
+        self,
+        stored: Mapping[str, bytes],
+        random_bytes: Callable[[int], bytes],
+        history_length: int,
+        minimum_epoch: int,
+    ) -> None:
+        self._random_bytes = random_bytes
+        self._history_length = history_length
+        self._minimum_epoch = minimum_epoch
+        self._is_new = HEADER_KEY not in stored
+        self._open_epoch: OpenEpoch | None = None
+        self.writes: dict[str, bytes | None] = {}
+        self.records: dict[str, MemberRecord] = {}
+        self._logs: dict[str, list[LogEntry]] = {}
+        self._resets: list[tuple[int, str]] = []
+        self._exclusions: dict[str, dict[str, bytes]] = {}
+        self._summaries: dict[bool, list[EpochSummary]] = {False: [], True: []}
+        """By whether the epoch is a nightly run or a cold solve."""
+        for key in sorted(stored):
+            self._load_row(*key.partition("/")[::2], stored[key])
+        self.timeline = VerdictTimeline(decode(stored.get("verdicts", b"\x90"), type=list[tuple[int, int]]))
+        self._skipped = decode(stored.get("skipped", b"\x90"), type=list[tuple[int, int]])
+        self.header = (
+            RegistryHeader(FORMAT_VERSION, self._draw_cluster_id())
+            if self._is_new
+            else decode(stored[HEADER_KEY], type=RegistryHeader)
+        )
+        self.header.term = max(self.header.term + 1, minimum_epoch)
+        self.save_header()
+        self.refuted = {
+            name: record.refuted for name, record in self.records.items() if record.refuted.number
+        }
+
+    def _load_row(self, table: str, name: str, data: bytes) -> None:
+        if table == "member":
+            self.records[name] = decode(data, type=MemberRecord)
+        elif table == "log":
+            self._logs.setdefault(name.partition("/")[0], []).append(decode(data, type=LogEntry))
+        elif table == "reset":
+            self._resets += [(int(name), operator) for operator in decode(data, type=list[str])]
+        elif table == "exclusions":
+            self._exclusions[name] = decode(data, type=dict[str, bytes])
+        elif table == "epoch":
+            summary = decode(data, type=EpochSummary)
+            self._summaries[summary.kind in ("nightly", "cold")].append(summary)
+
+    def _draw_cluster_id(self) -> int:
+        return int.from_bytes(self._random_bytes(4)) + 1
+
+    def save_header(self) -> None:
+        self.writes[HEADER_KEY] = encode(self.header)
+
+    # Queries
+
+    def get_record(self, operator: str) -> MemberRecord:
+        return self.records.get(operator, NO_RECORD)
+
+    def is_in_force(self, operator: str) -> bool:
+        return self.get_record(operator).state_epoch > 0
+
+    def get_head_epoch(self, operator: str) -> int:
+        """Return the last epoch that concerned `operator`."""
+        log = self._logs.get(operator)
+        return log[-1].epoch if log else self.get_record(operator).truncated_epoch
+
+    def list_entries_after(self, operator: str, epoch: int) -> tuple[LogEntry, ...]:
+        log = self._logs.get(operator)
+        return tuple(log[bisect_right(log, epoch, key=lambda entry: entry.epoch) :]) if log else ()
+
+    @property
+    def last_reset_epoch(self) -> int:
+        return self._resets[-1][0] if self._resets else 0
+
+    def list_resets_after(self, epoch: int) -> tuple[tuple[int, str], ...]:
+        if self.last_reset_epoch <= epoch:
+            return ()
+        return tuple(self._resets[bisect_right(self._resets, epoch, key=lambda reset: reset[0]) :])
+
+    def list_summaries(self) -> list[EpochSummary]:
+        return sorted([*self._summaries[True], *self._summaries[False]], key=lambda summary: summary.epoch)
+
+    def has_decided(self, epoch: int) -> bool:
+        """Return False if `epoch` is a number that this history has not reached or has skipped."""
+        index = bisect_right(self._skipped, epoch, key=lambda bounds: bounds[0]) if self._skipped else 0
+        return epoch <= self.header.epoch and not (index and epoch <= self._skipped[index - 1][1])
+
+    @property
+    def verdict(self) -> Verdict | None:
+        if self.header.epoch == self.header.base_epoch:
+            return None
+        if not self.refuted:
+            return "solved"
+        return "unsatisfiable" if self.header.hold == "first" else "partial"
+
+    @property
+    def is_below_minimum(self) -> bool:
+        """Whether a lost history may have a later epoch than this one's latest."""
+        return not self._is_new and self.header.base_epoch < self.header.epoch < self._minimum_epoch
+
+    # Deciding an epoch
+
+    def open_epoch(self) -> OpenEpoch:
+        """Return this step's epoch, which the first call creates."""
+        if self._open_epoch is None:
+            first = self.header.epoch + 1
+            number = first if self._is_new or first == 1 else max(first, self._minimum_epoch)
+            if number > first:
+                self._skipped = [*self._skipped, (first, number - 1)][-MAX_SKIPPED_RANGE_COUNT:]
+                self.writes["skipped"] = encode(self._skipped)
+                self.timeline.set_verdict(first, UNKNOWN)
+            self._open_epoch = OpenEpoch(number)
+        return self._open_epoch
+
+    def open_entry(self, operator: str) -> LogEntry:
+        """Return the log entry of `operator` for this step's epoch."""
+        epoch = self.open_epoch()
+        if operator not in epoch.entries:
+            epoch.entries[operator] = LogEntry(epoch.number)
+        return epoch.entries[operator]
+
+    def set_in_force(self, operator: str, revision: Revision, is_rejoining: bool) -> None:
+        record, entry = self.get_record(operator), self.open_entry(operator)
+        if is_rejoining and record.state_epoch:
+            self._add_reset(operator)
+        if is_rejoining or not record.state_epoch:
+            for owner, exclusions in self._exclusions.items():
+                if operator in exclusions:
+                    entry.exclusions[owner] = exclusions[operator]
+        self._set_record(operator, replace(record, state_epoch=entry.epoch, in_force=revision))
+
+    def set_refuted(self, operator: str, revision: Revision, exclusions: dict[str, bytes]) -> None:
+        """`revision` is `NO_REVISION`, with no `exclusions`, when the refutation ends."""
+        self._set_record(operator, replace(self.get_record(operator), refuted=revision))
+        self.open_entry(operator).refuted = self.refuted[operator] = revision
+        if not revision.number:
+            del self.refuted[operator]
+        previous = self._exclusions.pop(operator, {})
+        for peer in previous | exclusions:
+            if self.is_in_force(peer) and previous.get(peer) != exclusions.get(peer):
+                self.open_entry(peer).exclusions[operator] = exclusions.get(peer)
+        if exclusions:
+            self._exclusions[operator] = exclusions
+        if exclusions != previous:
+            self.writes[f"exclusions/{operator}"] = encode(exclusions) if exclusions else None
+
+    def remove_member(self, operator: str) -> None:
+        """Announce a reset also for a member without a record, whose neighbours may remember its links."""
+        if operator not in self.records and any(name == operator for _, name in self._resets):
+            return
+        if operator in self.refuted:
+            self.set_refuted(operator, NO_REVISION, {})
+        if self.header.hold != "first" and (self.header.epoch or operator in self.records):
+            self._add_reset(operator)
+        if self._open_epoch is not None:
+            self._open_epoch.entries.pop(operator, None)
+        self._delete_log(operator)
+        self.records.pop(operator, None)
+        self.writes[f"member/{operator}"] = None
+
+    def close_epoch(self) -> OpenEpoch | None:
+        """Write this step's epoch, if there is one, and return it."""
+        epoch, self._open_epoch = self._open_epoch, None
+        if epoch is None:
+            return None
+        for operator, entry in epoch.entries.items():
+            self._logs.setdefault(operator, []).append(entry)
+            self.writes[format_log_key(operator, entry.epoch)] = encode(entry)
+        if self.timeline.set_verdict(epoch.number, len(self.refuted)):
+            self.writes["verdicts"] = encode(self.timeline.changes)
+        self.header.epoch = epoch.number
+        self.save_header()
+        self._add_summary(epoch)
+        return epoch
+
+    def _add_summary(self, epoch: OpenEpoch) -> None:
+        assert self.verdict is not None
+        counts = (epoch.initiator_count, epoch.voter_count)
+        summary = EpochSummary(
+            epoch.number,
+            self.verdict,
+            epoch.kind,
+            *counts,
+            epoch.duration_s,
+            len(self.refuted),
+            epoch.unanswered,
+        )
+        is_solve = epoch.kind in ("nightly", "cold")
+        summaries = self._summaries[is_solve]
+        summaries.append(summary)
+        self.writes[f"epoch/{format_number(epoch.number)}"] = encode(summary)
+        while len(summaries) > (MAX_SOLVE_SUMMARY_COUNT if is_solve else self._history_length):
+            self.writes[f"epoch/{format_number(summaries.pop(0).epoch)}"] = None
+
+    def _add_reset(self, operator: str) -> None:
+        number = self.open_epoch().number
+        self._resets.append((number, operator))
+        operators = [name for _, name in self.list_resets_after(number - 1)]
+        self.writes[f"reset/{format_number(number)}"] = encode(operators)
+
+    def _set_record(self, operator: str, record: MemberRecord) -> None:
+        self.records[operator] = record
+        self.writes[f"member/{operator}"] = encode(record)
+
+    # Maintenance
+
+    def truncate_log(self, operator: str, durable_epoch: int) -> None:
+        log = self._logs.get(operator)
+        if not log or log[0].epoch > durable_epoch:
+            return
+        count = bisect_right(log, durable_epoch, key=lambda entry: entry.epoch)
+        self._set_record(operator, replace(self.get_record(operator), truncated_epoch=log[count - 1].epoch))
+        for entry in log[:count]:
+            self.writes[format_log_key(operator, entry.epoch)] = None
+        del log[:count]
+
+    def _delete_log(self, operator: str) -> None:
+        for entry in self._logs.pop(operator, ()):
+            self.writes[format_log_key(operator, entry.epoch)] = None
+
+    def start_new_history(self, highest_epoch: int) -> None:
+        """Forget a history that is incomplete. Members stay known, with no revision in force."""
+        for operator in self.records:
+            self._delete_log(operator)
+            self._set_record(operator, NO_RECORD)
+        self.writes |= dict.fromkeys(f"reset/{format_number(epoch)}" for epoch, _ in self._resets)
+        self.writes |= dict.fromkeys(f"exclusions/{operator}" for operator in self._exclusions)
+        self.writes |= {"verdicts": None, "skipped": None}
+        self.refuted, self._exclusions, self._resets, self._skipped = {}, {}, [], []
+        self.timeline, self._open_epoch, self._is_new = VerdictTimeline(), None, False
+        base = max(highest_epoch + 1, self.header.epoch + 1, self._minimum_epoch)
+        self.header = RegistryHeader(
+            FORMAT_VERSION, self._draw_cluster_id(), self.header.term, base, base, hold="rebuild"
+        )
+        self.save_header()

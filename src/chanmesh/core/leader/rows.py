@@ -1,0 +1,60 @@
+"""The rows of the registry, in format 2."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from chanmesh.core.io import format_number
+from chanmesh.protocol.control import NO_REVISION, ProofRole, Revision
+from chanmesh.protocol.peer import AttemptId
+
+FORMAT_VERSION = 2
+HEADER_KEY = "header"
+RESTORED_KEY = "restored"
+"""Written into a registry that is restored from a backup, so that its first leader starts a new history.
+
+The value is empty, or the decimal number of an epoch that the lost history reached.
+"""
+
+
+class RegistryHeader(Struct):
+    """A map, so that a release which expects the array of format 1 refuses it."""
+
+    format_version: int
+    cluster_id: int
+    term: int = 0
+    base_epoch: int = 0
+    """The first epoch of this `cluster_id` follows this number."""
+    epoch: int = 0
+    hold: Literal["first", "rebuild"] | None = None
+    """The global attempt that members without a revision in force wait for."""
+    is_cold_due: bool = False
+    is_nightly_due: bool = False
+    global_attempt: AttemptId | None = None
+
+
+class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
+    state_epoch: int = 0
+    """The last epoch that changed the revision in force or its values, or 0 if none is in force."""
+    in_force: Revision = NO_REVISION
+    truncated_epoch: int = 0
+    refuted: Revision = NO_REVISION
+
+
+class PendingChange(Struct, frozen=True, array_like=True, gc=False):
+    revision: Revision
+    saved_at: float
+    """The wall-clock time since which the owner has had a saved revision that is not in force."""
+
+
+class ProofRecord(Struct, array_like=True):
+    """An empty nogood that has passed its audit."""
+
+    attempt: AttemptId
+    depth: int
+    members: dict[str, tuple[ProofRole, Revision]]
+    """Each participant's role, with the saved revision of an owner."""
+
+
+def format_log_key(operator: str, epoch: int) -> str:
+    return f"log/{operator}/{format_number(epoch)}"

@@ -1,0 +1,113 @@
+"""The leader's sessions with agents, and the presence that follows from them."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.protocol.control import Presence, Sync
+
+SECONDS_PER_MEMBER = 0.000_5
+"""A replica verifies the keys of co-hosted members one by one, so a large cooperative reconnects slowly."""
+
+
+@dataclass(slots=True)
+class MemberSession:
+    sync: Sync
+    id: int
+
+
+class SessionTable:
+    def __init__(self, registry: RegistryState, reconnect_timeout_s: float, now: float) -> None:
+        self._registry = registry
+        self._reconnect_at = now + reconnect_timeout_s
+        self.sessions: dict[str, MemberSession] = {}
+        self.followers: dict[str, None] = {}
+        self._unseen = dict.fromkeys(registry.records)
+        """Members that this leader has not heard from yet. They count as online until `reconnect_deadline`."""
+        self._disconnected = set(self._unseen)
+        self._unavailable: dict[str, None] = {}
+        self._unpublished = dict(self._unseen)
+        self._published: dict[str, Presence] = {}
+        self._last_number = registry.header.term << 20
+
+    def take_number(self) -> int:
+        """Return a number above all that this or an earlier term has taken."""
+        self._last_number += 1
+        return self._last_number
+
+    def accept_sync(self, operator: str, sync: Sync) -> bool:
+        """Return False for a sync that a later one has overtaken."""
+        session = self.sessions.get(operator)
+        if session is None or session.sync.boot_id != sync.boot_id:
+            self.sessions[operator] = MemberSession(sync, self.take_number())
+            self._unseen.pop(operator, None)
+            self._disconnected.discard(operator)
+        elif sync.sequence < session.sync.sequence:
+            return False
+        else:
+            session.sync = sync
+        self._unpublished[operator] = None
+        for table, is_listed in (
+            (self._unavailable, sync.is_rejoining or not sync.is_available),
+            (self.followers, sync.is_following),
+        ):
+            if is_listed:
+                table[operator] = None
+            else:
+                table.pop(operator, None)
+        return True
+
+    def remove_session(self, operator: str) -> None:
+        for table in (self.sessions, self.followers, self._unseen, self._unavailable):
+            table.pop(operator, None)
+        self._disconnected.add(operator)
+        self._unpublished[operator] = None
+
+    def find_sync(self, operator: str) -> Sync | None:
+        """Return the last sync of `operator`, if it is connected and has adopted the registry's history."""
+        session = self.sessions.get(operator)
+        is_current = session is not None and session.sync.cluster_id in (0, self._registry.header.cluster_id)
+        return session.sync if session is not None and is_current else None
+
+    @property
+    def reconnect_deadline(self) -> float | None:
+        return self._reconnect_at + SECONDS_PER_MEMBER * len(self.sessions) if self._unseen else None
+
+    def expire_unseen(self, now: float) -> None:
+        if (deadline := self.reconnect_deadline) is not None and now >= deadline:
+            self.republish(self._unseen)
+            self._unseen = {}
+
+    def list_offline(self) -> list[str]:
+        return sorted(name for name in self._disconnected if name in self._registry.records)
+
+    def list_unavailable(self) -> list[str]:
+        return sorted(name for name in self._unavailable if not self.get_presence(name).is_connected)
+
+    def get_presence(self, operator: str) -> Presence:
+        session, record = self.sessions.get(operator), self._registry.get_record(operator)
+        if session is None:
+            is_connected = record.state_epoch > 0 and operator in self._unseen
+        elif record.state_epoch:
+            sync = session.sync
+            is_rejoining = sync.is_rejoining and sync.applied_epoch >= record.state_epoch
+            is_connected = sync.is_available and not is_rejoining
+        else:
+            sync = session.sync
+            number = sync.in_force if self._registry.header.hold == "rebuild" else sync.saved.number
+            is_connected = sync.is_available and number > 0
+        presence = Presence.ONLINE if record.state_epoch else Presence.JOINING
+        return presence if is_connected else presence.disconnect()
+
+    def republish(self, operators: Iterable[str]) -> None:
+        """Note that the presence of `operators` may have changed."""
+        self._unpublished.update(dict.fromkeys(operators))
+
+    def take_presence_changes(self) -> dict[str, Presence]:
+        changes = {}
+        for operator in self._unpublished:
+            presence = self.get_presence(operator)
+            if self._published.get(operator) is not presence:
+                self._published[operator] = changes[operator] = presence
+        self._unpublished = {}
+        return changes

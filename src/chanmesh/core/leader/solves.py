@@ -1,0 +1,149 @@
+"""Opens the attempts that no single agent can start: global solves, and joint attempts of several changes."""
+
+from collections import Counter
+from collections.abc import Callable
+
+from chanmesh.core.leader.attempts import AttemptTable, OpenAttempt
+from chanmesh.core.leader.changes import ChangeTable
+from chanmesh.core.leader.joint import JointSchedule, find_cycles
+from chanmesh.core.leader.proofs import ProofTable
+from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.core.leader.sessions import SECONDS_PER_MEMBER, SessionTable
+from chanmesh.core.leader.updates import UpdateQueue
+from chanmesh.core.options import MAX_RETRY_COUNT, LeaderOptions
+from chanmesh.protocol.control import ChangeState, Outcome, Presence
+from chanmesh.protocol.peer import AttemptId, AttemptKind
+
+
+class SolveScheduler:
+    def __init__(
+        self,
+        registry: RegistryState,
+        sessions: SessionTable,
+        attempts: AttemptTable,
+        proofs: ProofTable,
+        changes: ChangeTable,
+        updates: UpdateQueue,
+        options: LeaderOptions,
+        counters: Counter[str],
+        random_bytes: Callable[[int], bytes],
+        now: float,
+    ) -> None:
+        self._registry = registry
+        self._sessions = sessions
+        self._attempts = attempts
+        self._proofs = proofs
+        self._changes = changes
+        self._updates = updates
+        self._options = options
+        self._counters = counters
+        self._random_bytes = random_bytes
+        self._joint = JointSchedule()
+        self._retry_count = 0
+        self._silent: set[str] = set()
+        """The members that the last global attempt never heard from."""
+        self._held_at = now
+        self._is_outdated = False
+        self.has_cycles = False
+        if (attempt_id := registry.header.global_attempt) is not None:
+            members = [name for name in registry.records if sessions.get_presence(name).is_connected]
+            attempts.announce_attempt(attempt_id, members, now)
+
+    @property
+    def global_attempt(self) -> OpenAttempt | None:
+        attempt_id = self._registry.header.global_attempt
+        return None if attempt_id is None else self._attempts.open.get(attempt_id.number)
+
+    def on_new_history(self, now: float) -> None:
+        self._held_at, self._retry_count = now, 0
+
+    def on_revision_saved(self) -> None:
+        self._is_outdated = True
+
+    def is_overdue(self, attempt: OpenAttempt, now: float) -> bool:
+        """Return whether the global `attempt` has to end although it makes progress."""
+        age_s = now - attempt.opened_at
+        if attempt.id.kind is AttemptKind.FIRST:
+            return self._is_outdated and age_s >= self._options.stall_timeout_s * (
+                1 << attempt.id.retry_count
+            )
+        return attempt.id.kind is AttemptKind.REBUILD and age_s >= self._options.rebuild_timeout_s
+
+    def on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome) -> None:
+        header = self._registry.header
+        if outcome in (Outcome.SOLVED, Outcome.REFUTED):
+            self._joint.reset_backoff(attempt.id.initiators)
+        if attempt.id != header.global_attempt:
+            return
+        header.global_attempt = None
+        self._silent = attempt.missing.keys() - attempt.progress.keys()
+        self._retry_count = min(self._retry_count + 1, MAX_RETRY_COUNT) if outcome is Outcome.ABORTED else 0
+        # If a rebuild fails, each member joins by itself, so that one member's problem stops nobody else.
+        if outcome in (Outcome.SOLVED, Outcome.CANCELLED) or attempt.id.kind is AttemptKind.REBUILD:
+            header.is_cold_due = header.is_cold_due and attempt.id.kind is AttemptKind.REBUILD
+            self._release_hold(needs_broadcast=outcome is not Outcome.SOLVED, voters=set(attempt.votes))
+        self._registry.save_header()
+
+    def _release_hold(self, needs_broadcast: bool, voters: set[str]) -> None:
+        self._silent, self._retry_count = set(), 0
+        if self._registry.header.hold is not None:
+            self._registry.header.hold = None
+            others = [name for name in self._sessions.sessions if needs_broadcast or name not in voters]
+            self._sessions.republish(others)
+            self._updates.add_broadcast(others)
+
+    def open_global_attempt(self, now: float) -> None:
+        header, sessions = self._registry.header, self._sessions
+        if header.global_attempt is not None or not (header.is_cold_due or header.hold == "rebuild"):
+            return
+        if header.hold == "rebuild":
+            # An epoch of only the quickest members would report the constraints with all others as unbound.
+            timeout_s = self._options.reconnect_timeout_s + SECONDS_PER_MEMBER * len(sessions.sessions)
+            if now < self._held_at + timeout_s:
+                return
+        elif self._proofs.is_first_solve_refuted:
+            return
+        kind = {"first": AttemptKind.FIRST, "rebuild": AttemptKind.REBUILD, None: AttemptKind.COLD}[
+            header.hold
+        ]
+        members = [name for name in sessions.sessions if self.is_participant(name)]
+        if members:
+            header.global_attempt = self._draw_attempt(kind, (), self._retry_count)
+            required = (
+                [name for name in members if name not in self._silent] if self._retry_count > 1 else members
+            )
+            self._attempts.announce_attempt(header.global_attempt, required, now)
+            self._updates.add_broadcast(members)
+            self._is_outdated = False
+        elif kind is AttemptKind.REBUILD and sessions.sessions:
+            self._release_hold(needs_broadcast=True, voters=set())
+        else:
+            return
+        self._registry.save_header()
+
+    def is_participant(self, operator: str) -> bool:
+        """Return whether a global attempt needs the vote of `operator`."""
+        expected = Presence.JOINING if self._registry.header.hold else Presence.ONLINE
+        return self._sessions.get_presence(operator) is expected
+
+    def open_joint_attempts(self, now: float) -> None:
+        dependencies = self._proofs.list_dependencies()
+        for operator in self._changes.list_owners() + self._sessions.list_unavailable():
+            sync = self._sessions.find_sync(operator)
+            if sync is None or not sync.is_available:
+                dependencies.pop(operator, None)
+            elif sync.state is ChangeState.BLOCKED:
+                dependencies.setdefault(operator, []).extend(sync.waiting_for)
+        refuted_sets = {proof.attempt.initiators for proof in self._proofs.proofs.values()}
+        cycles = [cycle for cycle in find_cycles(dependencies) if cycle not in refuted_sets]
+        self.has_cycles = bool(cycles)
+        joint = [each.id.initiators for each in self._attempts.open.values() if len(each.id.initiators) > 1]
+        for initiators, retry_count in self._joint.iterate_due(cycles, set().union(*joint), now):
+            self._counters["joint_attempt_count"] += 1
+            attempt_id = self._draw_attempt(AttemptKind.CHANGE, initiators, retry_count)
+            self._attempts.announce_attempt(attempt_id, initiators, now)
+            self._updates.add_recipients(initiators)
+
+    def _draw_attempt(self, kind: AttemptKind, initiators: tuple[str, ...], retry_count: int) -> AttemptId:
+        number = int.from_bytes(self._random_bytes(7))
+        return AttemptId(self._registry.header.cluster_id, number, kind, initiators, retry_count)
