@@ -32,7 +32,12 @@ PRIVATE_CHANNEL = 1_864_297_531
 
 
 def create_documents(seed):
-    return copy.deepcopy(InstanceGenerator(Random(seed)).documents)
+    """Return an instance without the cell fields that name a channel, since tests rewrite the domains."""
+    documents = copy.deepcopy(InstanceGenerator(Random(seed)).documents)
+    for document in documents.values():
+        for name, cell in document["cells"].items():
+            document["cells"][name] = {field: cell[field] for field in ("channels", "shared_with")}
+    return documents
 
 
 def select_options(seed):
@@ -75,7 +80,7 @@ def give_each_cell_its_own_channels(documents):
                 owners[channels[channel]] = (operator, name)
             cell["channels"] = list(channels.values())
     for operator, document in documents.items():
-        for section in (document["rules"], document["constraints"]):
+        for section in (document["rules"], document["constraints"], document["accepted"]):
             for name, relation in list(section.items()):
                 cells = [
                     relabelled[cell if "/" in cell else f"{operator}/{cell}"] for cell in relation["cells"]
@@ -181,7 +186,7 @@ def find_channel_leaks(seeds):
         }
         neighbours = set()
         for operator, document in documents.items():
-            for constraint in document["constraints"].values():
+            for constraint in (document["constraints"] | document["accepted"]).values():
                 own_cell, reference = constraint["cells"]
                 peer = reference.partition("/")[0]
                 audiences[operator, own_cell].add(peer)

@@ -6,7 +6,7 @@ from itertools import product
 from random import Random
 from typing import NamedTuple
 
-from chanmesh.checkers.problem import JsonObject, merge_patch
+from chanmesh.checkers.problem import JsonObject, get_neighbour, merge_patch, reverse_constraint
 from chanmesh.testing.simulator.oracle import is_satisfiable
 
 Documents = dict[str, JsonObject]
@@ -31,6 +31,8 @@ class InstanceGenerator:
     def __init__(self, random: Random, is_colouring: bool = False) -> None:
         self._is_colouring = is_colouring
         self._random = random
+        self._field_random = Random(repr(random.getstate()))
+        """Draws the optional cell fields and the form of consent, without advancing `random`."""
         self._name_count = 0
         base = random.choice([0, 0, 0, 100, 2**31 - 12])
         self._channels = sorted(random.sample(range(base, base + 8), random.randint(3, 7)))
@@ -81,13 +83,24 @@ class InstanceGenerator:
             if random.random() < 0.3
             else len(channels) - random.randint(0, 1)
         )
-        return {"channels": random.sample(channels, size), "shared_with": []}
+        cell: JsonObject = {"channels": random.sample(channels, size), "shared_with": []}
+        return cell | {name: value for name, value in self._draw_tuning(cell).items() if value is not None}
+
+    def _draw_tuning(self, cell: JsonObject) -> JsonObject:
+        """Return the optional fields of `cell` as a patch, in which None selects the default."""
+        random, channels = self._field_random, cell["channels"]
+        preferred = random.sample(channels, random.randint(1, len(channels)))
+        return {
+            "current": random.choice(self._channels) if random.random() < 0.3 else None,
+            "retune_cost": random.randint(2, 9) if random.random() < 0.2 else None,
+            "preferred": preferred if random.random() < 0.2 else None,
+        }
 
     def _create_document(self, operator: str) -> JsonObject:
         random = self._random
         cell_count = random.randint(1, self._max_cell_count)
         cells = {self._create_name("c"): self._create_cell() for _ in range(cell_count)}
-        document = {"operator": operator, "cells": cells, "rules": {}, "constraints": {}}
+        document = {"operator": operator, "cells": cells, "rules": {}, "constraints": {}, "accepted": {}}
         for _ in range(random.randint(0, cell_count)):
             extended = merge_patch(document, self._add_rule(document) or {})
             if is_satisfiable([extended]):
@@ -128,9 +141,10 @@ class InstanceGenerator:
             pair = random.sample(operators[index - 1 : index + 1] if is_chain else operators, 2)
             own_cell, peer_cell = (random.choice(list(documents[name]["cells"])) for name in pair)
             constraint = self._create_relation([own_cell, f"{pair[1]}/{peer_cell}"], is_rule=False)
+            name = self._create_name("k")
             patches = (
-                {"constraints": {self._create_name("k"): constraint}},
-                _share_cell(documents[pair[1]], peer_cell, pair[0]),
+                {"constraints": {name: constraint}},
+                self._give_consent(documents[pair[1]], pair[0], name, constraint),
             )
             for operator, patch in zip(pair, patches, strict=True):
                 documents[operator] = merge_patch(documents[operator], patch)
@@ -156,6 +170,9 @@ class InstanceGenerator:
             self._remove_constraint,
             self._accept_constraint,
             self._accept_constraint,
+            self._repeat_constraint,
+            self._withdraw_acceptance,
+            self._set_tuning,
             self._share_any_cell,
             self._unshare_cell,
             self._drop_neighbour,
@@ -195,7 +212,7 @@ class InstanceGenerator:
             return None
         name = self._random.choice(list(document["cells"]))
         patch: JsonObject = {"cells": {name: None}}
-        for section in ("rules", "constraints"):
+        for section in ("rules", "constraints", "accepted"):
             patch[section] = {key: None for key, entry in document[section].items() if name in entry["cells"]}
         return patch
 
@@ -204,7 +221,12 @@ class InstanceGenerator:
         if len(cell["channels"]) < 2:
             return None
         size = self._random.randint(1, len(cell["channels"]) - 1)
-        return {"cells": {name: {"channels": self._random.sample(cell["channels"], size)}}}
+        patch = {"channels": self._random.sample(cell["channels"], size)}
+        return {"cells": {name: patch | self._draw_tuning(patch)}}
+
+    def _set_tuning(self, document: JsonObject) -> JsonObject | None:
+        name, cell = self._random.choice(list(document["cells"].items()))
+        return {"cells": {name: self._draw_tuning(cell)}}
 
     def _add_channels(self, document: JsonObject) -> JsonObject | None:
         return {"cells": {self._random.choice(list(document["cells"])): {"channels": self._channels}}}
@@ -239,15 +261,18 @@ class InstanceGenerator:
         return {"constraints": {self._random.choice(names): None}} if names else None
 
     def _accept_constraint(self, document: JsonObject) -> JsonObject | None:
-        requests = [
-            (cell, peer)
-            for peer, other in self.documents.items()
-            for constraint in other["constraints"].values()
-            for cell in document["cells"]
-            if constraint["cells"][1] == f"{document['operator']}/{cell}"
-            and peer not in document["cells"][cell]["shared_with"]
-        ]
-        return _share_cell(document, *self._random.choice(requests)) if requests else None
+        requests = self._list_requests(document)
+        return self._give_consent(document, *self._random.choice(requests)) if requests else None
+
+    def _repeat_constraint(self, document: JsonObject) -> JsonObject | None:
+        if not (requests := self._list_requests(document)):
+            return None
+        peer, _, constraint = self._random.choice(requests)
+        return {"constraints": {self._create_name("k"): reverse_constraint(peer, constraint)}}
+
+    def _withdraw_acceptance(self, document: JsonObject) -> JsonObject | None:
+        names = list(document["accepted"])
+        return {"accepted": {self._random.choice(names): None}} if names else None
 
     def _share_any_cell(self, document: JsonObject) -> JsonObject | None:
         return _share_cell(
@@ -271,12 +296,31 @@ class InstanceGenerator:
             "constraints": {
                 name: None
                 for name, constraint in document["constraints"].items()
-                if constraint["cells"][1].startswith(f"{peer}/")
+                if get_neighbour(constraint) == peer
             },
+            "accepted": {name: None for name in document["accepted"] if name.startswith(f"{peer}/")},
         }
 
     def _save_unchanged(self, document: JsonObject) -> JsonObject | None:
         return {}
+
+    def _list_requests(self, document: JsonObject) -> list[tuple[str, str, JsonObject]]:
+        """Return the declarer, name and terms of each constraint on `document` without standing consent."""
+        return [
+            (peer, name, constraint)
+            for peer, other in self.documents.items()
+            for name, constraint in other["constraints"].items()
+            for cell in document["cells"]
+            if constraint["cells"][1] == f"{document['operator']}/{cell}"
+            and peer not in document["cells"][cell]["shared_with"]
+        ]
+
+    def _give_consent(self, document: JsonObject, peer: str, name: str, constraint: JsonObject) -> JsonObject:
+        """Return a patch with standing consent to `peer`, or with consent to `constraint` alone."""
+        entry, key = reverse_constraint(peer, constraint), f"{peer}/{name}"
+        if self._field_random.random() < 0.6:
+            return _share_cell(document, entry["cells"][0], peer)
+        return {"accepted": {key: dict.fromkeys(document["accepted"].get(key, ())) | entry}}
 
     def _declare_constraint(self, document: JsonObject, reference: str) -> JsonObject:
         cells = [self._random.choice(list(document["cells"])), reference]

@@ -272,11 +272,13 @@ class SeedRun:
         documents = {name: saved.document for name, saved in snapshot.saved.items()}
         fixed = snapshot.results[offline].assignment or {}
         documents[offline] = merge_patch(
-            documents[offline], {"cells": {cell: {"channels": [channel]} for cell, channel in fixed.items()}}
+            documents[offline],
+            {"cells": {cell: {"channels": [channel], "locked": None} for cell, channel in fixed.items()}},
         )
         for cell, channel in (snapshot.results[operator].assignment or {}).items():
             channels = [other for other in documents[operator]["cells"][cell]["channels"] if other != channel]
-            document = merge_patch(documents[operator], {"cells": {cell: {"channels": channels}}})
+            patch = {"channels": channels, "locked": None, "preferred": None}
+            document = merge_patch(documents[operator], {"cells": {cell: patch}})
             if channels and is_satisfiable({**documents, operator: document}.values()):
                 return document, True
         return merge_patch(documents[operator], {"cells": {"probe": {"channels": [1, 2]}}}), False
