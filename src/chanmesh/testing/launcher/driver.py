@@ -15,7 +15,7 @@ from msgspec import Struct
 from chanmesh.client import AgentClient, AgentUnreachableError, RateLimitError
 from chanmesh.coordinator.api_client import CooperativeClient, CoordinatorUnreachableError
 from chanmesh.core.leader.status import LeaderStatus
-from chanmesh.errors import ChanmeshError, RevisionMismatchError, UndecidedError
+from chanmesh.errors import ChanmeshError, EpochUnavailableError, RevisionMismatchError, UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.net.descriptors import get_open_file_limit
@@ -62,7 +62,7 @@ class ChangeOutcome(Struct, frozen=True):
     change: Change
     revision: int
     result: Result
-    """The owner's first answer that covers `revision`."""
+    """The owner's first answer that commits or refutes `revision` or a later one."""
     latency_s: float
     """From the scheduled time until `result`."""
 
@@ -235,7 +235,7 @@ class ClusterDriver:
         return SolveOutcome([answer.result for answer in answers], latencies_s, started_at)
 
     async def apply_changes(self, changes: Sequence[Change]) -> list[ChangeOutcome]:
-        """Submit each change `at_s` seconds from now, and return once epochs cover them all.
+        """Submit each change `at_s` seconds from now, and return once each is committed or refuted.
 
         The load is open loop: a change waits only for the acknowledgement of its operator's previous one.
         """
@@ -247,7 +247,7 @@ class ClusterDriver:
             client, key = self.get_agent_client(change.operator), secrets.token_hex(16)
             async with locks[change.operator]:
                 revision = await retry_request(
-                    lambda: client.patch_document(change.patch, idempotency_key=key)
+                    lambda: client.patch_document(change.patch, idempotency_key=key, force=True)
                 )
             result = await client.wait_for_assignment(revision=revision)
             latency_s = time.monotonic() - started_at - change.at_s
@@ -279,6 +279,24 @@ class ClusterDriver:
                 return [results[name] for name in operators]
             polls = [Poll(self.urls[name], name, self.access.operator_tokens[name], None) for name in stale]
             await poll_agents(polls, lambda: None, record_answer)
+
+    async def read_epoch(self, epoch: int, operators: Sequence[str] | None = None) -> list[Result]:
+        """Read what was in force in `epoch` from `operators`, by default from every agent.
+
+        An agent whose history lacks `epoch` is omitted.
+        """
+
+        async def read_result(operator: str) -> Result | None:
+            with contextlib.suppress(EpochUnavailableError):
+                return await retry_request(
+                    lambda: self.get_agent_client(operator).get_assignment(epoch=epoch)
+                )
+            return None
+
+        results = await self.map_concurrently(
+            read_result, list(self.urls) if operators is None else operators
+        )
+        return list(filter(None, results))
 
     async def read_metrics(
         self, processes: Sequence[ProcessSpec] | None = None

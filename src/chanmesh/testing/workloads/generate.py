@@ -17,6 +17,7 @@ MAX_OPERATOR_COUNT = 1_000_000
 SCENARIO_KINDS: dict[str, Callable[[int, Random], PlantedNetwork]] = {
     "loose": partial(generate_scale_free, Level(30, (10, 30), 2)),
     "medium": partial(generate_scale_free, Level(16, (6, 12), 3)),
+    "many-hubs": partial(generate_scale_free, Level(16, (6, 12), 3, has_bounded_hubs=True)),
     "tight": partial(generate_scale_free, Level(16, (2, 8), 4)),
     "very-tight": partial(generate_scale_free, Level(8, (6, 8), 3)),
     "small-operators": partial(generate_scale_free, Level(7, (4, 6), 2, cell_scale=0.16)),
@@ -32,7 +33,9 @@ def generate_workload(kind: str, operator_count: int, seed: int) -> Workload:
         raise InputError(
             f"operator_count: {operator_count} is outside {MIN_OPERATOR_COUNT} to {MAX_OPERATOR_COUNT}"
         )
-    network = SCENARIO_KINDS[kind](operator_count, Random(f"{kind}/{seed}"))
+    # Up to the reference size, `many-hubs` is the same network as `medium`.
+    random = Random(f"{'medium' if kind == 'many-hubs' else kind}/{seed}")
+    network = SCENARIO_KINDS[kind](operator_count, random)
     return Workload(network.build_documents(), network.build_solution())
 
 

@@ -72,7 +72,7 @@ class Recorder:
         while True:
             write = Write(**self._start_request(operator), method=method, key=key, body=body)
             try:
-                write.revision = await self._await_reply(write, send(body, idempotency_key=key))
+                write.revision = await self._await_reply(write, send(body, idempotency_key=key, force=True))
             finally:
                 self._append_event(write)
             if write.outcome != "unknown":
@@ -102,6 +102,9 @@ class Recorder:
         )
         result = await self._await_reply(read, request)
         read.result = msgspec.to_builtins(result)
+        if read.result and read.result.pop("latest_epoch", None):
+            # A replayed result does not claim to be the latest, so it counts as a read by number.
+            read.epoch = read.result["epoch"]
         self._append_event(read)
         return result
 
