@@ -70,7 +70,7 @@ def test_retry_inherits_nogoods_and_its_refutation_passes_later_audits():
     preempt_contradiction(cooperative)
     cooperative.run_for(5)
     counters = sum_counters(cooperative)
-    assert counters["inherited_nogood_count"] == counters["inherited_abandon_count"] == 1
+    assert (counters["inherited_nogood_count"], counters["inherited_abandon_count"]) == (2, 1)
     assert get_status(cooperative).verdict == "unsatisfiable"
     for operator in "ab":
         cooperative.stop_agent(operator)

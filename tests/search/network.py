@@ -1,7 +1,7 @@
 """Search engines on reliable FIFO links with the reference WAN's delays, without the epoch protocol."""
 
 import heapq
-from collections import Counter
+from collections import Counter, defaultdict
 from hashlib import blake2b
 from itertools import count
 from random import Random
@@ -23,9 +23,6 @@ def create_context(**fields):
         "is_cold": False,
         "preferred": {},
         "offline": frozenset(),
-        "is_provisional": False,
-        "may_derive": lambda: True,
-        "is_current": lambda peer: True,
         "saved": {},
     }
     return AttemptContext(**defaults | fields)
@@ -50,6 +47,9 @@ class SearchNetwork:
         self.refutation = None
         self.frame_count = 0
         self.item_counts = Counter()
+        self.item_receivers = set()
+        self.shown = defaultdict(set)
+        """The channels that were sent as values or reported as disclosed, by (owner, neighbour, cell)."""
         self.on_frame = None
         """Called with (sender, receiver, items). It returns the items to deliver."""
         self._step_s = step_s
@@ -101,8 +101,36 @@ class SearchNetwork:
         self.schedule_step(operator)
         return engine
 
-    def restart(self, operator):
+    def rebase(self, document, delay_s=0.0):
+        """Replace an operator's document. Its neighbours replace their links `delay_s` later."""
+        operator, previous = document.operator, self.sharings[document.operator]
+        sharing = self.sharings[operator] = DeclarationIndex(document, self._random.randbytes(64))
+        self.engines[operator].rebase(document, self.committed[operator] if self.committed else {})
+        for peer in previous.declarations | sharing.declarations:
+            self._update_link(operator, peer)
+            self._value_frame_count += 1
+            heapq.heappush(
+                self._events, (self.now + delay_s, next(self._sequence), peer, (operator, (), {}, None))
+            )
+        self._inconsistent.add(operator)
+        self.schedule_step(operator)
+
+    def _update_link(self, operator, peer):
+        own, other = (
+            self.sharings[operator].get_declaration(peer),
+            self.sharings[peer].get_declaration(operator),
+        )
+        self.engines[operator].set_link(peer, bind_constraints(own, other), derive_literal_key(own, other))
+        values = self._published[peer]
+        self._send_frame(peer, operator, {cell: values[cell] for cell in other.cells if cell in values}, [])
+        self.schedule_step(operator)
+
+    def restart(self, operator, is_disk_lost=False):
         """Rebuild an engine from its rows. Frames in flight to it count as retransmitted."""
+        if is_disk_lost:
+            self.rows[operator] = {
+                key: row for key, row in self.rows[operator].items() if key.startswith("log/")
+            }
         self._join_attempt(operator, is_restart=True)
         self._events = [event for event in self._events if event[3] is None or event[3][0] != operator]
         heapq.heapify(self._events)
@@ -141,6 +169,10 @@ class SearchNetwork:
 
     def _deliver_frame(self, operator, sender, priority, view, items):
         engine = self.engines.get(operator) or self._join_attempt(operator)
+        if items is None:
+            self._value_frame_count -= 1
+            self._update_link(operator, sender)
+            return
         if view is not None:
             self._value_frame_count -= 1
             self._inconsistent.add(operator)
@@ -170,8 +202,12 @@ class SearchNetwork:
             for cell, peers in sharing.peers_by_cell.items():
                 if values[cell] != previous.get(cell):
                     moved_peers.update(dict.fromkeys(peers))
+                    output.disclosed += [(peer, cell, (values[cell],)) for peer in peers]
+        for peer, cell, channels in output.disclosed:
+            self.shown[operator, peer, cell].update(channels)
         for receiver, _, item in output.items:
             items.setdefault(receiver, []).append(item)
+            self.item_receivers.add(receiver)
             self.item_counts[type(item).__name__] += 1
         offline = self.context_fields[operator].get("offline", ())
         for peer in moved_peers | items:

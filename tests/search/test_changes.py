@@ -101,13 +101,17 @@ def test_without_priority_notices_both_ends_of_a_conflict_wait_for_the_other(mon
 
 def test_a_promotion_is_told_only_to_the_other_ends_of_conflicts():
     network, verdict, _ = run_change(
-        {"small/c": [1], "other/c": [1, 2]} | {f"far{index}/c": [7, 8] for index in range(3)},
-        [("small/c", "hub/wide"), *((f"far{index}/c", "small/c") for index in range(3))],
-        {"small": {"c": 1}, "other": {"c": 1}} | {f"far{index}": {"c": 7} for index in range(3)},
+        {"small/c": [1, 5], "hub/other": [5, 6]} | {f"far{index}/c": [7, 8] for index in range(3)},
+        [
+            ("small/c", "hub/wide"),
+            ("small/c", "hub/other"),
+            *((f"far{index}/c", "small/c") for index in range(3)),
+        ],
+        {"small": {"c": 1}, "hub": {"wide": 1, "other": 5}} | {f"far{index}": {"c": 7} for index in range(3)},
     )
     assert verdict == "solved"
     assert network.engines["small"].counters["promotion_count"] == 1
-    assert not any(operator.startswith("far") for operator in network.engines)
+    assert not any(receiver.startswith("far") for receiver in network.item_receivers)
 
 
 def test_a_small_agent_outranks_a_hub_only_after_hundreds_of_dead_ends_and_the_level_is_capped():

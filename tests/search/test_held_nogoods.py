@@ -78,17 +78,3 @@ def test_nogoods_of_one_step_share_a_row_and_a_row_of_one_nogood_still_loads():
     writes = receive_items(create_engine(), *items).writes
     assert [decode_nogood_row(key, row) for key, row in writes.items() if "nogood/" in key] == [items]
     assert decode_nogood_row(f"nogood/{items[0].nogood.id.hex()}", encode(items[0])) == items[:1]
-
-
-def test_nogood_that_arrives_again_during_an_eviction_stays(monkeypatch):
-    monkeypatch.setattr("chanmesh.search.abt.exchange._MAX_STEP_EVICTION_COUNT", 1)
-    items = [
-        Backtrack(Nogood(bytes([channel] * 16), "b", ((("a", seal_channel("x", channel)),),)), {})
-        for channel in range(5, 10)
-    ]
-    for repeated, evicted_count in [([], 3), (items, 1)]:
-        engine = create_engine(options=SearchOptions(max_unpinned_nogoods=4))
-        assert ("b", "eviction", Eviction()) in receive_items(engine, *items).items
-        receive_items(engine, *repeated)
-        receive_items(engine)
-        assert engine.counters["evicted_nogood_count"] == evicted_count

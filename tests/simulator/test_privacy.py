@@ -36,11 +36,8 @@ def create_documents(seed):
 
 
 def select_options(seed):
-    """Every second seed starts composition and eliminations at once."""
-    eager = SearchOptions(
-        composition_threshold=0,
-        clique_threshold=0,
-    )
+    """Every second seed widens nogoods early."""
+    eager = SearchOptions(dead_ends_per_channel=1)
     return AgentOptions(search=eager) if seed % 2 else DEFAULT_AGENT_OPTIONS
 
 

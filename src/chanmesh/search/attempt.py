@@ -4,7 +4,7 @@ Data flows one way in each step. The local searches may suggest values to backtr
 reports its dead ends to learning.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.abt.backtracking import Backtracking
@@ -32,11 +32,11 @@ class AttemptSearch:
     @property
     def has_moved(self) -> bool:
         """Whether the last step changed a value."""
-        return self._backtracking.has_moved
+        return bool(self._backtracking.moved_cells)
 
     def _get_learner(self) -> Learner:
         if self._learner is None:
-            self._learner = Learner(self._scope, self._backtracking.get_deriver())
+            self._learner = Learner(self._scope)
         return self._learner
 
     def _get_portfolio(self) -> Portfolio:
@@ -46,17 +46,26 @@ class AttemptSearch:
 
     def update_link(self, peer: Peer) -> None:
         self._scope.learn_priority(peer.name, ())
-        self._scope.keyring.update_key(peer)
-        self._backtracking.update_link()
+        if self._scope.keyring.update_link(peer):
+            self._backtracking.invalidate_masks()
         if self._learner is not None:
             self._learner.update_link(peer)
         if self._portfolio is not None:
             self._portfolio.update_link(peer)
 
+    def rebase(self, committed: Mapping[str, int], has_new_cells: bool) -> None:
+        """`has_new_cells` says that cells, domains or rules changed."""
+        if has_new_cells:
+            self._scope.update_cells()
+            self._backtracking.invalidate_masks()
+            self._learner = self._portfolio = None
+        self._backtracking.follow_committed(committed)
+
     def reset_peer(self, name: str) -> None:
-        self._backtracking.reset_peer(name)
-        if self._portfolio is not None:
-            self._portfolio.reset_peer(self._scope.learn_priority(name, ()))
+        peer = self._scope.learn_priority(name, ())
+        for component in (self._backtracking, self._learner, self._portfolio):
+            if component is not None:
+                component.reset_peer(peer)
 
     def receive(self, name: str, priority: Priority, items: Sequence[SearchItem]) -> None:
         if name == self._scope.operator:
@@ -72,16 +81,16 @@ class AttemptSearch:
 
     def step(self, now: float) -> SearchOutput:
         backtracking = self._backtracking
-        if self._portfolio is None or backtracking.is_refuted:
+        if self._portfolio is None or self._scope.is_refuted:
             backtracking.step(now, {}, now)
         else:
             backtracking.step(now, self._portfolio.step(now), self._portfolio.resume_at)
-        if not backtracking.is_refuted:
+        if not self._scope.is_refuted:
             for dead_end in backtracking.new_dead_ends:
-                self._get_learner().record_dead_end(dead_end, now)
+                self._get_learner().record_dead_end(list(dead_end.exclusions), now)
                 self._get_portfolio().record_dead_end(list(dead_end.exclusions), now)
-            if self._learner is not None or backtracking.has_clique_steps:
-                self._get_learner().step(now)
+            for nogood in self._learner.step(now) if self._learner is not None else ():
+                backtracking.broadcast_nogood(nogood)
         return self._scope.outbox.take_output()
 
     def close(self) -> None:

@@ -12,10 +12,7 @@ from chanmesh.search.problem import LocalProblem
 from chanmesh.search.scope import AttemptScope
 
 _COUNTER_NAMES = (
-    "clique_nogood_count",
-    "composed_nogood_count",
     "dead_end_count",
-    "deferred_nogood_count",
     "evicted_nogood_count",
     "forwarded_nogood_count",
     "inherited_nogood_count",
@@ -37,6 +34,8 @@ class SearchEngine:
         self._seed = seed
         self._problem = LocalProblem()
         self._weight = 1
+        self._is_rebased = False
+        """Whether `values` predates the last rebase."""
         self._attempt: AttemptSearch | None = None
 
     @property
@@ -45,7 +44,9 @@ class SearchEngine:
 
     @property
     def is_consistent(self) -> bool:
-        return self.values is not None and not (self._problem.violated_arcs or self._problem.unchecked_cells)
+        return self.values is not None and not (
+            self._is_rebased or self._problem.violated_arcs or self._problem.unchecked_cells
+        )
 
     def set_document(self, document: Document) -> None:
         self._problem.set_document(document)
@@ -65,6 +66,13 @@ class SearchEngine:
 
     def set_view(self, peer: str, values: Mapping[str, int] | None) -> None:
         self._problem.set_view(self._problem.peers[peer], values)
+
+    def rebase(self, document: Document, preferred: Mapping[str, int]) -> None:
+        has_new_cells = self._problem.set_document(document)
+        self._weight = compute_weight(document)
+        if self._attempt is not None:
+            self._attempt.rebase(preferred, has_new_cells)
+            self._is_rebased = True
 
     def begin_attempt(self, context: AttemptContext, now: float) -> None:
         self.end_attempt()
@@ -91,7 +99,11 @@ class SearchEngine:
         if self._attempt is None:
             return SearchOutput()
         output = self._attempt.step(now)
-        if self._attempt.has_moved or self.values is None:
+        if self._attempt.has_moved or self._is_rebased or self.values is None:
+            self._is_rebased = False
             channels = self._problem.get_channels()
-            self.values = channels if len(channels) == len(self._problem.cells) else None
+            if len(channels) < len(self._problem.cells):
+                self.values = None
+            elif channels != self.values:
+                self.values = channels
         return output

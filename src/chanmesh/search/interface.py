@@ -80,10 +80,7 @@ class SearchOutput:
     redelivered after its restart only if `Search.reset_peer` sends it again.
     """
     writes: dict[str, bytes | None] = field(default_factory=dict)
-    """Rows of this attempt. None deletes.
-
-    Log rows are durable before this step's frames leave, and all rows before its input is acknowledged.
-    """
+    """Rows of this attempt. None deletes. A restart may lose them."""
     disclosed: list[tuple[str, str, tuple[int, ...]]] = field(default_factory=list)
     """(peer, own cell, channels) that `items` show a neighbour beyond `Search.values`."""
     refutation: Refutation | None = None
@@ -93,7 +90,7 @@ class SearchOutput:
 
 class Search(Protocol):
     values: Mapping[str, int] | None
-    """The candidate, or None before the first choice. Replaced, never mutated, when it changes."""
+    """The candidate after the last step, or None while a cell has no value. Replaced only when it changes."""
     counters: dict[str, int]
     """Totals since construction, such as `nogood_count` (derived here) and `dead_end_count`."""
 
@@ -109,7 +106,7 @@ class Search(Protocol):
         """Replace cells and rules, between attempts. Links that name a removed cell are replaced next."""
 
     def set_link(self, peer: str, constraints: Sequence[BoundConstraint], key: bytes) -> None:
-        """Replace the constraints with `peer` and the link's 32-byte secret. Never on a current link."""
+        """Replace the constraints with `peer` and the link's 32-byte secret. Its view is then unknown."""
 
     def remove_link(self, peer: str) -> None: ...
 
@@ -118,14 +115,26 @@ class Search(Protocol):
 
     def begin_attempt(self, context: AttemptContext, now: float) -> None: ...
 
+    def rebase(self, document: Document, preferred: Mapping[str, int]) -> None:
+        """Replace the document and the committed channels during an attempt, before or after the links.
+
+        A cell that the attempt has not moved follows `preferred`. `is_consistent` is false until a step.
+        """
+
     def end_attempt(self) -> None:
         """Drop the attempt's state. The core then restores or commits the document, links and views."""
 
     def receive(self, peer: str, priority: Priority, items: Sequence[SearchItem]) -> None:
-        """Take one frame, after its link and view were applied. Raises PeerProtocolError on a bad item."""
+        """Take one frame, after its link and view were applied. An empty `priority` is unknown.
+
+        Raises PeerProtocolError on a malformed priority or item.
+        """
 
     def reset_peer(self, peer: str) -> None:
-        """`peer` restarted and kept only its durable rows. Send again what it needs."""
+        """`peer` restarted and may have lost any of its rows. Send again what it needs.
+
+        Progress requires this call at every agent that has exchanged an item with `peer` in the attempt.
+        """
 
     def step(self, now: float) -> SearchOutput:
         """Decide once on everything received since the last step."""

@@ -1,10 +1,16 @@
-"""The ciphers of one agent's links in one generation, created when a literal first needs them."""
+"""The ciphers of one agent's links in one attempt, created when a literal first needs them."""
 
 from collections.abc import Iterable
 
 from chanmesh.model.channel_sets import ChannelSet
 from chanmesh.search.problem import Cell, LocalProblem, Peer
-from chanmesh.search.sealing import PSEUDONYM_BYTES, LiteralCipher, derive_pseudonym, hash_cell_name
+from chanmesh.search.sealing import (
+    PSEUDONYM_BYTES,
+    LiteralCipher,
+    OpenedLiteral,
+    derive_pseudonym,
+    hash_cell_name,
+)
 from chanmesh.search.wire_types import Nogood, SealedLiteral
 
 _CACHE_LIMIT = 20_000
@@ -16,51 +22,55 @@ class Keyring:
         self._problem = problem
         self._attempt_tag = attempt_tag
         self._sealers: dict[Peer, LiteralCipher] = {}
-        self._sealed: dict[tuple[Peer, str, ChannelSet, bool], SealedLiteral] = {}
+        self._sealed: dict[Peer, dict[tuple[str, ChannelSet], SealedLiteral]] = {}
         self._openers: dict[bytes, tuple[LiteralCipher, Peer]] = {}
-        self._opened: dict[bytes, int] = {}
+        self._opened: dict[bytes, tuple[OpenedLiteral, Peer]] = {}
+        self._masks: dict[bytes, int] = {}
+        self._sealing_peers: set[Peer] = set()
+        self._has_unknown_token = False
         self._keys: dict[bytes, tuple[bytes, Peer]] = {}
         """Link keys and their other ends, by pseudonym."""
         self._has_all_keys = False
         self._cells: dict[bytes, Cell] = {}
 
-    def seal_literal(
-        self, peer: Peer, cell: str, channels: ChannelSet, channel: int, is_clique_step: bool
-    ) -> SealedLiteral:
-        """Seal a literal about `cell` of `peer`, whose link is current and whose value is `channel`."""
-        literal = self._sealed.get((peer, cell, channels, is_clique_step))
+    def seal_literal(self, peer: Peer, cell: str, channels: ChannelSet, channel: int) -> SealedLiteral:
+        """Seal a literal about `cell` of `peer`, whose value is `channel`."""
+        sealed = self._sealed.setdefault(peer, {})
+        literal = sealed.get((cell, channels))
         if literal is None:
             cipher = self._sealers.get(peer)
             if cipher is None:
                 assert peer.key is not None
                 cipher = self._sealers[peer] = LiteralCipher(peer.key, self._attempt_tag, peer.name)
-            literal = (peer.name, cipher.seal(cell, channels, channel, is_clique_step))
-            if len(channels) <= 8:  # A larger set may have been cut to the intervals around `channel`.
-                if len(self._sealed) >= _CACHE_LIMIT:
-                    self._sealed.clear()
-                self._sealed[peer, cell, channels, is_clique_step] = literal
+            if len(sealed) >= _CACHE_LIMIT:
+                sealed.clear()
+            literal = sealed[cell, channels] = (peer.name, cipher.seal(cell, channels, channel))
         return literal
 
-    def open_token(self, token: bytes, sender: Peer | None) -> int | None:
-        """Return the wide mask of a literal about an own cell, or None while its link is unknown."""
-        mask = self._opened.get(token)
-        if mask is not None:
-            return mask
-        opener = self._find_opener(token[:PSEUDONYM_BYTES], sender)
-        if opener is None:
-            return None
-        cipher, sealer = opener
-        literal = cipher.open(token)
+    def open_token(self, token: bytes, sender: Peer | None = None) -> int:
+        """Return the wide mask of a literal about an own cell, or 0 while its link or cell is unknown."""
+        mask = self._masks.get(token)
+        if mask is None:
+            if len(self._opened) + len(self._masks) >= 2 * _CACHE_LIMIT:
+                self._opened, self._masks = {}, {}
+            mask = self._masks[token] = self._compute_mask(token, sender)
+        return mask
+
+    def _compute_mask(self, token: bytes, sender: Peer | None) -> int:
+        if token not in self._opened:
+            opener = self._find_opener(token[:PSEUDONYM_BYTES], sender)
+            if opener is None or (opened := opener[0].open(token)) is None:
+                self._has_unknown_token = True
+                return 0
+            self._opened[token] = (opened, opener[1])
+            self._sealing_peers.add(opener[1])
+        literal, sealer = self._opened[token]
         if not self._cells:
             self._cells = {hash_cell_name(name): cell for name, cell in self._problem.cells.items()}
-        if literal is None or (cell := self._cells.get(literal.cell_digest)) is None:
-            return None
-        if cell not in [arc.cell for arc in sealer.arcs]:
-            return None  # The cell may no longer be shared with the sealer, who would learn from the truths.
-        if len(self._opened) >= _CACHE_LIMIT:
-            self._opened.clear()
-        mask = self._opened[token] = cell.compute_mask(literal.channels) << cell.offset
-        return mask
+        cell = self._cells.get(literal.cell_digest)
+        if cell is None or cell not in [arc.cell for arc in sealer.arcs]:
+            return 0  # The cell may no longer be shared with the sealer, who would learn from the truths.
+        return cell.compute_mask(literal.channels) << cell.offset
 
     def list_sealers(self, nogoods: Iterable[Nogood]) -> list[Peer]:
         """Return the neighbours that wrote the opened literals of `nogoods` about own cells."""
@@ -73,9 +83,20 @@ class Keyring:
         }
         return [self._openers[pseudonym][1] for pseudonym in pseudonyms if pseudonym in self._openers]
 
-    def update_key(self, peer: Peer) -> None:
+    def update_link(self, peer: Peer) -> bool:
+        """Take the new key and arcs of `peer`, and return whether `open_token` may now give other results."""
+        self._sealers.pop(peer, None)
+        self._sealed.pop(peer, None)
         if self._has_all_keys:
             self._add_key(peer)
+        if not (self._has_unknown_token or peer in self._sealing_peers):
+            return False
+        self._masks, self._has_unknown_token = {}, False
+        return True
+
+    def update_cells(self) -> None:
+        """The cells or their domains changed."""
+        self._masks, self._cells = {}, {}
 
     def _add_key(self, peer: Peer) -> None:
         if peer.key is not None:

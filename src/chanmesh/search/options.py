@@ -12,19 +12,11 @@ class SearchOptions:
     max_restorations: int = 3
     """How often in an attempt a retuned cell may return to its committed channel without being forced to."""
     has_value_sets: bool = True
-    """Literals name every channel with the same effect, instead of the current channel alone."""
+    """Under a separation, a link with enough dead ends has literals over all channels of equal effect."""
     max_nogoods_per_dead_end: int = 4
     """How many disjoint nogoods may await an answer."""
     dead_ends_per_channel: int = 2
     """The dead ends on a link that earn it one more channel of a cell, beyond the values sent on it."""
-    has_composition: bool = True
-    """A dead end with two culprits gives the nogoods for all values of both."""
-    composition_threshold: int = 2
-    """The dead ends after which an agent composes."""
-    has_clique_elimination: bool = True
-    """The members of a possible clique resolve nogoods on arrival, for all sets of channels."""
-    clique_threshold: int = 4
-    """The dead ends after which an agent starts clique eliminations."""
     max_unpinned_nogoods: int = 2_000
     """Above this, half of the nogoods that completeness does not need are evicted."""
 
@@ -37,6 +29,4 @@ class SearchOptions:
             max_restorations=0,
             has_value_sets=False,
             max_nogoods_per_dead_end=1,
-            has_composition=False,
-            has_clique_elimination=False,
         )

@@ -11,7 +11,7 @@ from chanmesh.model.document import Document
 from chanmesh.model.rules import BaseRule, Constraint, Rule
 from chanmesh.search.interface import BoundConstraint, Priority
 from chanmesh.search.local_solver.arc_consistency import compute_mask, prune_domains
-from chanmesh.search.priority import UNKNOWN_PRIORITY, compute_rank, compute_tie_break
+from chanmesh.search.priority import TOP_RANK, UNKNOWN_PRIORITY, compute_rank, compute_tie_break
 
 _MAX_RULE_MASK_COUNT = 2_048
 
@@ -24,7 +24,20 @@ def iterate_bits(mask: int) -> Iterator[int]:
 
 
 class Cell:
-    __slots__ = ("arcs", "channel", "channels", "full_mask", "name", "offset", "rule_masks", "rules", "value")
+    __slots__ = (
+        "arcs",
+        "channel",
+        "channels",
+        "full_mask",
+        "initial_value",
+        "name",
+        "offset",
+        "preferred_indices",
+        "retune_cost",
+        "rule_masks",
+        "rules",
+        "value",
+    )
 
     def __init__(self, name: str) -> None:
         self.name = name
@@ -34,6 +47,11 @@ class Cell:
         self.value = 0
         """The mask of the current channel, or 0 without one."""
         self.channel: int | None = None
+        self.initial_value = 0
+        """The mask of the channel that the cell has unless the attempt retunes it, or 0 without one."""
+        self.retune_cost = 1
+        self.preferred_indices: dict[int, int] = {}
+        """The order in which to try channels of equal cost, by mask. The others come last."""
         self.arcs: dict[Arc, None] = {}
         self.rules: list[tuple[BaseRule, int, tuple[Cell, ...]]] = []
         """(rule, index of this cell in it, its cells) for each split rule."""
@@ -79,6 +97,11 @@ class Peer:
         self.last_weight = 0
         """Its weight when it was last heard from, in any attempt. It steers choices and binds nothing."""
 
+    @property
+    def is_offline(self) -> bool:
+        """Whether it is fixed at its view in this attempt, and so outranks every agent."""
+        return self.rank == TOP_RANK
+
 
 class Arc:
     """A bound constraint, seen from this agent's cell."""
@@ -121,31 +144,49 @@ class LocalProblem:
         self.initial_masks: dict[Arc, int] | None = None
         """Unless None: the mask that each arc had before its peer's cell first moved in this attempt."""
         self._removed_cells: dict[str, Cell] = {}
-        """Cells whose links have yet to be replaced. They keep their arcs if they come back first."""
-        self._document_rules: Mapping[str, Rule] | None = None
+        """Cells that links name and the document does not. They have no value, so they violate nothing."""
+        self.document = Document("", {})
 
-    def set_document(self, document: Document) -> None:
-        is_changed = document.rules is not self._document_rules or self.cells.keys() != document.cells.keys()
+    def set_document(self, document: Document) -> bool:
+        """Return whether cells, domains or rules changed, which invalidates all masks."""
+        previous, self.document = self.document, document
+        if document is previous:
+            return False
+        is_changed = (
+            document.cells.keys() != previous.cells.keys()
+            or any(entry.domain != previous.cells[name].domain for name, entry in document.cells.items())
+            or document.rules != previous.rules
+        )
+        if is_changed:
+            self._index_cells(document)
+            self._index_rules(document.rules)
+        for name, cell in self.cells.items():
+            entry = document.cells[name]
+            cell.retune_cost = entry.retune_cost
+            values = dict.fromkeys(filter(None, map(cell.find_value, entry.preferred)))
+            cell.preferred_indices = {value: index for index, value in enumerate(values)}
+        return is_changed
+
+    def _index_cells(self, document: Document) -> None:
         previous, self.cells = self._removed_cells | self.cells, {}
         self._removed_cells = {
             name: cell for name, cell in previous.items() if name not in document.cells and cell.arcs
         }
+        for cell in self._removed_cells.values():
+            self.assign_value(cell, 0)
         self.bit_count = 0
         for name, channels in prune_domains(document).items():
             cell = self.cells[name] = previous.get(name) or Cell(name)
             if channels != cell.channels:
-                is_changed = True
                 cell.channels, cell.full_mask = channels, (1 << len(channels)) - 1
-                cell.value, cell.channel = 0, None
+                cell.value = cell.find_value(cell.channel)
+                cell.channel = cell.get_channel(cell.value)
                 for arc in cell.arcs:
                     self._update_arc(arc, arc.peer_channel)
             cell.offset = self.bit_count
             self.bit_count += len(channels)
-        if is_changed:
-            self._index_rules(document.rules)
 
     def _index_rules(self, rules: Mapping[str, Rule]) -> None:
-        self._document_rules = rules
         self.rules = [part for rule in rules.values() for part in rule.split()]
         for cell in self.cells.values():
             cell.rules, cell.rule_masks = [], {}
@@ -170,10 +211,13 @@ class LocalProblem:
             self.violated_arcs.pop(arc, None)
             self.changed_arcs.pop(arc, None)
         peer.key, peer.view = key, None
-        peer.arcs = [Arc(self.cells[bound.own_cell], peer, bound) for bound in constraints]
+        peer.arcs = [Arc(self._get_cell(bound.own_cell), peer, bound) for bound in constraints]
         for arc in peer.arcs:
             arc.cell.arcs[arc] = None
         return peer
+
+    def _get_cell(self, name: str) -> Cell:
+        return self.cells.get(name) or self._removed_cells.setdefault(name, Cell(name))
 
     def set_view(self, peer: Peer, view: Mapping[str, int] | None) -> None:
         peer.view = view
@@ -202,6 +246,16 @@ class LocalProblem:
             elif arc.mask & previous:
                 del self.violated_arcs[arc]
                 self.changed_arcs.pop(arc, None)
+
+    def set_initial_channels(self, committed: Mapping[str, int]) -> dict[str, int]:
+        """Return each cell's `committed` channel, or else the one that it has on the air, if any."""
+        channels = {}
+        for name, cell in self.cells.items():
+            channel = committed.get(name, self.document.cells[name].current)
+            cell.initial_value = cell.find_value(channel)
+            if channel is not None:
+                channels[name] = channel
+        return channels
 
     def reset_values(self, channels: Mapping[str, int]) -> None:
         """Start an attempt from `channels`. A cell that they give no valid channel has no value."""

@@ -1,7 +1,12 @@
 """What backtracking, learning and the local searches of one agent share within one attempt."""
 
+from collections.abc import Iterable, Sequence
+
+import msgspec
+
+from chanmesh.search.derivation import Derivation, Premise, compute_nogood_id, format_log_key
 from chanmesh.search.disclosure import DisclosureBudget
-from chanmesh.search.interface import AttemptContext, Priority
+from chanmesh.search.interface import AttemptContext, Priority, Refutation
 from chanmesh.search.keyring import Keyring
 from chanmesh.search.local_solver.restrictions import Layout
 from chanmesh.search.local_solver.sat import LocalSolver
@@ -14,6 +19,7 @@ from chanmesh.search.priority import (
     compute_tie_break,
 )
 from chanmesh.search.problem import LocalProblem, Peer
+from chanmesh.search.wire_types import Nogood, SealedTerm
 
 
 class AttemptScope:
@@ -34,12 +40,13 @@ class AttemptScope:
         self.options = options
         self.counters = counters
         self.seed = seed
-        self.preferred = context.preferred
+        self.preferred = problem.set_initial_channels(context.preferred)
         """The channel that each cell keeps unless it is retuned."""
         self.outbox = Outbox()
         self.keyring = Keyring(operator, problem, context.tag)
         self.disclosure = DisclosureBudget(self.outbox, options.dead_ends_per_channel)
         self.dead_end_count = 0
+        self.is_refuted = False
         self.priority: Priority = UNKNOWN_PRIORITY
         self.rank = 0
         self._known_peers: dict[Peer, None] = {}
@@ -50,12 +57,10 @@ class AttemptScope:
         for name in sorted(context.offline):
             self.learn_priority(name, ())
 
-    def raise_priority(self, priority: Priority) -> bool:
-        """Return whether `priority` is above this agent's own, which it then replaces."""
-        if priority <= self.priority:
-            return False
-        self.rank, self.priority = compute_rank(priority, compute_tie_break(self.operator)), priority
-        return True
+    def raise_priority(self, priority: Priority) -> None:
+        """Make `priority` this agent's own, unless that is higher."""
+        if priority > self.priority:
+            self.rank, self.priority = compute_rank(priority, compute_tie_break(self.operator)), priority
 
     def learn_priority(self, name: str, priority: Priority) -> Peer:
         """Record a lower bound of an operator's priority. An empty `priority` says nothing."""
@@ -73,6 +78,33 @@ class AttemptScope:
                     self.problem.changed_arcs[arc] = None
             self.promoted_peers[peer] = None
         return peer
+
+    def update_cells(self) -> None:
+        """The cells, domains or rules changed."""
+        self._layout = self.solver = None
+        self.keyring.update_cells()
+
+    def log_nogood(
+        self,
+        terms: tuple[SealedTerm, ...],
+        premises: Sequence[Nogood],
+        peers: Iterable[Peer],
+        offline: Iterable[str],
+    ) -> Nogood:
+        """Log that `terms` follow from `premises` and the links to `peers`. No terms is a refutation."""
+        self.counters["nogood_count"] += 1
+        provisional = {name for premise in premises for name in premise.provisional}
+        if self.context.is_provisional:
+            provisional.add(self.operator)
+        references = tuple([Premise(premise.id, premise.author) for premise in premises])
+        nogood_id = compute_nogood_id(self.context.tag, self.operator, terms, references)
+        nogood = Nogood(nogood_id, self.operator, terms, tuple(sorted(offline)), tuple(sorted(provisional)))
+        derivation = Derivation(nogood, references, tuple([peer.name for peer in peers]))
+        self.outbox.output.writes[format_log_key(nogood_id)] = msgspec.msgpack.encode(derivation)
+        if not terms:
+            self.is_refuted = True
+            self.outbox.output.refutation = Refutation(nogood_id, nogood.offline, nogood.provisional)
+        return nogood
 
     def get_layout(self) -> Layout:
         if self._layout is None:

@@ -21,8 +21,6 @@ PSEUDONYM_BYTES = 8
 _CELL_DIGEST_BYTES = 12
 _PLAINTEXT_BYTES = TOKEN_BYTES - PSEUDONYM_BYTES - 16
 _SET_BYTES = _PLAINTEXT_BYTES - _CELL_DIGEST_BYTES - 1
-_CLIQUE_STEP_BIT = 0x80
-"""In the length byte of the plaintext."""
 _DELTA_DECODER = msgspec.msgpack.Decoder(list[Counter])
 
 
@@ -66,15 +64,10 @@ class LiteralCipher:
         message = owner.encode() + b"/" + attempt_tag
         self._cipher = AESSIV(blake2b(message, key=link_key, person=b"literal", digest_size=32).digest())
 
-    def seal(self, cell: str, channels: ChannelSet, kept_channel: int, is_clique_step: bool = False) -> bytes:
-        """Return the token. A set too large for it shrinks, but keeps `kept_channel` if it has it.
-
-        A clique step hints at the channels of its tokens, so they must differ from every followed token.
-        """
+    def seal(self, cell: str, channels: ChannelSet, kept_channel: int) -> bytes:
+        """Return the token. A set too large for it shrinks, but keeps `kept_channel` if it has it."""
         encoded = _encode_set(channels, kept_channel)
-        plaintext = (
-            hash_cell_name(cell) + bytes((len(encoded) | _CLIQUE_STEP_BIT * is_clique_step,)) + encoded
-        )
+        plaintext = hash_cell_name(cell) + bytes((len(encoded),)) + encoded
         return self.pseudonym + self._cipher.encrypt(plaintext.ljust(_PLAINTEXT_BYTES, b"\0"), None)
 
     def open(self, token: bytes) -> OpenedLiteral | None:
@@ -84,9 +77,7 @@ class LiteralCipher:
         try:
             plaintext = self._cipher.decrypt(token[PSEUDONYM_BYTES:], None)
             start = _CELL_DIGEST_BYTES + 1
-            deltas = _DELTA_DECODER.decode(
-                plaintext[start : start + (plaintext[start - 1] & ~_CLIQUE_STEP_BIT)]
-            )
+            deltas = _DELTA_DECODER.decode(plaintext[start : start + plaintext[start - 1]])
         except (InvalidTag, msgspec.DecodeError):
             return None
         if len(deltas) % 2:

@@ -5,7 +5,7 @@ from operator import itemgetter
 from chanmesh.search.local_solver.restrictions import Exclusion, Reason, Restrictions
 from chanmesh.search.local_solver.sat import Core
 from chanmesh.search.priority import TOP_RANK
-from chanmesh.search.problem import Arc, Cell, Peer
+from chanmesh.search.problem import Arc, Peer
 
 
 class DeadEnd:
@@ -15,9 +15,7 @@ class DeadEnd:
         "_channels",
         "_literals",
         "arcs",
-        "cell",
         "exclusions",
-        "joint_premises",
         "premises",
         "relaxed",
         "target",
@@ -26,18 +24,13 @@ class DeadEnd:
     def __init__(self, core: Core, restrictions: Restrictions) -> None:
         self.arcs: dict[Arc, int] = {}
         """The channels that each arc must exclude."""
-        self.joint_premises = [joint.reason for joint in core.clauses]
-        self.premises = dict.fromkeys(self.joint_premises)
+        self.premises = dict.fromkeys(joint.reason for joint in core.clauses)
         self.exclusions = {
             cell: _cover_mask(mask, restrictions.get_cell(cell).exclusions)
             for cell, mask in core.masks.items()
         }
         """The reasons of each cell, each with the share of the channels that it must exclude."""
-        self.cell: Cell | None = None
-        """The cell whose whole domain is excluded, if the core is no more than that."""
-        for cell, exclusions in self.exclusions.items():
-            if core == Core({cell: cell.full_mask}, []):
-                self.cell = cell
+        for exclusions in self.exclusions.values():
             for _, covered, reason in exclusions:
                 if isinstance(reason, Arc):
                     self.arcs[reason] = covered
@@ -51,13 +44,7 @@ class DeadEnd:
         self.target: Peer | None = None
         """The agent that was sent the nogood."""
         self._channels = [arc.peer_channel for arc in self.arcs]
-        self._literals = [
-            literal
-            for stored in self.premises
-            for term in stored.terms
-            for literal in term.literals
-            if literal.is_true and literal.owner is term.witness and term.rank > restrictions.own_rank
-        ]
+        self._literals = [literal for stored in self.premises for literal in stored.literals]
 
     def is_valid(self, own_rank: int) -> bool:
         """Whether the reasons are hard because of the same values, so that the nogood is still violated."""
@@ -75,7 +62,7 @@ def _cover_mask(mask: int, exclusions: list[Exclusion]) -> list[Exclusion]:
             chosen.append(exclusion)
             remaining &= ~exclusion.mask
     if len(chosen) > 2:
-        # Two reasons with the same lowest rank give a shorter nogood, and a dead end that can be composed.
+        # Two reasons with the same lowest rank give a shorter nogood.
         lowest = chosen[-1]
         for exclusion in exclusions:
             if exclusion.rank >= lowest.rank and not mask & ~(exclusion.mask | lowest.mask):

@@ -1,9 +1,24 @@
-"""Asynchronous backtracking for one agent within one attempt.
+"""Asynchronous backtracking for one agent within one attempt: the only code that changes the candidate.
 
-Sound: every nogood is the resolvent of current links and earlier nogoods on this agent's own cells.
-Complete: promotions and restorations are finite. After the last, once the agents above this one stop moving,
-its binding nogoods stay binding and each new one excludes its current values, so it stops moving too. When
-all have stopped, no constraint or nogood is violated, because its lowest agent would move or backtrack.
+Sound: every nogood is a resolvent of links and earlier nogoods on this agent's own cells.
+
+Complete, from the first step and whatever runs beside it. test_completeness.py removes each rule:
+
+1. Unforced changes are finite. `max_level` bounds promotions and `max_restorations` restorations, an arc
+   causes at most one voluntary move, and the other searches make finitely many suggestions.
+2. Every other move is forced: the values violate a constraint or nogood whose other agents are all higher.
+3. A nogood that forced a move stays stored while it binds (`StoredNogood.is_pinned`).
+
+After the last unforced change, assume that the agents above this one have stopped. Its binding nogoods then
+stay binding, and each forced move leaves values that one of them excludes for ever, so it stops too. By
+induction all agents stop. Nothing is violated then, because its lowest agent would move or send a nogood:
+
+4. The lower end of a violated constraint knows that it is lower (`_examine_arcs`).
+5. A violated nogood reaches its lowest agent (`NogoodExchange.forward_nogoods`), which knows that it is the
+   lowest (`NogoodExchange._notify_owners`) and knows the truth of its literals (`subscriptions`).
+6. A nogood is sent again if its holder may have lost it (`Eviction`, `reset_peer`), and an agent waits for an
+   answer only while its nogood is violated (`DeadEnd.is_valid`).
+7. A priority never falls below what another agent believes, even in a restart (`reset_peer`).
 """
 
 from collections.abc import Mapping
@@ -11,21 +26,24 @@ from collections.abc import Mapping
 import msgspec
 
 from chanmesh.search.abt.analysis import DeadEnd
-from chanmesh.search.abt.deriver import Deriver
 from chanmesh.search.abt.exchange import NogoodExchange, has_exchange_rows
-from chanmesh.search.abt.messages import Backtrack, BacktrackingItem, Eviction, LiteralValues, Subscribe
-from chanmesh.search.abt.store import is_clause_violated
+from chanmesh.search.abt.messages import (
+    Backtrack,
+    BacktrackingItem,
+    Eviction,
+    LiteralValues,
+    PriorityUpdate,
+    Subscribe,
+)
+from chanmesh.search.abt.resolution import resolve_dead_end
 from chanmesh.search.interface import DEAD_END_COUNT_KEY
 from chanmesh.search.local_solver.ejection_chain import Repair
 from chanmesh.search.local_solver.restrictions import Reason, Restrictions
 from chanmesh.search.local_solver.sat import Core
-from chanmesh.search.priority import (
-    TOP_RANK,
-    UNKNOWN_PRIORITY,
-    compute_level,
-)
+from chanmesh.search.priority import UNKNOWN_PRIORITY, compute_level
 from chanmesh.search.problem import Arc, Cell, Peer
 from chanmesh.search.scope import AttemptScope
+from chanmesh.search.wire_types import Nogood
 
 _PROGRESS_KEY = "progress"
 _MAX_STEP_SOLVER_CALL_COUNT = 2
@@ -42,60 +60,63 @@ class _Progress(msgspec.Struct, array_like=True):
 class Backtracking:
     def __init__(self, scope: AttemptScope) -> None:
         context, problem = scope.context, scope.problem
+        self.moved_cells: list[Cell] = []
+        """Those whose value the last step changed."""
+        self.new_dead_ends: list[DeadEnd] = []
+        """Those whose resolvent the last step sent."""
         self._scope = scope
+        self._problem = problem
         self._exchange: NogoodExchange | None = None
-        self._deriver: Deriver | None = None
         self._hard_arcs: dict[Arc, None] = {}
         """Arcs to higher agents that were violated when they were last examined."""
         self._dead_ends: list[DeadEnd] = []
         """Those whose nogood is still violated. Their lowest reasons are relaxed meanwhile."""
-        self._is_first_step = True
-        self._start_at: float | None = None
-        self.is_refuted = False
-        self.has_moved = False
-        """Whether the last step changed a value."""
-        self.new_dead_ends: list[DeadEnd] = []
-        """Those whose resolvent the last step sent."""
+        self._volunteered_arcs: set[Arc] = set()
         self._restoration_counts: dict[Cell, int] = {}
         progress = _Progress(0, {})
         if _PROGRESS_KEY in context.saved:
             progress = msgspec.msgpack.decode(context.saved[_PROGRESS_KEY], type=_Progress)
         elif context.inherited and DEAD_END_COUNT_KEY in context.inherited:
             progress.dead_end_count = msgspec.msgpack.decode(context.inherited[DEAD_END_COUNT_KEY], type=int)
-        self._scope.dead_end_count = progress.dead_end_count
+        scope.dead_end_count = progress.dead_end_count
         self._raise_priority()
-        self._has_told_neighbours = not (context.preferred or context.saved)
-        """All values are new, so the core sends them, with the priority, to every neighbour."""
-        problem.reset_values(progress.values or self._scope.preferred)
-        self._may_restore = bool(
-            self._scope.preferred and scope.options.max_restorations and not context.is_cold
-        )
-        problem.initial_masks = {} if self._may_restore else None
+        self._decided_rank = scope.rank
+        """The rank under which this agent last decided."""
+        self._has_notified_neighbours = context.is_cold and not context.saved
+        """In a cold attempt the core sends the first values, with the priority, to every neighbour."""
+        problem.reset_values(scope.preferred | progress.values)
+        problem.initial_masks = {} if scope.preferred and scope.options.max_restorations else None
+        self._start_at: float | None = None
+        self._may_delay_start = self._has_notified_neighbours and len(scope.preferred) < len(problem.cells)
         if has_exchange_rows(context):
             self._get_exchange()
-
-    @property
-    def has_clique_steps(self) -> bool:
-        return self._exchange is not None and bool(self._exchange.clique_steps)
 
     def _get_exchange(self) -> NogoodExchange:
         if self._exchange is None:
             self._exchange = NogoodExchange(self._scope)
         return self._exchange
 
-    def get_deriver(self) -> Deriver:
-        if self._deriver is None:
-            self._deriver = Deriver(self._scope, self._get_exchange())
-        return self._deriver
-
-    def _raise_priority(self) -> bool:
+    def _raise_priority(self) -> None:
         scope = self._scope
-        level = compute_level(scope.weight, scope.dead_end_count, scope.options.max_level)
-        return scope.raise_priority((level, scope.weight))
+        scope.raise_priority(
+            (compute_level(scope.weight, scope.dead_end_count, scope.options.max_level), scope.weight)
+        )
 
-    def update_link(self) -> None:
+    def invalidate_masks(self) -> None:
+        """Cells or links changed, so the tokens about this agent may have other meanings."""
+        self._dead_ends = []
         if self._exchange is not None:
-            self._exchange.retry_unopened()
+            self._exchange.has_stale_masks = True
+
+    def follow_committed(self, committed: Mapping[str, int]) -> None:
+        """Give each cell that this attempt has not moved its new `committed` channel."""
+        scope, problem = self._scope, self._problem
+        previous, scope.preferred = scope.preferred, problem.set_initial_channels(committed)
+        for name, cell in problem.cells.items():
+            if cell.initial_value & ~cell.value and cell.channel in (None, previous.get(name)):
+                problem.assign_value(cell, cell.initial_value)
+                problem.unchecked_cells[cell] = None
+        problem.initial_masks = {} if scope.preferred and scope.options.max_restorations else None
 
     def receive_item(self, peer: Peer, item: BacktrackingItem) -> None:
         if isinstance(item, LiteralValues):
@@ -106,85 +127,98 @@ class Backtracking:
         elif isinstance(item, Subscribe):
             self._get_exchange().receive_subscription(peer, item)
         elif isinstance(item, Eviction):
-            self._get_exchange().forget_sent(peer)
-            self._dead_ends = [dead_end for dead_end in self._dead_ends if dead_end.target is not peer]
+            self._resend_nogoods(peer)
+        else:
+            self._scope.raise_priority(item.receiver_priority)
 
-    def reset_peer(self, name: str) -> None:
-        peer = self._scope.learn_priority(name, ())
-        self._scope.outbox.notified_peers.discard(peer)
-        self._scope.outbox.send_priority(peer)
+    def _resend_nogoods(self, holder: Peer) -> None:
+        self._get_exchange().forget_sent(holder)
+        self._dead_ends = [dead_end for dead_end in self._dead_ends if dead_end.target is not holder]
+
+    def reset_peer(self, peer: Peer) -> None:
+        self._scope.outbox.send_item(peer, "reset", PriorityUpdate((peer.priority[0], peer.priority[1])))
         if self._exchange is not None:
             self._exchange.resubscribe(peer)
+            self._resend_nogoods(peer)
+
+    def broadcast_nogood(self, nogood: Nogood) -> None:
+        """Send a logged nogood about other agents to each of them."""
+        names = dict.fromkeys(owner for term in nogood.terms for owner, _ in term)
+        owners = [self._scope.learn_priority(name, ()) for name in names]
+        for owner in owners:
+            self._get_exchange().send_nogood(owner, nogood, owners)
 
     def step(self, now: float, suggestion: Mapping[Cell, int], resume_at: float) -> None:
         """Take the values of `suggestion`, and decide unless `now` is before `resume_at`."""
-        scope = self._scope
-        self.has_moved, self.new_dead_ends = False, []
-        if self._scope.solver is not None:
-            self._scope.solver.begin_step()
-        if self._is_first_step and self._is_start_delayed(now):
-            scope.outbox.request_step(self._start_at or now)
+        scope, problem = self._scope, self._problem
+        self.moved_cells, self.new_dead_ends = [], []
+        if scope.solver is not None:
+            scope.solver.begin_step()
+        if self._may_delay_start and self._delay_start(now):
             return
         if suggestion:
-            unchecked = scope.problem.unchecked_cells | dict.fromkeys(suggestion)
             self._assign_values(suggestion)
-            scope.problem.unchecked_cells = unchecked
+            problem.unchecked_cells.update(dict.fromkeys(self.moved_cells))
         if now < resume_at:
             scope.outbox.request_step(resume_at)
-            if self._exchange is not None:
-                self._exchange.send_subscriptions(scope.problem.compute_state())
-        elif not self.is_refuted:
+        elif not scope.is_refuted:
             self._run_backtracking(now)
+        if self._exchange is not None and not scope.is_refuted:
+            state = problem.compute_state()
+            self._exchange.refresh_store(state)
+            self._exchange.forward_nogoods()
+            self._exchange.evict_nogoods()
+            self._exchange.send_subscriptions(state)
         writes = scope.outbox.output.writes
-        if writes or (self.has_moved and scope.weight >= _DURABLE_VALUES_WEIGHT):
-            progress = _Progress(scope.dead_end_count, scope.problem.get_channels())
-            writes[_PROGRESS_KEY] = msgspec.msgpack.encode(progress)
+        if writes or (self.moved_cells and scope.weight >= _DURABLE_VALUES_WEIGHT):
+            moved = dict(sorted(problem.get_channels().items() - scope.preferred.items()))
+            writes[_PROGRESS_KEY] = msgspec.msgpack.encode(_Progress(scope.dead_end_count, moved))
 
-    def _refresh_store(self, exchange: NogoodExchange, state: int) -> None:
-        promoted, self._scope.promoted_peers = self._scope.promoted_peers, {}
-        for peer in promoted:
-            exchange.store.update_rank(peer)
-        exchange.store.refresh(self._scope.rank, state)
-
-    def _is_start_delayed(self, now: float) -> bool:
-        """Neighbours that choose at the same time conflict, and each move is a frame to every neighbour."""
-        if not self._scope.context.is_cold or self._scope.context.saved:
-            return False
+    def _delay_start(self, now: float) -> bool:
+        """Return whether the first choice still waits. Neighbours that choose at the same time conflict."""
+        scope = self._scope
         if self._start_at is None:
-            fraction = self._scope.seed % _START_SLOT_COUNT / _START_SLOT_COUNT
-            self._start_at = now + fraction * self._scope.options.cold_start_window_s
-        return now < self._start_at and any(peer.view is None for peer in self._scope.problem.peers.values())
+            fraction = scope.seed % _START_SLOT_COUNT / _START_SLOT_COUNT
+            self._start_at = now + fraction * scope.options.cold_start_window_s
+        peers = self._problem.peers.values()
+        self._may_delay_start = now < self._start_at and any(peer.view is None for peer in peers)
+        if self._may_delay_start:
+            scope.outbox.request_step(self._start_at)
+        return self._may_delay_start
 
     def _run_backtracking(self, now: float) -> None:
-        had_exchange = self._exchange is not None
+        scope, had_exchange = self._scope, self._exchange is not None
         self._decide(now)
-        self._is_first_step = False
-        if self._scope.context.inherited and not had_exchange and self._exchange and not self.is_refuted:
+        if scope.context.inherited and not had_exchange and self._exchange and not scope.is_refuted:
             # Inherited nogoods load at the first dead end, so that they cannot disturb a change without one.
             self._decide(now)
-        while not self.is_refuted and self._raise_priority():
-            self._promote()
+        self._raise_priority()
+        while scope.rank != self._decided_rank and not scope.is_refuted:
+            self._apply_promotion()
             self._decide(now)
-        if self._may_restore and not (self._dead_ends or self._scope.problem.unchecked_cells):
+            self._raise_priority()
+        if self._problem.initial_masks is not None and not (self._dead_ends or self._problem.unchecked_cells):
             self._restore_cells()
-        if self._exchange is not None:
-            state = self._scope.problem.compute_state()
-            self._refresh_store(self._exchange, state)
-            if not self.is_refuted:
-                self._exchange.forward_nogoods(state)
-                self._exchange.evict_nogoods(self._scope.options.max_unpinned_nogoods)
-                self._exchange.send_subscriptions(state)
         self._examine_arcs()
 
+    def _apply_promotion(self) -> None:
+        """The other end of each violated arc or nogood must hear of the new priority."""
+        self._scope.counters["promotion_count"] += 1
+        self._decided_rank = self._scope.rank
+        self._get_exchange().forget_sent()
+        self._scope.outbox.notified_peers.clear()
+        self._has_notified_neighbours = False
+        self._problem.changed_arcs.update(self._problem.violated_arcs)
+
     def _restore_cells(self) -> None:
-        """Undo the retunings that nothing forces any more. The bound on them keeps the search complete."""
+        """Undo the retunings that nothing forces any more."""
         counts, repair = self._restoration_counts, None
-        for name, cell in self._scope.problem.cells.items():
-            channel = self._scope.preferred.get(name, cell.channel)
-            if channel != cell.channel and counts.get(cell, 0) < self._scope.options.max_restorations:
-                repair = repair or Repair(
-                    self._scope.problem, self._build_restrictions(set()), self._scope.preferred
-                )
+        for cell in self._problem.cells.values():
+            if (
+                cell.initial_value & ~cell.value
+                and counts.get(cell, 0) < self._scope.options.max_restorations
+            ):
+                repair = repair or Repair(self._problem, self._build_restrictions(set()))
                 if repair.restore_cell(cell):
                     counts[cell] = counts.get(cell, 0) + 1
         if repair is not None:
@@ -193,138 +227,145 @@ class Backtracking:
     def _build_restrictions(self, relaxed: set[Reason]) -> Restrictions:
         live = self._exchange.store.live if self._exchange else ()
         return Restrictions(
-            self._scope.get_layout(), live, self._scope.rank, relaxed, self._scope.problem.initial_masks
+            self._scope.get_layout(), live, self._scope.rank, relaxed, self._problem.initial_masks
         )
 
-    def _promote(self) -> None:
-        self._scope.counters["promotion_count"] += 1
-        self._get_exchange().forget_sent()
-        self._scope.outbox.notified_peers.clear()
-        self._has_told_neighbours = False
-        self._scope.problem.changed_arcs.update(self._scope.problem.violated_arcs)
+    def _list_volunteers(self) -> list[Cell]:
+        """Return the cells that may end a new conflict with a lower agent, if that is cheaper for both.
+
+        A conflict with a peer of unknown priority comes from this agent's own change, and a new cell among
+        established ones moves without a retuning.
+        """
+        scope, cells = self._scope, {}
+        if scope.preferred or not scope.context.is_cold:
+            for arc in self._problem.changed_arcs:
+                is_cheap = arc.peer.priority == UNKNOWN_PRIORITY or not arc.cell.initial_value
+                if is_cheap and arc.peer.rank < scope.rank and arc not in self._volunteered_arcs:
+                    self._volunteered_arcs.add(arc)
+                    cells[arc.cell] = True
+        return list(cells)
 
     def _examine_arcs(self) -> None:
         """Sort newly violated arcs: a higher peer's is hard, and a lower peer must learn that it is lower."""
-        changed, self._scope.problem.changed_arcs = self._scope.problem.changed_arcs, {}
+        changed, self._problem.changed_arcs = self._problem.changed_arcs, {}
         for arc in changed:
             if arc.peer.rank > self._scope.rank:
                 self._hard_arcs[arc] = None
-            elif not self._has_told_neighbours:
+            elif not self._has_notified_neighbours:
                 self._scope.outbox.send_priority(arc.peer)
 
     def _list_conflicts(self, relaxed: set[Reason]) -> list[tuple[Cell, ...]]:
         """Return, for each hard conflict, the cells that could move to end it."""
-        problem = self._scope.problem
+        problem, rank = self._problem, self._scope.rank
         conflicts: dict[tuple[Cell, ...], None] = {}
         if self._hard_arcs:
             self._hard_arcs = {
-                arc: None
-                for arc in self._hard_arcs
-                if arc in problem.violated_arcs and arc.peer.rank > self._scope.rank
+                arc: None for arc in self._hard_arcs if arc in problem.violated_arcs and arc.peer.rank > rank
             }
             conflicts.update(((arc.cell,), None) for arc in self._hard_arcs if arc not in relaxed)
         if problem.unchecked_cells:
-            ordered = sorted(problem.unchecked_cells, key=lambda cell: (len(cell.channels), -len(cell.arcs)))
+            ordered = sorted(
+                problem.unchecked_cells,
+                key=lambda cell: (cell.retune_cost, len(cell.channels), -len(cell.arcs)),
+            )
             conflicts.update(((cell,), None) for cell in ordered)
-        if self._exchange is not None and self._exchange.store.live:
-            store, state = self._exchange.store, problem.compute_state()
-            for stored in store.violated:
-                if stored.is_binding and stored not in relaxed and is_clause_violated(stored.clause, state):
-                    store.mark_used(stored)
+        if self._exchange is not None:
+            for stored in self._exchange.store.violated:
+                if stored.is_binding and stored not in relaxed:
+                    self._exchange.store.mark_used(stored)
                     conflicts[self._scope.get_layout().list_cells(stored.clause)] = None
         return list(conflicts)
 
     def _decide(self, now: float) -> None:
-        problem = self._scope.problem
-        # A conflict with a peer of unknown priority comes from this agent's own change. If moving here is
-        # cheaper than the conflict, the peer need not answer.
-        optional_cells: list[Cell] = []
-        if self._is_first_step:
-            arcs = problem.violated_arcs
-            optional_cells += dict.fromkeys(arc.cell for arc in arcs if arc.peer.priority == UNKNOWN_PRIORITY)
-        else:
-            self._examine_arcs()
+        """End the hard conflicts, and send a nogood for each set of them that no values can end."""
+        scope, problem = self._scope, self._problem
+        volunteers = self._list_volunteers()
+        self._hard_arcs.update(problem.changed_arcs)
         if self._exchange is not None:
-            self._refresh_store(self._exchange, problem.compute_state())
-        self._dead_ends = [dead_end for dead_end in self._dead_ends if dead_end.is_valid(self._scope.rank)]
+            self._exchange.refresh_store(problem.compute_state())
+        self._dead_ends = [dead_end for dead_end in self._dead_ends if dead_end.is_valid(scope.rank)]
         relaxed = {reason for dead_end in self._dead_ends for reason in dead_end.relaxed}
-        if self._is_first_step:
-            self._hard_arcs.update(
-                (arc, None) for arc in problem.violated_arcs if arc.peer.rank > self._scope.rank
-            )
         known_count = len(self._dead_ends)
-        max_call_count = self._scope.counters["solver_call_count"] + _MAX_STEP_SOLVER_CALL_COUNT
-        while (conflicts := self._list_conflicts(relaxed)) or optional_cells:
+        max_call_count = scope.counters["solver_call_count"] + _MAX_STEP_SOLVER_CALL_COUNT
+        while (conflicts := self._list_conflicts(relaxed)) or volunteers:
             if len(self._dead_ends) > known_count and (
-                self._scope.counters["solver_call_count"] >= max_call_count
-                or (self._scope.solver is not None and self._scope.solver.is_exhausted)
+                scope.counters["solver_call_count"] >= max_call_count
+                or (scope.solver is not None and scope.solver.is_exhausted)
             ):
-                self._scope.outbox.request_step(now)  # The next step goes on from the recorded dead ends.
+                scope.outbox.request_step(now)  # The next step goes on from the recorded dead ends.
                 return
             restrictions = self._build_restrictions(relaxed)
-            outcome = self._solve(restrictions, conflicts, optional_cells)
+            outcome = self._solve(restrictions, conflicts, volunteers)
             if outcome is None:
-                self._scope.outbox.request_step(now)
+                scope.outbox.request_step(now)
                 return
             if not isinstance(outcome, Core):
                 self._assign_values(outcome)
+                problem.unchecked_cells = {}
                 return
-            is_full = len(self._dead_ends) >= self._scope.options.max_nogoods_per_dead_end
+            is_full = len(self._dead_ends) >= scope.options.max_nogoods_per_dead_end
             if is_full and not problem.unchecked_cells:
                 return
             dead_end = DeadEnd(outcome, restrictions)
             if not is_full:
-                self._backtrack(dead_end, now)
-            if self.is_refuted or not dead_end.relaxed:
+                self._backtrack(dead_end)
+            if scope.is_refuted or not dead_end.relaxed:
                 return
             relaxed.update(dead_end.relaxed)
 
     def _solve(
-        self, restrictions: Restrictions, conflicts: list[tuple[Cell, ...]], optional_cells: list[Cell]
+        self, restrictions: Restrictions, conflicts: list[tuple[Cell, ...]], volunteers: list[Cell]
     ) -> dict[Cell, int] | Core | None:
-        if () in restrictions.joint_clauses:
-            return Core({}, [restrictions.joint_clauses[()]])
+        """Return values without a hard conflict, or a core, or None if the solver's slice ended first."""
+        scope = self._scope
         for cells in conflicts:
             if len(cells) == 1 and restrictions.get_cell(cells[0]).blocked == cells[0].full_mask:
                 return Core({cells[0]: cells[0].full_mask}, [])
-        repair = Repair(self._scope.problem, restrictions, self._scope.preferred)
-        is_resuming = self._scope.solver is not None and self._scope.solver.is_interrupted
+        repair = Repair(self._problem, restrictions)
+        is_resuming = scope.solver is not None and scope.solver.is_interrupted
         if not is_resuming and repair.repair_conflicts(conflicts):
-            for cell in optional_cells:
+            for cell in volunteers:
                 repair.repair_cells((cell,))
             return repair.values
-        self._scope.counters["solver_call_count"] += 1
-        outcome = self._scope.get_solver().solve(restrictions, repair.values)
+        scope.counters["solver_call_count"] += 1
+        outcome = scope.get_solver().solve(restrictions, repair.values)
         if isinstance(outcome, dict):
             repair.improve_model(outcome)
             return repair.values
         return outcome
 
     def _assign_values(self, values: Mapping[Cell, int]) -> None:
-        self._scope.problem.unchecked_cells = {}
         for cell, value in values.items():
             if value != cell.value:
-                self.has_moved = True
+                self.moved_cells.append(cell)
                 self._scope.counters["move_count"] += 1
-                self._scope.problem.assign_value(cell, value)
+                self._problem.assign_value(cell, value)
 
-    def _backtrack(self, dead_end: DeadEnd, now: float) -> None:
-        """Derive and send the nogood of `dead_end`, unless the attempt or a link is not confirmed yet."""
-        context = self._scope.context
-        peers = dict.fromkeys(arc.peer for arc in dead_end.arcs if arc.peer.rank != TOP_RANK)
+    def _backtrack(self, dead_end: DeadEnd) -> None:
+        """Derive the nogood of `dead_end`, and send it to its lowest agent."""
+        scope, exchange = self._scope, self._get_exchange()
+        peers = dict.fromkeys(arc.peer for arc in dead_end.arcs if not arc.peer.is_offline)
+        premises = [stored.nogood for stored in dead_end.premises]
         # A list, because each callback that returns false starts its exchange.
-        is_current = all([context.may_derive(), *(context.is_current(peer.name) for peer in peers)])
-        if not (self.get_deriver().has_current_sealers(dead_end.premises) and is_current):
-            self._scope.counters["unconfirmed_dead_end_count"] += 1
+        links = [*peers, *scope.keyring.list_sealers(premises)]
+        if not all([scope.context.may_derive(), *(scope.context.is_current(peer.name) for peer in links)]):
+            scope.counters["unconfirmed_dead_end_count"] += 1
             return
         self._dead_ends.append(dead_end)
-        if self.get_deriver().resolve_dead_end(dead_end):
-            self._scope.dead_end_count += 1
-            if not context.is_cold:
-                self._scope.outbox.output.writes[DEAD_END_COUNT_KEY] = msgspec.msgpack.encode(
-                    self._scope.dead_end_count
-                )
-            self._scope.disclosure.record_dead_end(peers)
-            self.new_dead_ends.append(dead_end)
-            self._scope.counters["dead_end_count"] += len(self._dead_ends) == 1
-            self.is_refuted = dead_end.target is None
+        for stored in dead_end.premises:
+            exchange.store.mark_used(stored)
+        terms, owners, offline = resolve_dead_end(dead_end, scope)
+        if not owners:
+            scope.log_nogood(terms, premises, peers, offline)
+            return
+        dead_end.target = owners[0]
+        if exchange.mark_sent(dead_end.target, terms):
+            exchange.send_nogood(dead_end.target, scope.log_nogood(terms, premises, peers, offline), owners)
+            scope.disclosure.record_dead_end(peers)
+            scope.counters["dead_end_count"] += len(self._dead_ends) == 1
+            # A unary nogood removes a channel for good. Promoting its author would only enumerate its list.
+            if len(terms) > 1:
+                self.new_dead_ends.append(dead_end)
+                scope.dead_end_count += 1
+            if not scope.context.is_cold:
+                scope.outbox.output.writes[DEAD_END_COUNT_KEY] = msgspec.msgpack.encode(scope.dead_end_count)

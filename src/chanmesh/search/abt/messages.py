@@ -9,7 +9,10 @@ from chanmesh.search.wire_types import Bitmap, Counter, Nogood, OperatorName, To
 
 
 class PriorityUpdate(Struct, frozen=True, array_like=True, tag=0, gc=False):
-    """No payload. It makes the link layer send a frame, which carries the sender's priority."""
+    """Makes the link layer send a frame, which carries the sender's priority."""
+
+    receiver_priority: tuple[Counter, Counter] = (0, 0)
+    """A lower bound of the receiver's priority, which the receiver may have lost in a restart."""
 
 
 class Backtrack(Struct, frozen=True, array_like=True, tag=1, gc=False):
@@ -20,10 +23,6 @@ class Backtrack(Struct, frozen=True, array_like=True, tag=1, gc=False):
         dict[OperatorName, tuple[Counter, Counter]], Meta(max_length=limits.MAX_NOGOOD_TERM_COUNT)
     ]
     """Lower bounds of the owners' priorities."""
-    false_literals: Bitmap = b""
-    """Over the literals of all terms, in order: those that are false in the sender's view."""
-    is_clique_step: bool = False
-    """It is a step in refuting a clique and need not be violated. It is resolved, but never followed."""
 
 
 class Subscribe(Struct, frozen=True, array_like=True, tag=2, gc=False):

@@ -12,7 +12,6 @@ from chanmesh.errors import PeerProtocolError
 from chanmesh.search.abt.messages import LiteralValues, Subscribe
 from chanmesh.search.abt.store import Literal
 from chanmesh.search.keyring import Keyring
-from chanmesh.search.priority import TOP_RANK
 from chanmesh.search.problem import Peer, iterate_bits
 from chanmesh.search.wire_types import decode_bitmap, encode_bitmap
 
@@ -41,7 +40,7 @@ class Subscriber:
 
     def follow_literal(self, literal: Literal) -> None:
         owner = literal.owner
-        if owner.rank == TOP_RANK:
+        if owner.is_offline:
             return  # An offline owner's literal keeps its assumed truth.
         followed = self._lists.get(owner)
         if followed is None:
@@ -84,13 +83,12 @@ class Subscriber:
 
 
 class _Subscription:
-    __slots__ = ("believed", "generation", "masks", "unopened", "watched_mask")
+    __slots__ = ("believed", "generation", "masks", "tokens", "watched_mask")
 
     def __init__(self, generation: int) -> None:
         self.generation = generation
         self.masks: list[int] = []
-        self.unopened: dict[int, bytes] = {}
-        """Tokens of a link that has not arrived yet, by index. They count as false until it does."""
+        self.tokens: list[bytes] = []
         self.watched_mask = 0
         self.believed = 0
 
@@ -102,7 +100,6 @@ class Publisher:
         self._keyring = keyring
         self._subscriptions: dict[Peer, _Subscription] = {}
         self._changed: dict[Peer, _Subscription] = {}
-        self._incomplete: dict[Peer, _Subscription] = {}
         self._state = 0
 
     def add_subscription(self, subscriber: Peer, item: Subscribe) -> None:
@@ -117,26 +114,19 @@ class Publisher:
         if item.start + len(item.tokens) > limits.MAX_SUBSCRIPTION_COUNT:
             raise PeerProtocolError(f"Subscribe exceeds {limits.MAX_SUBSCRIPTION_COUNT} tokens")
         subscription.believed |= (decode_bitmap(item.truths) & (1 << len(item.tokens)) - 1) << item.start
-        subscription.masks += [0] * len(item.tokens)
-        subscription.unopened.update(enumerate(item.tokens, item.start))
+        subscription.tokens += item.tokens
         self._open_tokens(subscriber, subscription)
 
-    def retry_unopened(self) -> None:
-        for subscriber in list(self._incomplete):
-            self._open_tokens(subscriber, self._subscriptions[subscriber])
+    def reopen_tokens(self) -> None:
+        for subscriber, subscription in self._subscriptions.items():
+            subscription.masks, subscription.watched_mask = [], 0
+            self._open_tokens(subscriber, subscription)
 
     def _open_tokens(self, subscriber: Peer, subscription: _Subscription) -> None:
-        for index, token in list(subscription.unopened.items()):
-            mask = self._keyring.open_token(token, None)
-            if mask is not None:
-                del subscription.unopened[index]
-                subscription.masks[index] = mask
-                subscription.watched_mask |= mask
+        for token in subscription.tokens[len(subscription.masks) :]:
+            subscription.masks.append(self._keyring.open_token(token))
+            subscription.watched_mask |= subscription.masks[-1]
         self._changed[subscriber] = subscription
-        if subscription.unopened:
-            self._incomplete[subscriber] = subscription
-        else:
-            self._incomplete.pop(subscriber, None)
 
     def take_items(self, state: int) -> Iterator[tuple[Peer, LiteralValues]]:
         """Yield a bitmap for each subscriber whose belief differs from the truths under `state`."""

@@ -18,20 +18,18 @@ _INFINITE_COST = 1 << 60
 
 def get_move_cost(cell: Cell) -> int:
     """Less than a conflict unless the cell is widely shared, so the least connected cell moves first."""
-    return CONFLICT_COST // 2 + len(cell.arcs) // 2
+    retune_cost = cell.retune_cost if cell.value & cell.initial_value else 1
+    return retune_cost * CONFLICT_COST // 2 + len(cell.arcs) // 2
 
 
 class Repair:
     """Works on a copy of the values. `values` holds the result."""
 
-    def __init__(
-        self, problem: LocalProblem, restrictions: Restrictions, preferred: Mapping[str, int]
-    ) -> None:
+    def __init__(self, problem: LocalProblem, restrictions: Restrictions) -> None:
         self.restrictions = restrictions
         self.values = {cell: cell.value for cell in problem.cells.values()}
         self._channels = {cell: cell.channel for cell in self.values}
         self._state = problem.compute_state() if restrictions.joint_clauses else 0
-        self._preferred = preferred
         self._best: list[tuple[Cell, int]] | None = None
         self._best_cost = self._node_budget = 0
         self._chain: dict[Cell, int] = {}
@@ -79,22 +77,20 @@ class Repair:
         return best is not None
 
     def restore_cell(self, cell: Cell) -> bool:
-        """Return `cell`, and the cells that block it, to their preferred channels, if that is cheaper."""
+        """Return `cell`, and the cells that block it, to their initial channels, if that is cheaper."""
         previous: dict[Cell, int] = {}
         pending, gain = [cell], CONFLICT_COST
         while pending:
             if (cell := pending.pop()) in previous:
                 continue
-            value, preferred = self.values[cell], cell.find_value(self._preferred.get(cell.name))
+            value, initial = self.values[cell], cell.initial_value
             restrictions = self.restrictions.get_cell(cell)
-            if not preferred & ~value & ~restrictions.blocked:
+            if not initial & ~value & ~restrictions.blocked:
                 break
             previous[cell] = value
-            self.set_value(cell, preferred)
-            gain += (
-                restrictions.costs[value.bit_length() - 1] - restrictions.costs[preferred.bit_length() - 1]
-            )
-            pending += [other for mask, other in self._list_blockers(cell) if other and mask & preferred]
+            self.set_value(cell, initial)
+            gain += restrictions.costs[value.bit_length() - 1] - restrictions.costs[initial.bit_length() - 1]
+            pending += [other for mask, other in self._list_blockers(cell) if other and mask & initial]
         else:
             if gain > 0 and all(map(self.is_valid, previous)):
                 return True
@@ -151,7 +147,7 @@ class Repair:
                 self.set_value(other, other_value)
 
     def _list_options(self, cell: Cell) -> list[tuple[int, int, Sequence[Cell]]]:
-        """Return (cost, value, ejected cells), cheapest first and then by channel."""
+        """Return (cost, value, ejected cells), by cost, then by preference and then by channel."""
         restrictions = self.restrictions.get_cell(cell)
         allowed, contested = cell.full_mask & ~restrictions.blocked, 0
         ejections: dict[Cell, int] = {}
@@ -163,11 +159,11 @@ class Repair:
                 ejections[other] = ejections.get(other, 0) | mask
         # An ejected cell's move was paid for by the ejection.
         move_cost = 0 if self._chain else get_move_cost(cell)
-        preferred = cell.find_value(self._preferred.get(cell.name))
+        initial = cell.initial_value
         options: list[tuple[int, int, Sequence[Cell]]] = []
         for index in iterate_bits(allowed):
             value = 1 << index
-            cost = restrictions.costs[index] + (value != preferred) * CONFLICT_COST // 4
+            cost = restrictions.costs[index] + (value != initial) * CONFLICT_COST // 4
             if value != cell.value:
                 cost += move_cost
             if value & contested:
@@ -176,5 +172,7 @@ class Repair:
                     options.append((cost + sum(map(get_move_cost, ejected)), value, ejected))
             else:
                 options.append((cost, value, ()))
+        if cell.preferred_indices:
+            options.sort(key=lambda option: cell.preferred_indices.get(option[1], len(cell.channels)))
         options.sort(key=itemgetter(0))
         return options

@@ -36,7 +36,7 @@ class CellRestrictions:
 
 
 class JointClause(NamedTuple):
-    """A nogood's clause over several cells, or over none."""
+    """A nogood's clause over several cells."""
 
     clause: Clause
     cells: tuple[Cell, ...]
@@ -44,7 +44,7 @@ class JointClause(NamedTuple):
 
 
 class Layout:
-    """Maps wide masks back to cells. It is fixed within an attempt."""
+    """Maps wide masks back to cells."""
 
     def __init__(self, problem: LocalProblem) -> None:
         self._cells = list(problem.cells.values())
@@ -101,10 +101,8 @@ class Restrictions:
         for stored in nogoods:
             if stored.is_binding and stored not in relaxed:
                 self._add_hard_nogood(stored, layout.list_cells(stored.clause))
-                if len(stored.soft_clause) == len(stored.clause):
-                    continue
-            if len(cells := layout.list_cells(stored.soft_clause)) == 1:
-                mask = _project_clause(stored.soft_clause, cells[0])
+            elif len(cells := layout.list_cells(stored.clause)) == 1:
+                mask = _project_clause(stored.clause, cells[0])
                 self._soft_masks.setdefault(cells[0], []).append(mask)
         for joint in self.joint_clauses.values():
             for cell in joint.cells:

@@ -15,8 +15,7 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "max_level": [0, 2],
         "max_restorations": [0, 1],
         "max_nogoods_per_dead_end": [1, 2],
-        "composition_threshold": [0],
-        "clique_threshold": [0],
+        "dead_ends_per_channel": [1],
         "max_unpinned_nogoods": [2, 6],
     },
     AgentOptions: {
