@@ -135,7 +135,7 @@ class Mesh:
                 unreachable[peer] = "it has left the cooperative, or its certificate was revoked"
             elif not host_id:
                 unreachable[peer] = "no agent of that name has connected to the coordinator"
-            elif presence != Presence.ONLINE:
+            elif not presence.is_connected:
                 unreachable[peer] = "the coordinator reports that its agent is not available"
             elif host is not None and host.is_unreachable:
                 unreachable[peer] = host.describe_failure()
@@ -179,12 +179,7 @@ class Mesh:
                 self._route(message.envelope)
             else:
                 self._authenticate(message.source, message.envelope)
-        if (
-            previous is not None
-            and host_id
-            and previous != (host_id, presence)
-            and presence == Presence.ONLINE
-        ):
+        if previous is not None and host_id and previous != (host_id, presence) and presence.is_connected:
             self._report_reconnection(peer)
 
     def reconnect_all(self) -> None:
@@ -244,7 +239,7 @@ class Mesh:
         if not host_id or host_id == self._identity.host_id:
             return
         host = self._routes[peer] = self._get_host(host_id)
-        is_online = presence == Presence.ONLINE
+        is_online = presence.is_connected
         if is_online or not host.operators:
             host.set_address(address)
         host.operators.add(peer)
@@ -269,8 +264,8 @@ class Mesh:
     def _get_presence(self, peer: str) -> Presence:
         presence = self._entries[peer][1]
         host = self._routes.get(peer)
-        is_unreachable = presence == Presence.ONLINE and host is not None and host.is_unreachable
-        return Presence.OFFLINE if is_unreachable else presence
+        is_unreachable = presence.is_connected and host is not None and host.is_unreachable
+        return presence.disconnect() if is_unreachable else presence
 
     def _route(self, envelope: Envelope) -> None:
         sender, receiver, _ = envelope

@@ -10,7 +10,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh.protocol.peer import AttemptId, Digest
-from chanmesh.search.messages import Counter
+from chanmesh.search.wire_types import Counter
 
 Identifier = Annotated[bytes, Meta(max_length=32)]
 

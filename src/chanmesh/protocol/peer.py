@@ -7,7 +7,8 @@ from msgspec import Meta, Struct
 
 from chanmesh.model.rules import Constraint
 from chanmesh.protocol.declaration import Declaration
-from chanmesh.search.messages import Channel, Counter, Nogood, NogoodId, OperatorNames, SearchItem
+from chanmesh.search.messages import Nogood, SearchItem
+from chanmesh.search.wire_types import Channel, Counter, NogoodId, OperatorNames
 
 DIGEST_MODULUS = 1 << 128
 """Cancelling digests are summed modulo this number."""

@@ -362,7 +362,7 @@ class Agent:
         output.control_messages.append(Rechecked(number))
 
     def _apply_reachability(self, now: float) -> None:
-        peers, changed = self._context.peers, []
+        peers, changed = self._context.peers, list[str]()
         if peers.expires_at < inf:
             heard = [*peers.list_expired(now), *(sender for sender, _ in self._messages)]
             changed += filter(peers.mark_responsive, heard)

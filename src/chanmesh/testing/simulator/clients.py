@@ -62,7 +62,7 @@ class Clients:
             self._recorder.log(f"read from {started_at}: {result}")
             revision = acknowledged.number if acknowledged else 0
             self._recorder.history.reads.append(Read(started_at, scheduler.now, result, revision))
-            if result.status != "pending":
+            if result.status != "pending" and (result.channels or not self._recorder.history.has_lost_disk):
                 self._recorder.record_result(result)
             if on_result is not None:
                 on_result(result)
@@ -91,7 +91,6 @@ class Clients:
             else:
                 revision = SavedRevision(number, msgspec.to_builtins(document))
                 self._recorder.log(f"{operator} saves revision {number}: {revision.document}")
-                self._recorder.record_submission(operator, revision)
                 saves.append(revision)
         retry = partial(self._submit_document, document, replies, is_replacement=True)
         self._cluster.scheduler.call_later(_RETRY_INTERVAL_S, retry)

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from random import Random
 
-from chanmesh.core.leader.ledger import RESTORED_KEY
+from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.protocol.control import Presence
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.clients import Clients
@@ -238,6 +238,6 @@ class FaultInjector:
         cluster.counters[f"{kind}_registry_count"] += 1
         cluster.registry = {} if kind == "empty" else dict(self._random.choice(self._registry_backups))
         self._recorder.log(f"the registry is {kind}")
-        self._recorder.record_registry_loss(cluster.registry, is_announced=kind == "restored")
-        if kind == "restored":
+        self._recorder.record_registry_loss(cluster.registry)
+        if kind != "old":  # A replica notices an empty registry by its own marker of the last epoch.
             cluster.registry[RESTORED_KEY] = b""

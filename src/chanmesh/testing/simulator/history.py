@@ -17,26 +17,12 @@ class Epoch(NamedTuple):
     """A decision, as the registry committed it."""
 
     number: int
-    lineage: int
+    cluster_id: int
     time: float
-    is_solved: bool
-    covered: dict[str, SavedRevision]
-    removed: tuple[str, ...]
-    """Members that an unsatisfiable epoch left out. They stay in `covered` until a solved epoch."""
-
-
-class Attempt(NamedTuple):
-    number: int
-    tag: bytes
-    """That of its generation."""
-    base_epoch: int
-    """The last solved epoch."""
-    revisions: dict[str, SavedRevision]
-    """The attempt's problem."""
-    changed: set[str]
-    """The operators whose state may not be the committed one: they asked, were removed or sent frames."""
-    derivations: list[bytes]
-    """The log rows that agents wrote, durable or not."""
+    in_force: dict[str, SavedRevision]
+    refuted: dict[str, SavedRevision]
+    resets: tuple[str, ...]
+    """The members that left, or rejoined without their links."""
 
 
 class Read(NamedTuple):
@@ -67,7 +53,7 @@ class Snapshot(NamedTuple):
     results: dict[str, Result]
     saved: dict[str, SavedRevision]
     audit_state: str | None
-    """None unless the last epoch is unsatisfiable."""
+    """None unless the last epoch refutes a revision."""
 
 
 class Probe(NamedTuple):
@@ -85,9 +71,6 @@ class History:
     epochs: list[Epoch] = field(default_factory=list)
     results: dict[tuple[str, int], list[Result]] = field(default_factory=dict)
     """(operator, epoch) to each distinct answer that the operator's agent gave for the epoch."""
-    attempts: list[Attempt] = field(default_factory=list)
-    link_keys: dict[str, list[bytes]] = field(default_factory=dict)
-    """Operator to every key under which a literal about its cells can be sealed."""
     reads: list[Read] = field(default_factory=list)
     restarts: list[Restart] = field(default_factory=list)
     settled: list[Snapshot] = field(default_factory=list)
@@ -100,8 +83,3 @@ class History:
     unexplained_recovery_count: int = 0
     """Agents and registries that found their state behind, although no disk was replaced."""
     has_lost_disk: bool = False
-    is_forked: bool = False
-    """The registry lost state and resumed before any member that knew better reached it.
-
-    No protocol can keep the promises about epoch numbers then. The checkers still require convergence.
-    """

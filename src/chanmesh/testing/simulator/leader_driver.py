@@ -26,7 +26,11 @@ class LeaderDriver(Process):
         super().__init__(cluster.scheduler)
         self.cluster = cluster
         self.leader = Leader(
-            dict(cluster.registry), self.read_clock(), cluster.random.randbytes, cluster.leader_options
+            dict(cluster.registry),
+            self.read_clock(),
+            cluster.random.randbytes,
+            cluster.leader_options,
+            minimum_epoch=int(cluster.scheduler.now * 1000),
         )
         self.presence: dict[str, Presence] = {}
         """The directory, as this leader has published it."""
@@ -38,7 +42,6 @@ class LeaderDriver(Process):
         for operator in cluster.removed_operators:
             self.leader.remove_member(operator)
         self.is_running = True
-        cluster.observer.on_leader_start()
         self.request_step()
 
     def crash(self) -> None:
@@ -69,7 +72,6 @@ class LeaderDriver(Process):
 
     def deliver(self, operator: str, payload: bytes) -> None:
         if operator in self.sessions:
-            self.cluster.observer.on_leader_receive(operator, payload, self.cluster.leader is self)
             started_at = perf_counter()
             self.leader.receive(operator, _decode_agent_message(payload))
             self.cpu_s += perf_counter() - started_at
@@ -85,7 +87,6 @@ class LeaderDriver(Process):
         started_at = perf_counter()
         output = self.leader.step(self.read_clock())
         self.cpu_s += perf_counter() - started_at
-        self.cluster.observer.on_leader_step(output, self.cluster.leader is self)
         self._set_timer(output.wake_at)
         timing = self.cluster.timing
         if output.writes or output.needs_fence:

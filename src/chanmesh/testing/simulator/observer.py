@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from chanmesh.core.io import AgentOutput, LeaderOutput
+    from chanmesh.core.io import AgentOutput
     from chanmesh.testing.simulator.agent_driver import AgentDriver
 
 
@@ -15,17 +15,8 @@ class Observer:
     def on_agent_step(self, driver: "AgentDriver", output: "AgentOutput") -> None:
         """An agent stepped. Its writes are not applied and its messages are not sent yet."""
 
-    def on_leader_start(self) -> None:
-        """A new leader holds the lease."""
-
-    def on_leader_step(self, output: "LeaderOutput", holds_lease: bool) -> None:
-        """A leader stepped. Its writes are not applied and its messages are not sent yet."""
-
     def on_send(self, sender: str, receiver: str, payload: bytes) -> None:
         """`payload` was put on the wire."""
-
-    def on_leader_receive(self, sender: str, payload: bytes, holds_lease: bool) -> None:
-        """A leader was given `payload`."""
 
     def on_registry_write(self, rows: Mapping[str, bytes]) -> None:
         """The registry committed a transaction, and now holds `rows`."""

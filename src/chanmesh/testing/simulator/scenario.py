@@ -109,9 +109,16 @@ class ScenarioRun:
         started_at = self.scheduler.now
         epoch = self.get_epoch() + 1
         self.cluster.leader.request_solve(is_cold)
-        for driver in self.cluster.agents.values():
-            self._wait_for_agent(driver, partial(lambda agent: agent.applied_epoch >= epoch, driver.agent))
-        is_decided = self._run_until_answered(self.options.timeout_s)
+        if is_cold:
+            for driver in self.cluster.agents.values():
+                self._wait_for_agent(
+                    driver, partial(lambda agent: agent.applied_epoch >= epoch, driver.agent)
+                )
+            is_decided = self._run_until_answered(self.options.timeout_s)
+        else:
+            is_decided = self.scheduler.run_until(
+                started_at + self.options.timeout_s, lambda: self.get_epoch() >= epoch
+            )
         duration_s = round(self.scheduler.now - started_at, 3)
         self._figures["solve_s" if is_cold else "nightly_s"] = duration_s if is_decided else None
         return is_decided
@@ -143,8 +150,7 @@ class ScenarioRun:
         return True
 
     def get_epoch(self) -> int:
-        leader = self.cluster.leader
-        return leader.leader.get_status(leader.read_clock()).epoch
+        return self.cluster.leader.leader.epoch
 
     def build_report(self) -> dict[str, Any]:
         drivers = list(self.cluster.agents.values())

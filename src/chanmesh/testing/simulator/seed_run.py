@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable
-from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -12,7 +11,6 @@ from chanmesh.model.result import Result
 from chanmesh.testing.simulator.checkers.audit import check_audit
 from chanmesh.testing.simulator.checkers.availability import check_progress
 from chanmesh.testing.simulator.checkers.completeness import check_snapshot
-from chanmesh.testing.simulator.checkers.nogoods import group_nogoods
 from chanmesh.testing.simulator.clients import Clients, get_saved_revision
 from chanmesh.testing.simulator.cluster import Cluster, Timing
 from chanmesh.testing.simulator.faults import MAX_FAULT_DURATION_S, FaultInjector
@@ -58,13 +56,10 @@ class SeedRun:
         self.recorder = Recorder(scheduler, trace)
         self.history = self.recorder.history
         agent_options, leader_options = draw_options(tuning, agent_options)
-        if tuning.random() < 0.2:
-            leader_options = replace(leader_options, max_step_update_count=2)
         options = (agent_options, leader_options)
         self.recorder.log(f"{timing} {options}")
         self.cluster = Cluster(scheduler, random, self.network, timing, *options, self.recorder)
         self._clients = Clients(self.cluster, self.recorder)
-        self._repeated_prior_audit_count = 0
         self._faults = None
         if has_faults:
             fault_random = Random(plan.getrandbits(64))
@@ -81,14 +76,14 @@ class SeedRun:
             driver.fails_next_write = False
         self.cluster.leader.fails_next_write = False
         snapshot = self._wait_for_quiescence()
-        if snapshot is not None and snapshot.audit_state is not None:
+        if snapshot is not None and self.history.epochs[-1].refuted:
             snapshot = self._repeat_audit()
         if snapshot is not None:
             self._probe("nightly", None, snapshot, partial(self._request_solve, False), may_retune=False)
             snapshot = self._wait_for_quiescence()
         is_lossy = self.network.loss_probability or self.network.late_probability
         if not (self._faults or is_lossy or self.cluster.removed_operators):
-            self.history.unexplained_stall_count = self.cluster.leader.leader.counters["stall_abandon_count"]
+            self.history.unexplained_stall_count = self.cluster.leader.leader.counters["stall_count"]
         if snapshot is not None and all(r.status != "unsatisfiable" for r in snapshot.results.values()):
             self._probe_offline_operator(snapshot)
             self._wait_for_quiescence()
@@ -97,7 +92,7 @@ class SeedRun:
         counters = self.collect_counters()
         if not (self.history.has_lost_disk or counters["fault.lose_registry_count"]):
             rejoin_count = 0 if counters["fault.revoke_and_enrol_count"] else counters["agent.rejoin_count"]
-            self.history.unexplained_recovery_count = rejoin_count + counters["leader.lineage_count"]
+            self.history.unexplained_recovery_count = rejoin_count + counters["leader.new_history_count"]
 
     def collect_counters(self) -> Counter[str]:
         counters = Counter({f"fault.{name}": count for name, count in self.cluster.counters.items()})
@@ -107,20 +102,14 @@ class SeedRun:
         for leader in self.cluster.leaders:
             counters.update({f"leader.{name}": count for name, count in leader.leader.counters.items()})
         history = self.history
-        counters["checked.solved_epoch_count"] = sum(epoch.is_solved for epoch in history.epochs)
-        counters["checked.unsatisfiable_epoch_count"] = sum(not epoch.is_solved for epoch in history.epochs)
+        counters["checked.solved_epoch_count"] = sum(not epoch.refuted for epoch in history.epochs)
+        counters["checked.partial_epoch_count"] = sum(bool(epoch.refuted) for epoch in history.epochs)
         counters["instance.unsatisfiable_count"] = int(not self._is_satisfiable)
         counters["checked.result_count"] = len(history.results)
-        counters["checked.nogood_count"] = sum(len(attempt.derivations) for attempt in history.attempts)
-        counters["checked.inherited_nogood_count"] = sum(
-            len(nogoods) for basis, nogoods in group_nogoods(history).items() if len(basis) > 1
-        )
-        counters["checked.repeated_prior_audit_count"] = self._repeated_prior_audit_count
         counters["checked.explanation_count"] = len(history.explanations)
         counters["checked.read_count"] = len(history.reads)
         counters["checked.restart_count"] = len(history.restarts)
         counters["checked.probe_count"] = len(history.probes)
-        counters["fault.undetectable_registry_loss_count"] = int(history.is_forked)
         return +counters
 
     # Changes and faults
@@ -228,11 +217,10 @@ class SeedRun:
         return snapshot
 
     def _repeat_audit(self) -> Snapshot | None:
-        """A prior refutation was audited within its attempt. This round has only the stored rows."""
+        """Each refutation was audited within its attempt. This round has only the stored rows."""
         self.recorder.log("AUDIT")
         if self.history.has_lost_disk:
             self.history.explanations.clear()  # Only this round restores an explanation that a disk lost.
-        self._repeated_prior_audit_count += self.recorder.is_decided_by_prior
         self.cluster.leader.leader.request_audit()
         self.cluster.leader.request_step()
         return self._wait_for_quiescence()
@@ -242,7 +230,8 @@ class SeedRun:
         yield from check_audit(snapshot, self.history)
         registry = dict(self.cluster.registry)
         self._run_for(QUIET_PERIOD_S / 4)
-        if "attempt" in registry or registry != self.cluster.registry:
+        leader = self.cluster.leader
+        if leader.leader.get_status(leader.read_clock()).attempts or registry != self.cluster.registry:
             yield "the registry is not quiet"
 
     def _probe(

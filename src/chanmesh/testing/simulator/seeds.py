@@ -16,7 +16,12 @@ from chanmesh.testing.simulator.recorder import Trace
 from chanmesh.testing.simulator.seed_run import SeedRun
 
 MAX_REPORTED_FAILURES = 50
-ERROR_COUNTERS = ("bad_message_count", "bad_mail_count", "guard_rejection_count", "recheck_failure_count")
+ERROR_COUNTERS = (
+    "bad_message_count",
+    "bad_link_update_count",
+    "guard_rejection_count",
+    "recheck_failure_count",
+)
 """Paths that only a buggy agent can make another reach. They would otherwise mask that bug."""
 
 

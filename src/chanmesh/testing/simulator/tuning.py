@@ -21,10 +21,13 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
     AgentOptions: {
         "history_length": [3],
         "ack_delay_s": [0.0],
-        "cold_vote_delay_s": [0.0],
+        "global_vote_delay_s": [0.0],
+        "row_delay_s": [0.0],
+        "log_ack_delay_s": [0.1],
+        "overtake_delay_s": [0.0],
         "max_frame_rate": [8],
     },
-    LeaderOptions: {"max_listed_changes": [0, 1], "max_provisional_retries": [0], "slice_s": [0.2]},
+    LeaderOptions: {"max_step_update_count": [2], "reconnect_timeout_s": [0.1]},
 }
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Container
 
-from chanmesh.core.agent.transaction import Transaction
+from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import format_number
 from chanmesh.errors import ConflictError
 from chanmesh.model.document import Document

@@ -5,19 +5,15 @@ from chanmesh.testing.simulator.checkers.availability import check_availability
 from chanmesh.testing.simulator.checkers.completeness import check_completeness
 from chanmesh.testing.simulator.checkers.durability import check_durability
 from chanmesh.testing.simulator.checkers.linearizability import check_linearizability
-from chanmesh.testing.simulator.checkers.nogoods import check_nogoods
 from chanmesh.testing.simulator.checkers.refutation import check_refutations
 from chanmesh.testing.simulator.checkers.retuning import check_retuning
 from chanmesh.testing.simulator.checkers.validity import check_validity
 from chanmesh.testing.simulator.history import History
 
-_EPOCH_CHECKERS = {
+_CHECKERS = {
     "P1": check_validity,
     "P2": check_linearizability,
     "P3": check_refutations,
-    "nogood": check_nogoods,
-}
-_OTHER_CHECKERS = {
     "P4": check_durability,
     "P6": check_completeness,
     "P8": check_availability,
@@ -28,5 +24,4 @@ _OTHER_CHECKERS = {
 
 def check_history(history: History) -> list[str]:
     """Return every violation, each prefixed with its promise."""
-    checkers = _OTHER_CHECKERS if history.is_forked else _EPOCH_CHECKERS | _OTHER_CHECKERS
-    return [f"{promise}: {violation}" for promise, check in checkers.items() for violation in check(history)]
+    return [f"{promise}: {violation}" for promise, check in _CHECKERS.items() for violation in check(history)]

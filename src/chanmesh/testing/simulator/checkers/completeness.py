@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 
-from chanmesh.testing.simulator.checkers.validity import check_solution
 from chanmesh.testing.simulator.history import History, Snapshot
 from chanmesh.testing.simulator.oracle import is_satisfiable
 
@@ -30,7 +29,7 @@ def check_coverage(snapshot: Snapshot) -> Iterator[str]:
 def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
     if violations := list(check_coverage(snapshot)):
         yield from violations
-    elif is_satisfiable(saved.document for saved in snapshot.saved.values()):
-        yield from check_solution(snapshot.saved, snapshot.results)
-    elif any(result.status != "unsatisfiable" for result in snapshot.results.values()):
-        yield "the saved revisions are unsatisfiable, but an agent reports values"
+    else:
+        refuted = [name for name, result in snapshot.results.items() if result.status == "unsatisfiable"]
+        if is_satisfiable(saved.document for saved in snapshot.saved.values()) == bool(refuted):
+            yield f"{refuted} are refuted, but a central solver disagrees about the saved revisions"

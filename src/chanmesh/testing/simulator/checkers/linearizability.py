@@ -16,10 +16,10 @@ def _check_epoch_order(history: History) -> Iterator[str]:
     for earlier, later in pairwise(history.epochs):
         if later.number <= earlier.number:
             yield f"epoch {later.number} was decided after epoch {earlier.number}"
-        if later.lineage != earlier.lineage:
+        if later.cluster_id != earlier.cluster_id:
             continue
-        for operator, old in earlier.covered.items():
-            new = later.covered.get(operator, old)
+        for operator, old in earlier.in_force.items():
+            new = later.in_force.get(operator, old)
             if new != old and new.number <= old.number:
                 yield f"epoch {later.number} replaces revision {old.number} of {operator} by {new.number}"
 
@@ -30,12 +30,17 @@ def _check_answers(history: History) -> Iterator[str]:
         epoch, answer = epochs.get(number), answers[0]
         if len(answers) > 1:
             yield f"epoch {number} changed from {answer} to {answers[1]}"
-        elif epoch is None or operator not in epoch.covered:
+        elif epoch is None or operator not in (covered := epoch.in_force | epoch.refuted):
             yield f"no decided epoch covers {answer}"
-        elif answer.revision != epoch.covered[operator].number:
-            yield f"{answer} is of an epoch that covers revision {epoch.covered[operator].number}"
-        elif (answer.status != "unsatisfiable") != epoch.is_solved:
+        elif answer.revision != covered[operator].number:
+            yield f"{answer} is of an epoch that covers revision {covered[operator].number}"
+        elif (answer.status == "unsatisfiable", answer.refuted_count) != (
+            operator in epoch.refuted,
+            len(epoch.refuted),
+        ):
             yield f"{answer} contradicts the verdict of its epoch"
+        elif answer.in_force and answer.in_force.revision != epoch.in_force.get(operator, (0,))[0]:
+            yield f"{answer} names a revision that is not in force"
 
 
 def _check_reads(history: History) -> Iterator[str]:

@@ -1,14 +1,31 @@
-"""P3: an epoch is unsatisfiable exactly when a central solver refutes the revisions that it covers."""
+"""P3: a central solver confirms what each epoch refutes."""
 
 from collections.abc import Iterator
+from itertools import combinations
 
-from chanmesh.testing.simulator.history import History
+from chanmesh.testing.simulator.history import Epoch, History
 from chanmesh.testing.simulator.oracle import is_satisfiable
 
 
 def check_refutations(history: History) -> Iterator[str]:
     for epoch in history.epochs:
-        documents = [saved.document for name, saved in epoch.covered.items() if name not in epoch.removed]
-        if epoch.is_solved != is_satisfiable(documents):
-            verdict = "solved" if epoch.is_solved else "unsatisfiable"
-            yield f"epoch {epoch.number} is {verdict}, but a central solver disagrees"
+        if epoch.refuted and _is_satisfiable_with(epoch, tuple(epoch.refuted)):
+            yield f"epoch {epoch.number} refutes {sorted(epoch.refuted)}, whose revisions are satisfiable"
+        for owner in epoch.refuted if epoch.in_force else ():
+            if not _causes_contradiction(epoch, owner):
+                yield f"epoch {epoch.number} refutes {owner}, whose revision takes part in no contradiction"
+
+
+def _is_satisfiable_with(epoch: Epoch, owners: tuple[str, ...]) -> bool:
+    revisions = epoch.in_force | {owner: epoch.refuted[owner] for owner in owners}
+    return is_satisfiable(revision.document for revision in revisions.values())
+
+
+def _causes_contradiction(epoch: Epoch, owner: str) -> bool:
+    """Return whether the refuted revision of `owner` makes some satisfiable set of the others unsatisfiable."""
+    others = [name for name in epoch.refuted if name != owner]
+    return any(
+        not _is_satisfiable_with(epoch, (owner, *subset)) and _is_satisfiable_with(epoch, subset)
+        for size in range(len(others) + 1)
+        for subset in combinations(others, size)
+    )

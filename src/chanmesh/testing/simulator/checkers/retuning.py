@@ -11,8 +11,8 @@ def check_retuning(history: History) -> Iterator[str]:
             continue
         for operator, result in probe.after.results.items():
             earlier = probe.before.results.get(operator)
-            if earlier is None or earlier.assignment is None or result.assignment is None:
+            if earlier is None or earlier.channels is None or result.channels is None:
                 continue
-            for cell, channel in earlier.assignment.items():
-                if result.assignment.get(cell) != channel:
+            for cell, channel in earlier.channels.items():
+                if result.channels.get(cell) != channel:
                     yield f"{probe.action} retuned {operator}/{cell} from channel {channel}"
