@@ -52,9 +52,9 @@ class Result(Struct, frozen=True, omit_defaults=True):
     A neighbour's constraint is named "operator/name".
     """
     unverified: tuple[str, ...] = ()
-    """Neighbours whose link awaits verification, because one end lost its disk while the other was offline.
+    """Neighbours that have been offline since this agent lost its disk.
 
-    The constraints that were in force before still hold.
+    Every constraint with them still holds, but `unbound` cannot list those that they have not consented to.
     """
     refuted_count: int = 0
     """How many operators' saved revisions the epoch leaves out as refuted."""

@@ -155,7 +155,9 @@ class Vote(Struct, frozen=True, array_like=True, tag=1, gc=False):
     is_rejoining: bool
     links: dict[str, LinkVote]
     digest_sum: Digest = b""
-    """In a global attempt: the cancelling digests of the links that need their other end, which are not listed."""
+    """In a global attempt: the cancelling digests of the links that need their other end. They are unlisted."""
+    fingerprint: Digest = b""
+    """With `is_locking`: a keyed hash of the revision's declarations, for the sender after a lost disk."""
 
 
 class Progress(Struct, frozen=True, array_like=True, tag=2, gc=False):
@@ -254,6 +256,8 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     proofs: tuple[ProofNotice, ...] = ()
     nightly_number: int = 0
     """The nightly run that awaits this member's recheck, or 0."""
+    fingerprint: bytes = b""
+    """That of the vote which put `in_force` into force."""
 
 
 AgentMessage = Sync | Vote | Progress | Abort | Rechecked

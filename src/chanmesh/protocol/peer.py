@@ -51,6 +51,14 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
         return self.cluster_id.to_bytes(8) + self.number.to_bytes(8)
 
 
+class HeldEnd(Struct, frozen=True, array_like=True, gc=False):
+    """The committed end of an agent that has lost it, as its neighbour holds it."""
+
+    declaration: Declaration
+    values: dict[str, Channel]
+    recovery_key: Digest
+
+
 class LinkHandshake(Struct, frozen=True, array_like=True, gc=False):
     """How the sender's end of the link differs from the committed one. It replaces any earlier handshake."""
 
@@ -59,9 +67,10 @@ class LinkHandshake(Struct, frozen=True, array_like=True, gc=False):
     is_full: bool = False
     """The sender uses no committed link, so both ends send everything and both vote."""
     needs_reply: bool = False
-    needs_held_values: bool = False
-    held_values: dict[str, Channel] | None = None
-    """The receiver's committed values as the sender holds them."""
+    recovery_key: Digest = b""
+    """With `is_full`: the key of the sender's fingerprint, which the receiver keeps for it."""
+    needs_held_end: bool = False
+    held_end: HeldEnd | None = None
 
 
 class Frame(Struct, array_like=True, tag=0, gc=False):

@@ -156,13 +156,11 @@ class ChangeScheduler:
         return sorted(remaining, key=lambda attempt: attempt.started_at)
 
     def _schedule_repair(self, now: float) -> float:
-        """Verify the links whose other ends were offline or absent, at the revision in force."""
-        committed, peers = self._context.committed, self._context.peers
+        """Start an attempt at the revision in force, which only verifies links."""
+        committed = self._context.committed
         if self._repair is not None and self._repair.id.number not in self._attempts.open:
             self._repair = None
-        if self._repair is not None or not committed.is_in_force:
-            return inf
-        if not any(peer in peers.presence and peer not in peers.unreachable for peer in committed.unverified):
+        if self._repair is not None or not self._needs_repair():
             return inf
         if now < self._repair_at:
             return self._repair_at
@@ -173,3 +171,10 @@ class ChangeScheduler:
         self._repair_count += 1
         self._repair_at = now + _BLOCKED_BACKOFF.get_delay_s(self._repair_count)
         return inf
+
+    def _needs_repair(self) -> bool:
+        committed, peers = self._context.committed, self._context.peers
+        if not committed.is_in_force:
+            # The channels on the air must be protected whatever becomes of a later revision.
+            return 0 < committed.header.in_force.number < self._revision.number
+        return any(peer in peers.presence and peer not in peers.unreachable for peer in committed.unverified)

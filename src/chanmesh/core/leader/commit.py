@@ -88,7 +88,7 @@ class CommitRule:
                     registry.open_entry(peer).link_updates[operator] = link.sealed or b""
             registry.open_entry(operator).votes[vote.vote_id] = tuple(joint)
             if vote.is_locking:
-                registry.set_in_force(operator, vote.revision, vote.is_rejoining)
+                registry.set_in_force(operator, vote)
         for operator, keys in iterate_writes(votes):
             if keys is None:
                 self._floors[operator] = epoch

@@ -15,7 +15,7 @@ from chanmesh.core.io import format_number
 from chanmesh.core.leader.rows import FORMAT_VERSION, HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
 from chanmesh.core.leader.status import EpochKind, EpochSummary, Verdict
 from chanmesh.core.timeline import UNKNOWN, VerdictTimeline
-from chanmesh.protocol.control import NO_REVISION, LogEntry, Revision
+from chanmesh.protocol.control import NO_REVISION, LogEntry, Revision, Vote
 
 NO_RECORD = MemberRecord()
 MAX_SKIPPED_RANGE_COUNT = 10_000
@@ -132,7 +132,7 @@ class RegistryState:
     @property
     def is_below_minimum(self) -> bool:
         """Whether a lost history may have a later epoch than this one's latest."""
-        return not self._is_new and self.header.base_epoch < self.header.epoch < self._minimum_epoch
+        return not self._is_new and self.header.hold is None and self.header.epoch < self._minimum_epoch
 
     # Deciding an epoch
 
@@ -140,7 +140,7 @@ class RegistryState:
         """Return this step's epoch, which the first call creates."""
         if self._open_epoch is None:
             first = self.header.epoch + 1
-            number = first if self._is_new or first == 1 else max(first, self._minimum_epoch)
+            number = first if self._is_new else max(first, self._minimum_epoch)
             if number > first:
                 self._skipped = [*self._skipped, (first, number - 1)][-MAX_SKIPPED_RANGE_COUNT:]
                 self.writes["skipped"] = encode(self._skipped)
@@ -155,15 +155,18 @@ class RegistryState:
             epoch.entries[operator] = LogEntry(epoch.number)
         return epoch.entries[operator]
 
-    def set_in_force(self, operator: str, revision: Revision, is_rejoining: bool) -> None:
+    def set_in_force(self, operator: str, vote: Vote) -> None:
         record, entry = self.get_record(operator), self.open_entry(operator)
-        if is_rejoining and record.state_epoch:
+        if vote.is_rejoining and record.state_epoch:
             self._add_reset(operator)
-        if is_rejoining or not record.state_epoch:
+        if vote.is_rejoining or not record.state_epoch:
             for owner, exclusions in self._exclusions.items():
                 if operator in exclusions:
                     entry.exclusions[owner] = exclusions[operator]
-        self._set_record(operator, replace(record, state_epoch=entry.epoch, in_force=revision))
+        self._set_record(
+            operator,
+            replace(record, state_epoch=entry.epoch, in_force=vote.revision, fingerprint=vote.fingerprint),
+        )
 
     def set_refuted(self, operator: str, revision: Revision, exclusions: dict[str, bytes]) -> None:
         """`revision` is `NO_REVISION`, with no `exclusions`, when the refutation ends."""

@@ -39,6 +39,7 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     in_force: Revision = NO_REVISION
     truncated_epoch: int = 0
     refuted: Revision = NO_REVISION
+    fingerprint: bytes = b""
 
 
 class PendingChange(Struct, frozen=True, array_like=True, gc=False):

@@ -96,6 +96,7 @@ class UpdateQueue:
                 self._list_announced(operator),
                 self._list_proofs(operator, audit) if self._proofs.proofs else (),
                 nightly.number if nightly is not None and nightly.is_awaiting(operator) else 0,
+                record.fingerprint,
             )
             updates.append((operator, update))
         return updates

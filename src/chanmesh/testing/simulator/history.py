@@ -17,7 +17,8 @@ class Epoch(NamedTuple):
     """A decision, as the registry committed it."""
 
     number: int
-    cluster_id: int
+    history_id: tuple[int, int]
+    """(cluster id, how often the registry has lost state)."""
     time: float
     in_force: dict[str, SavedRevision]
     refuted: dict[str, SavedRevision]
@@ -54,6 +55,8 @@ class Snapshot(NamedTuple):
     saved: dict[str, SavedRevision]
     audit_state: str | None
     """None unless the last epoch refutes a revision."""
+    unavailable: tuple[str, ...]
+    waiting_for: dict[str, tuple[str, ...]]
 
 
 class Probe(NamedTuple):

@@ -37,7 +37,7 @@ class Recorder(Observer):
         self._trace = trace
         self._revisions: dict[Revision, SavedRevision] = {}
         self._applied_epochs: dict[str, int] = {}
-        self._last_epoch = 0
+        self._last_epoch = self._loss_count = 0
 
     def log(self, text: str) -> None:
         if self._trace is not None:
@@ -58,6 +58,7 @@ class Recorder(Observer):
 
     def record_registry_loss(self, rows: Mapping[str, bytes]) -> None:
         """The registry went back to `rows`."""
+        self._loss_count += 1
         self._last_epoch = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader).epoch if rows else 0
 
     # Events
@@ -100,7 +101,14 @@ class Recorder(Observer):
         refuted = {name: self._revisions[row.refuted] for name, row in records.items() if row.refuted.number}
         resets = tuple(msgpack.decode(rows.get(f"reset/{format_number(header.epoch)}", b"\x90")))
         self.history.epochs.append(
-            Epoch(header.epoch, header.cluster_id, self._scheduler.now, in_force, refuted, resets)
+            Epoch(
+                header.epoch,
+                (header.cluster_id, self._loss_count),
+                self._scheduler.now,
+                in_force,
+                refuted,
+                resets,
+            )
         )
         numbers = [{name: revision.number for name, revision in each.items()} for each in (in_force, refuted)]
         self.log(f"epoch {header.epoch} has {numbers[0]} in force, refutes {numbers[1]} and resets {resets}")

@@ -185,8 +185,15 @@ class SeedRun:
         self._run_for(QUIET_PERIOD_S, lambda: len(results) == len(drivers))
         saved = {driver.operator: get_saved_revision(driver) for driver in drivers}
         leader = self.cluster.leader
-        audit = leader.leader.get_status(leader.read_clock()).audit
-        return Snapshot(dict(results), saved, audit.state if audit else None)
+        status = leader.leader.get_status(leader.read_clock())
+        waiting_for = {driver.operator: driver.agent.get_status().waiting_for for driver in drivers}
+        return Snapshot(
+            dict(results),
+            saved,
+            status.audit.state if status.audit else None,
+            status.unavailable,
+            waiting_for,
+        )
 
     def _wait_for_snapshot(
         self, find_violations: Callable[[Snapshot], Iterable[str]]
@@ -233,6 +240,8 @@ class SeedRun:
         leader = self.cluster.leader
         if leader.leader.get_status(leader.read_clock()).attempts or registry != self.cluster.registry:
             yield "the registry is not quiet"
+        if any(result.epoch != leader.leader.epoch for result in snapshot.results.values()):
+            yield "an epoch has followed the snapshot"
 
     def _probe(
         self, action: str, offline: str | None, before: Snapshot, act: Callable[[], None], may_retune: bool

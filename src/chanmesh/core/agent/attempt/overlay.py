@@ -13,12 +13,14 @@ from msgspec.msgpack import encode
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.link.recovery import matches_fingerprint
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end, map_values
 from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import AttemptId, LinkHandshake
+from chanmesh.protocol.peer import AttemptId, HeldEnd, LinkHandshake
 
 NO_HANDSHAKE = LinkHandshake()
+_INEXACT_STATES = (LinkState.REMEMBERED, LinkState.LOST)
 MAX_RELAYED_BYTES = 1 << 20
 """Changed declarations beyond this size go directly to online neighbours, and not through the registry."""
 
@@ -43,12 +45,12 @@ class TentativeLink(Struct, eq=False, gc=False):
         return self.base is not None and self.base.state is LinkState.VERIFIED
 
     @property
-    def held_values(self) -> dict[str, int] | None:
-        """The peer's committed values, if it has asked for them."""
+    def held_end(self) -> HeldEnd | None:
+        """The peer's committed end, if it has asked for that."""
         base = self.base
-        if not self.handshake.needs_held_values or base is None or base.state is LinkState.REMEMBERED:
+        if not self.handshake.needs_held_end or base is None or base.state in _INEXACT_STATES:
             return None
-        return map_values(base.peer)
+        return HeldEnd(base.peer.declaration, map_values(base.peer), base.recovery_key)
 
 
 class LinkOverlay:
@@ -155,7 +157,14 @@ class LinkOverlay:
 
     def build_handshake(self, link: TentativeLink) -> LinkHandshake:
         if link.is_full:
-            return LinkHandshake(link.own, True, False, self._committed.header.is_rejoining, link.held_values)
+            return LinkHandshake(
+                link.own,
+                True,
+                False,
+                self._committed.recovery_key,
+                self._committed.header.is_rejoining,
+                link.held_end,
+            )
         is_changed = link.is_verified and link.base is not None and link.own != link.base.own.declaration
         return LinkHandshake(link.own if is_changed else None, False, link.needs_reply)
 
@@ -197,12 +206,29 @@ class LinkOverlay:
         links = self.links
         return all(links[peer].has_received_frame and links[peer].declaration for peer in self.awaited)
 
-    def collect_held_values(self) -> dict[str, int]:
-        """Return this agent's committed values, as far as the neighbours have sent them."""
-        return {k: v for link in self.links.values() for k, v in (link.handshake.held_values or {}).items()}
+    def collect_held_ends(self) -> dict[str, HeldEnd]:
+        """Return this agent's committed ends, as far as the neighbours have sent them."""
+        return {peer: link.handshake.held_end for peer, link in self.links.items() if link.handshake.held_end}
 
-    def keep_lost_links(self, channels: Mapping[str, int]) -> None:
-        """Give each offline neighbour's link the own end with `channels`, if they cover it."""
+    def collect_held_values(self) -> dict[str, int]:
+        return {
+            cell: value for end in self.collect_held_ends().values() for cell, value in end.values.items()
+        }
+
+    def keep_lost_links(self) -> None:
+        """Rebuild the own committed end towards each offline neighbour, where it is known to be unchanged."""
+        header, key = self._committed.header, self._committed.recovery_key
+        held = self.collect_held_ends()
+        # A neighbour that has answered without an end had no link.
+        linked = {
+            p: end for p, end in self.index.declarations.items() if p in held or not self.links[p].is_full
+        }
+        if not any(
+            matches_fingerprint(header.fingerprint, key, each, held)
+            for each in (self.index.declarations, linked)
+        ):
+            return
+        channels = header.values if header.in_force.number else self.collect_held_values()
         for peer, link in self.links.items():
             is_offline = not (link.is_full or self._context.peers.is_absent(peer))
             if is_offline and link.own.cells and channels.keys() >= set(link.own.cells):

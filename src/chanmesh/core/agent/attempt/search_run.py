@@ -35,8 +35,7 @@ class SearchRun:
         committed, links = context.committed, overlay.links
         self.held_values = overlay.collect_held_values() if committed.header.is_rejoining else {}
         if committed.header.is_rejoining and committed.header.state_epoch:
-            known = committed.header.values if committed.header.in_force.number else self.held_values
-            overlay.keep_lost_links(known)
+            overlay.keep_lost_links()
         self.fixed = {
             peer
             for peer in (*context.peers.unreachable, *committed.unverified)

@@ -81,7 +81,11 @@ class VoteBuilder:
         self._joint_peers.pop(peer, None)
         change = None
         if link.is_full:
-            change = None if end is None else LinkChange(own, end, needs_peer=True)
+            change = (
+                None
+                if end is None
+                else LinkChange(own, end, needs_peer=True, recovery_key=link.handshake.recovery_key)
+            )
         elif base is None or not link.is_verified:
             change = self._skip_link(peer, own, base)
         elif end is not None and own != base.own:
@@ -91,7 +95,7 @@ class VoteBuilder:
                 else LinkChange(own, end, not satisfies_link(own, base.peer))
             )
         handshake = link.handshake
-        if change != self._changes.pop(peer, None) or handshake.needs_held_values or handshake.held_values:
+        if change != self._changes.pop(peer, None) or handshake.needs_held_end or handshake.held_end:
             self._link_votes.pop(peer, None)
             self.is_revised = True
         if change is not None:
@@ -111,7 +115,8 @@ class VoteBuilder:
         else:
             needs_absence = base.state is not LinkState.LOST_BY_PEER
             is_changed = own != base.own or not committed.is_in_force
-        if is_changed and needs_absence and own.declaration.cells:
+        is_lost = base is not None and base.state is LinkState.LOST
+        if is_changed and needs_absence and (own.declaration.cells or is_lost):
             self._absent_peers[peer] = None
         return LinkChange(own) if is_changed else None
 
@@ -119,14 +124,20 @@ class VoteBuilder:
         link, operator = self._overlay.links[peer], self._context.operator
         digest, sealed = b"", None
         if change.peer is not None:
-            held = (link.held_values, link.handshake.held_values)
+            held = (link.held_end, link.handshake.held_end)
             if operator < peer:
                 digest = compute_digest(change.own, change.peer, self._tag, held)
             else:
                 digest = compute_digest(change.peer, change.own, self._tag, held[::-1])
         if not change.needs_peer and link.is_verified and link.base is not None:
             is_what_if = self._attempt.kind is AttemptKind.WHAT_IF
-            sealed = b"" if is_what_if else seal_link_update(link.base, change.own, operator, self._tag)
+            sealed = (
+                b""
+                if is_what_if
+                else seal_link_update(
+                    link.base, change.own, operator, self._context.committed.recovery_key, self._tag
+                )
+            )
         if change.is_kept:
             return LinkVote(skip_reason=SkipReason.KEPT)
         return LinkVote(digest, sealed, SkipReason.ABSENT if peer in self._absent_peers else SkipReason.NONE)
@@ -155,8 +166,19 @@ class VoteBuilder:
                 revision, dict(values) if is_locking else None, dict(self._changes), held_values
             )
             context.committed.add_candidate(vote_id, candidate)
+        fingerprint = context.committed.get_fingerprint(self._overlay.index) if is_locking else b""
         context.counters["vote_count"] += 1
         digest = (digest_sum % DIGEST_MODULUS).to_bytes(16) if digest_sum else b""
         return Vote(
-            0, 0, self._attempt, number, vote_id, revision, is_locking, header.is_rejoining, links, digest
+            0,
+            0,
+            self._attempt,
+            number,
+            vote_id,
+            revision,
+            is_locking,
+            header.is_rejoining,
+            links,
+            digest,
+            fingerprint,
         )

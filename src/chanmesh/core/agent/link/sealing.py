@@ -12,6 +12,7 @@ from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.state import Link, LinkEnd, derive_key
 from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.declaration import Declaration
+from chanmesh.protocol.peer import Digest
 
 BLOCK_BYTES = 256
 
@@ -22,6 +23,7 @@ class _EndUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     declaration: Declaration | None
     """None when it is unchanged."""
     values: tuple[int, ...]
+    recovery_key: Digest = b""
 
 
 def _seal_content(key: bytes, context: object, content: object) -> bytes:
@@ -41,14 +43,16 @@ def _derive_update_key(link: Link) -> bytes:
     return derive_key(link.own.declaration, link.peer.declaration, b"mail")
 
 
-def seal_link_update(base: Link, end: LinkEnd, sender: str, attempt_tag: bytes) -> bytes:
-    """Seal the own `end` that replaces that of `base`. With the tag, equal ends have different ciphertexts."""
+def seal_link_update(base: Link, end: LinkEnd, sender: str, recovery_key: bytes, attempt_tag: bytes) -> bytes:
+    """Seal the own `end` that replaces that of `base`. The tag makes equal ends look different."""
     declaration = None if end.declaration == base.own.declaration else end.declaration
-    return _seal_content(_derive_update_key(base), sender, (declaration, end.values, attempt_tag))
+    return _seal_content(
+        _derive_update_key(base), sender, (declaration, end.values, recovery_key, attempt_tag)
+    )
 
 
-def open_link_update(base: Link, sealed: bytes, sender: str, receiver: str, old_epoch: int | None) -> LinkEnd:
-    """Return the new end of `sender`. `old_epoch` is the epoch of an update that format 1 stored."""
+def open_link_update(base: Link, sealed: bytes, sender: str, receiver: str, old_epoch: int | None) -> Link:
+    """Return `base` with the new end of `sender`. `old_epoch` is the epoch of an update that format 1 stored."""
     context = sender if old_epoch is None else (old_epoch, sender)
     update = _open_content(_derive_update_key(base), context, sealed, _EndUpdate)
     if update.declaration is not None:
@@ -56,7 +60,7 @@ def open_link_update(base: Link, sealed: bytes, sender: str, receiver: str, old_
     end = LinkEnd(update.declaration or base.peer.declaration, update.values)
     if len(end.values) != len(end.declaration.cells):
         raise PeerProtocolError(f"the link update from {sender!r} has the wrong number of values")
-    return end
+    return Link(base.own, end, recovery_key=update.recovery_key)
 
 
 def _derive_exclusion_key(receiver_end: Declaration) -> bytes:

@@ -34,6 +34,8 @@ class Link(Struct, frozen=True, array_like=True, gc=False):
     own: LinkEnd
     peer: LinkEnd
     state: LinkState = LinkState.VERIFIED
+    recovery_key: bytes = b""
+    """The peer's. Empty in a link of format 1, until the peer changes it."""
 
     @property
     def is_empty(self) -> bool:

@@ -4,18 +4,21 @@ Two operators in force without a link have no binding constraint: at most one of
 other, because naming an operator in force for the first time needs that operator's vote.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from chanmesh.core.agent.link.binding import bind_constraints, find_unbound
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
+from chanmesh.core.agent.link.recovery import compute_fingerprint, derive_recovery_key
 from chanmesh.core.agent.link.state import Link, LinkState, build_end
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header
 from chanmesh.core.agent.storage.transaction import Transaction
+from chanmesh.model.document import find_changed_names
 from chanmesh.model.terms import get_terms
 from chanmesh.protocol.control import Revision
 from chanmesh.protocol.declaration import Declaration
+from chanmesh.protocol.peer import DIGEST_MODULUS
 
 
 class CommittedState:
@@ -34,6 +37,8 @@ class CommittedState:
             peer: row[0] for peer, row in transaction.load_all("exclusion/", tuple[Declaration | None])
         }
         """The declarations of neighbours' refuted revisions. None if this agent could not read one."""
+        self.recovery_key = derive_recovery_key(self.header.secret)
+        self._fingerprint: tuple[Mapping[str, Declaration], int] = ({}, 0)
         self._indexes: dict[Revision, DeclarationIndex] = {}
         self.index = self.get_index(self.header.in_force)
         self.unverified: dict[str, None] = {}
@@ -57,6 +62,16 @@ class CommittedState:
             index = self._indexes[revision] = DeclarationIndex(document, self.header.secret, base)
         return index
 
+    def get_fingerprint(self, index: DeclarationIndex) -> bytes:
+        """Return the fingerprint of `index`, at the cost of its difference from the last one."""
+        (old, total), new = self._fingerprint, index.declarations
+        changed = find_changed_names(old, new)
+        for sign, declarations in ((-1, old), (1, new)):
+            entries = [(peer, declarations[peer]) for peer in changed if peer in declarations]
+            total += sign * compute_fingerprint(self.recovery_key, entries)
+        self._fingerprint = (new, total % DIGEST_MODULUS)
+        return self._fingerprint[1].to_bytes(16)
+
     def prune_revisions(self, retained: set[int]) -> None:
         """Delete the older documents, except those that a candidate or a number in `retained` refers to."""
         numbers = retained.union(candidate.revision.number for candidate in self.candidates.values())
@@ -67,10 +82,13 @@ class CommittedState:
         return tuple(sorted(name for names in self._unbound.values() for name in names))
 
     def list_lost_links(self) -> tuple[str, ...]:
-        links, states = self.links, (LinkState.LOST, LinkState.LOST_BY_PEER)
-        return tuple(
-            sorted(peer for peer in self.unverified if peer in links and links[peer].state in states)
-        )
+        """Return the neighbours whose consent to this operator's constraints was lost with the link."""
+        lost = [
+            peer
+            for peer in self.unverified
+            if peer in self.links and self.links[peer].state is LinkState.LOST
+        ]
+        return tuple(sorted(peer for peer in lost if self.links[peer].own.declaration.constraints))
 
     def list_excluded(self) -> tuple[str, ...]:
         """Return the constraints that would bind if the neighbours' refuted revisions were in force."""

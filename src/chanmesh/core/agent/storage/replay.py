@@ -52,8 +52,13 @@ class LogReplayer:
         verdicts = [verdict for epoch, verdict in update.verdicts if epoch <= header.applied_epoch]
         if update.epoch < header.applied_epoch or verdicts[-1:] == [UNKNOWN]:
             return True
-        was_removed = any(name == self._operator for _, name in update.resets)
-        return update.state_epoch < header.state_epoch and not was_removed
+        return update.state_epoch < header.state_epoch and not self._was_removed(update)
+
+    def _was_removed(self, update: Update) -> bool:
+        """Return whether an epoch that is not applied yet removed this member, and its log with it."""
+        resets = {epoch for epoch, name in update.resets if name == self._operator}
+        removals = resets and resets - {entry.epoch for entry in update.entries if entry.votes}
+        return any(epoch > self._committed.header.applied_epoch for epoch in removals)
 
     def apply_update(self, update: Update) -> None:
         """`update.previous_epoch` must be applied already, and the registry must not be behind."""
@@ -62,7 +67,7 @@ class LogReplayer:
         if update.cluster_id != header.cluster_id:
             self._adopt_history(update.cluster_id)
         if update.epoch > applied:
-            if update.truncated_epoch > applied:
+            if update.truncated_epoch > applied or self._was_removed(update):
                 self.start_rejoin(applied + 1)
             if update.verdicts:
                 self._history.add_verdicts(change for change in update.verdicts if change[0] > applied)
@@ -74,6 +79,7 @@ class LogReplayer:
                 header.state_epoch = update.state_epoch
                 committed.set_state(NO_REVISION, header.values)
             header.applied_epoch, header.refuted = update.epoch, update.refuted
+            header.fingerprint = update.fingerprint if header.is_rejoining else b""
             header.covered_number = max(update.in_force.number, update.refuted.number)
             committed.save_header()
         if header.has_implied_consent:
@@ -95,8 +101,6 @@ class LogReplayer:
     def _apply_reset(self, operator: str, entry: LogEntry) -> bool:
         """Return whether the reset of `operator` changed a link."""
         committed = self._committed
-        if operator == self._operator and not entry.votes and committed.is_in_force:
-            self.start_rejoin(entry.epoch)
         link = committed.links.get(operator)
         if link is None:
             return False
@@ -132,7 +136,7 @@ class LogReplayer:
         if link is None or link.state is not LinkState.VERIFIED:
             return
         try:
-            end = open_link_update(
+            updated = open_link_update(
                 link, sealed, peer, self._operator, entry.epoch if entry.is_migrated else None
             )
         except PeerProtocolError:
@@ -141,7 +145,7 @@ class LogReplayer:
             self.start_rejoin(entry.epoch)
         else:
             self._counters["link_update_count"] += 1
-            self._committed.set_link(peer, Link(link.own, end))
+            self._committed.set_link(peer, updated)
 
     def _commit_candidate(self, candidate: Candidate, joint: set[str], epoch: int) -> list[Move]:
         committed, header = self._committed, self._committed.header
@@ -169,11 +173,12 @@ class LogReplayer:
     def _build_link(self, peer: str, change: LinkChange | None, joint: set[str]) -> Link | None:
         if change is None:
             return None
+        base = self._committed.links.get(peer)
         if change.peer is not None and (change.needs_peer or peer in joint):
-            return Link(change.own, change.peer)
+            key = change.recovery_key or (base.recovery_key if base else b"")
+            return Link(change.own, change.peer, recovery_key=key)
         if change.is_kept:
             return Link(change.own, UNKNOWN_END, LinkState.LOST)
-        base = self._committed.links.get(peer)
         return None if base is None else replace(base, own=change.own)
 
     def _iterate_causes(self, cell: str, channel: int) -> Iterator[str]:

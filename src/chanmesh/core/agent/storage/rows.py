@@ -25,6 +25,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     values: dict[str, int] = {}
     """Without `in_force`, they are only a preference."""
     refuted: Revision = NO_REVISION
+    fingerprint: bytes = b""
+    """While rejoining: that of the revision in force."""
     covered_number: int = 0
     """The newest revision that the registry has a verdict on."""
     is_rejoining: bool = False
@@ -34,7 +36,7 @@ class Header(Struct, gc=False, omit_defaults=True):
     replacement: int = 0
     """The revision with which the operator replaced lost ones."""
     has_implied_consent: bool = False
-    """The store had format 1, and the registry may hold link updates whose constraints bound by implication."""
+    """The store had format 1, and unapplied link updates may hold constraints bound by implication."""
 
 
 class LinkChange(Struct, frozen=True, array_like=True, gc=False):
@@ -44,6 +46,7 @@ class LinkChange(Struct, frozen=True, array_like=True, gc=False):
     needs_peer: bool = False
     is_kept: bool = False
     """It becomes a lost link."""
+    recovery_key: bytes = b""
 
 
 class Candidate(Struct, frozen=True, array_like=True, gc=False):

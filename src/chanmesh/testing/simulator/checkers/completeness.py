@@ -15,11 +15,19 @@ def check_completeness(history: History) -> Iterator[str]:
 
 
 def check_coverage(snapshot: Snapshot) -> Iterator[str]:
-    """Every agent answered, with the same epoch, which covers its newest revision."""
+    """Every agent answered, with the same epoch, which covers its newest revision.
+
+    A member that lost its disk cannot take part while the only document that it has is refuted, so a change
+    that needs it may wait.
+    """
+    refuted = {name for name, result in snapshot.results.items() if result.status == "unsatisfiable"}
+    unusable = refuted.intersection(snapshot.unavailable)
     for operator, saved in snapshot.saved.items():
         result = snapshot.results.get(operator)
         if result is None:
             yield f"{operator} does not answer"
+        elif result.status == "pending" and unusable.intersection(snapshot.waiting_for[operator]):
+            continue
         elif result.status == "pending" or result.revision != saved.number:
             yield f"no epoch covers revision {saved.number} of {operator}"
     if len(epochs := {result.epoch for result in snapshot.results.values()}) > 1:

@@ -10,7 +10,12 @@ def check_durability(history: History) -> Iterator[str]:
         # Recovery restores a valid solution, so it would hide a vote that was sent before it was durable.
         yield f"{history.unexplained_recovery_count} stores were found to be behind without a lost disk"
     for restart in history.restarts:
-        if restart.found != restart.acknowledged and restart.found not in restart.later:
+        saves = [restart.acknowledged, *restart.later]
+        # An agent saves a replacement again, under a higher number, if its lost disk had used that number.
+        is_renumbered = history.has_lost_disk and any(
+            save.document == restart.found.document and save.number < restart.found.number for save in saves
+        )
+        if restart.found not in saves and not is_renumbered:
             yield (
                 f"{restart.operator} restarted at {restart.time} s with revision {restart.found.number}, "
                 f"which is neither the acknowledged revision {restart.acknowledged.number} nor a later save"

@@ -16,7 +16,7 @@ def _check_epoch_order(history: History) -> Iterator[str]:
     for earlier, later in pairwise(history.epochs):
         if later.number <= earlier.number:
             yield f"epoch {later.number} was decided after epoch {earlier.number}"
-        if later.cluster_id != earlier.cluster_id:
+        if later.history_id != earlier.history_id:
             continue
         for operator, old in earlier.in_force.items():
             new = later.in_force.get(operator, old)
