@@ -17,6 +17,7 @@ MAX_OPERATOR_COUNT = 1_000_000
 SCENARIO_KINDS: dict[str, Callable[[int, Random], PlantedNetwork]] = {
     "loose": partial(generate_scale_free, Level(30, (10, 30), 2)),
     "medium": partial(generate_scale_free, Level(16, (6, 12), 3)),
+    "many-hubs": partial(generate_scale_free, Level(16, (6, 12), 3, has_bounded_hubs=True)),
     "tight": partial(generate_scale_free, Level(16, (2, 8), 4)),
     "very-tight": partial(generate_scale_free, Level(8, (6, 8), 3)),
     "small-operators": partial(generate_scale_free, Level(7, (4, 6), 2, cell_scale=0.16)),

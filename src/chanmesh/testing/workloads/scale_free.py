@@ -11,6 +11,7 @@ from chanmesh.testing.workloads.network import MAX_CELL_COUNT, PlantedNetwork
 CONSTRAINTS_PER_OPERATOR = 7.5
 CELL_SCALE = 0.35
 HUB_COUNT = 10
+REFERENCE_OPERATOR_COUNT = 20_000
 REPEAT_PROBABILITY = 0.4
 """How often a constraint between two non-hubs goes to the smaller operator's previous neighbour instead.
 
@@ -24,14 +25,19 @@ class Level(NamedTuple):
     max_distance: int
     cell_scale: float = CELL_SCALE
     """An operator has about `cell_scale` cells per expected constraint, from 1 to 50."""
+    has_bounded_hubs: bool = False
+    """Above `REFERENCE_OPERATOR_COUNT` operators, hubs grow in number instead of in size."""
 
 
-def compute_weights(operator_count: int) -> list[float]:
-    return [(rank + 3) ** -0.85 for rank in range(operator_count)]
+def compute_weights(operator_count: int, rank_scale: float) -> list[float]:
+    """Return each operator's weight. `rank_scale` consecutive operators share one rank of the power law."""
+    return [(rank / rank_scale + 3) ** -0.85 for rank in range(operator_count)]
 
 
-def draw_cell_counts(operator_count: int, cell_scale: float, random: Random) -> list[int]:
-    weights = compute_weights(operator_count)
+def draw_cell_counts(
+    operator_count: int, cell_scale: float, random: Random, rank_scale: float = 1.0
+) -> list[int]:
+    weights = compute_weights(operator_count, rank_scale)
     degree_scale = 2 * CONSTRAINTS_PER_OPERATOR * operator_count / sum(weights)
     means = (cell_scale * weight * degree_scale for weight in weights)
     return [min(MAX_CELL_COUNT, 1 + int(mean * random.uniform(0.5, 1.5))) for mean in means]
@@ -42,6 +48,7 @@ def connect_operators(
     constraint_count: int,
     try_constraint: Callable[[int, int], bool],
     non_hub_probability: float = 1.0,
+    rank_scale: float = 1.0,
 ) -> None:
     """Draw cell pairs of different operators until `try_constraint` accepted `constraint_count` of them.
 
@@ -49,7 +56,7 @@ def connect_operators(
     """
     random = network.random
     operators = range(len(network.operator_cells))
-    cumulative_weights = list(accumulate(compute_weights(len(operators))))
+    cumulative_weights = list(accumulate(compute_weights(len(operators), rank_scale)))
     previous_neighbours: dict[int, int] = {}
     used_pairs: set[tuple[int, int]] = set()
     # The bound ends the loop in a network that is too small for constraint_count distinct pairs.
@@ -59,7 +66,7 @@ def connect_operators(
         large, small = sorted(random.choices(operators, cum_weights=cumulative_weights, k=2))
         if large == small:
             continue
-        if large >= HUB_COUNT:
+        if large >= HUB_COUNT * rank_scale:
             if random.random() >= non_hub_probability:
                 continue
             if random.random() < REPEAT_PROBABILITY:
@@ -104,10 +111,12 @@ def generate_scale_free(level: Level, operator_count: int, random: Random) -> Pl
     network = PlantedNetwork(operator_count, random)
     band = range(1, level.channel_count + 1)
     separations = SeparationSampler(network, band, level.max_distance)
-    for operator, cell_count in enumerate(draw_cell_counts(operator_count, level.cell_scale, random)):
+    rank_scale = max(1.0, operator_count / REFERENCE_OPERATOR_COUNT) if level.has_bounded_hubs else 1.0
+    cell_counts = draw_cell_counts(operator_count, level.cell_scale, random, rank_scale)
+    for operator, cell_count in enumerate(cell_counts):
         for _ in range(cell_count):
             network.plant_cell(operator, band, random.randint(*level.domain_sizes))
         separations.add_rules(network.operator_cells[operator])
     constraint_count = round(CONSTRAINTS_PER_OPERATOR * operator_count)
-    connect_operators(network, constraint_count, separations.try_pair)
+    connect_operators(network, constraint_count, separations.try_pair, rank_scale=rank_scale)
     return network
