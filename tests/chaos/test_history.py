@@ -112,7 +112,7 @@ def test_correct_history_is_accepted(history):
             "a3",
             {"status": "solved", "assignment": {"x": 1, "y": 3}},
             "P2",
-            "unsatisfiable at b and solved at a",
+            "1 of 2 results are unsatisfiable",
         ),
         ("pending", {"assignment": {"x": 2, "y": 3}}, "P2", "has an assignment"),
         ("b3", {"revision": 1}, "P3", "a central solver found a solution"),

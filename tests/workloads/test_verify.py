@@ -119,7 +119,7 @@ def test_wrong_channel_is_rejected(operator, cell, channel, expected):
         ({"epoch": 2}, "c: epoch is 2, but most results have epoch 3"),
         ({"revision": 2}, "c: revision is 2"),
         ({"revision": 0}, "c: revision is 0"),
-        ({"status": "pending"}, "c: status is 'pending'; expected 'solved'"),
+        ({"status": "pending"}, "c: status is 'pending'; expected a verdict"),
         ({"status": "incomplete"}, "c: status is 'incomplete'; expected 'solved'"),
         ({"unbound": ["k"]}, "c: unbound is ['k']; expected []"),
         ({"assignment": None}, "c: cells.z: has no channel"),
@@ -170,7 +170,7 @@ def test_refutation_needs_an_unsatisfiable_problem_and_every_operator():
     results = build_refutation(documents)
     assert verify_results(documents, results, timeout_s=None).outcome == "accepted"
     for fields, expected in (
-        ({"status": "solved"}, "status is 'solved'"),
+        ({"status": "solved"}, "1 of 2 results are unsatisfiable"),
         ({"assignment": {}}, "has an assignment"),
     ):
         assert_rejected(verify_results(documents, [results[0], results[1] | fields]), expected)

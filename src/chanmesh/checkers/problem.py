@@ -85,7 +85,8 @@ class _Consents:
     def find_binding_terms(self, operator: str, name: str, constraint: JsonObject) -> JsonObject | None:
         """Return `constraint` if its neighbour consents to it, else the accepted terms that bind, or None."""
         neighbour = get_neighbour(constraint)
-        document = self._documents.get(neighbour, {})
+        if (document := self._documents.get(neighbour)) is None:
+            return None
         if neighbour not in self._declared_terms:
             self._declared_terms[neighbour] = set(map(get_terms, document.get("constraints", {}).values()))
         terms = get_terms(reverse_constraint(operator, constraint))

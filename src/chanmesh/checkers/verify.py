@@ -5,18 +5,22 @@ The documents and patches must be well formed. Nothing in the results is trusted
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
+from functools import reduce
 from typing import Literal, NamedTuple
 
 from chanmesh.checkers.central_sat import solve_with_cadical
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, is_satisfied, merge_patch
+from chanmesh.checkers.refuted import check_fields, check_refuted_counts, find_excluded, get_in_force
 
 DEFAULT_TIMEOUT_S = 600.0
+
+Verdict = Literal["solved", "incomplete", "partial", "unsatisfiable"]
 
 
 class Verification(NamedTuple):
     outcome: Literal["accepted", "rejected", "undecided"]
     violations: list[str]
-    verdict: Literal["solved", "incomplete", "unsatisfiable"] | None = None
+    verdict: Verdict | None = None
     """What the results claim. None if they are rejected before their values are read."""
     epoch: int | None = None
     operator_count: int = 0
@@ -44,36 +48,32 @@ def verify_results(
     if violations := [
         *_check_operators(first_documents, results),
         *_check_epoch(results),
+        *_check_fields(results),
         *_check_revisions(patches, results, allow_earlier_revisions),
     ]:
         return Verification("rejected", violations)
 
-    covered_documents = []
-    for result in results:
-        document = first_documents[result["operator"]]
-        for patch in patches[result["operator"]][: result["revision"] - 1]:
-            document = merge_patch(document, patch)
-        covered_documents.append(document)
-    problem = build_problem(covered_documents)
-    summary = (results[0]["epoch"], len(results), len(problem.cells), len(problem.relations))
+    def build_document(answer: JsonObject) -> JsonObject:
+        operator = answer["operator"]
+        return reduce(merge_patch, patches[operator][: answer["revision"] - 1], first_documents[operator])
 
-    if any(result["status"] == "unsatisfiable" for result in results):
-        if violations := list(_check_refutation_results(results)):
-            return Verification("rejected", violations, "unsatisfiable", *summary)
-        status = solve_with_cadical(problem, timeout_s).status
+    in_force = list(filter(None, map(get_in_force, results)))
+    problem = saved_problem = build_problem(map(build_document, in_force))
+    verdict: Verdict = "incomplete" if problem.unbound else "solved"
+    excluded = {}
+    if is_refuted := any(result["status"] == "unsatisfiable" for result in results):
+        verdict = "partial" if in_force else "unsatisfiable"
+        saved_problem = build_problem(map(build_document, results))
+        excluded = find_excluded(problem, saved_problem)
+    summary = (results[0]["epoch"], len(results), len(saved_problem.cells), len(saved_problem.relations))
+    violations = [*_check_statuses(problem, excluded, results), *check_assignments(problem, in_force)]
+    if is_refuted and not violations:
+        status = solve_with_cadical(saved_problem, timeout_s).status
+        if status == "undecided":
+            return Verification("undecided", [], verdict, *summary)
         if status == "solved":
-            violations = ["the status is 'unsatisfiable', but a central solver found a solution"]
-            return Verification("rejected", violations, "unsatisfiable", *summary)
-        outcome: Literal["accepted", "undecided"] = "accepted" if status == "unsatisfiable" else "undecided"
-        return Verification(outcome, [], "unsatisfiable", *summary)
-
-    violations = [*_check_statuses(problem, results), *check_assignments(problem, results)]
-    return Verification(
-        "rejected" if violations else "accepted",
-        violations,
-        "incomplete" if problem.unbound else "solved",
-        *summary,
-    )
+            violations.append("the status is 'unsatisfiable', but a central solver found a solution")
+    return Verification("rejected" if violations else "accepted", violations, verdict, *summary)
 
 
 def _check_operators(documents: dict[str, JsonObject], results: list[JsonObject]) -> Iterator[str]:
@@ -110,23 +110,31 @@ def _check_revisions(
             )
 
 
-def _check_refutation_results(results: list[JsonObject]) -> Iterator[str]:
+def _check_fields(results: list[JsonObject]) -> Iterator[str]:
     for result in results:
-        if result["status"] != "unsatisfiable":
-            yield f"{result['operator']}: status is {result['status']!r} in an unsatisfiable epoch"
-        elif result.get("assignment") is not None:
-            yield f"{result['operator']}: has an assignment with status 'unsatisfiable'"
+        if result["status"] == "pending":
+            yield f"{result['operator']}: status is 'pending'; expected a verdict"
+        else:
+            yield from (f"{result['operator']}: {message}" for message in check_fields(result))
+    if results:
+        yield from check_refuted_counts(results, len(results))
 
 
-def _check_statuses(problem: Problem, results: list[JsonObject]) -> Iterator[str]:
+def _check_statuses(
+    problem: Problem, excluded: dict[str, set[str]], results: list[JsonObject]
+) -> Iterator[str]:
     for result in results:
+        if result["status"] == "unsatisfiable":
+            continue
         operator = result["operator"]
-        unbound = sorted(problem.unbound.get(operator, ()))
-        expected = "incomplete" if unbound else "solved"
+        unbound, names = sorted(problem.unbound.get(operator, ())), excluded.get(operator, set())
+        expected = "incomplete" if unbound or names else "solved"
         if result["status"] != expected:
             yield f"{operator}: status is {result['status']!r}; expected {expected!r}"
-        if (reported := sorted(result.get("unbound", ()))) != unbound:
+        if (reported := sorted(result.get("unbound", ()))) not in (unbound, sorted(set(unbound) - names)):
             yield f"{operator}: unbound is {reported}; expected {unbound}"
+        if (reported := sorted(result.get("excluded", ()))) != sorted(names):
+            yield f"{operator}: excluded is {reported}; expected {sorted(names)}"
 
 
 def check_assignments(problem: Problem, results: list[JsonObject]) -> Iterator[str]:

@@ -6,6 +6,7 @@ import gc
 import os
 import signal
 import tempfile
+import textwrap
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from pathlib import Path
@@ -138,6 +139,8 @@ def finish_workload(
     if report_path is not None:
         report_path.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
     summary = f"Epoch {report['epoch']} is {report['status']} at {len(results)} operators."
+    if owners := report["refuted_operators"]:
+        summary += f" Refuted revisions left out: {len(owners)} ({textwrap.shorten(', '.join(owners), 200)})."
     summary += f" Cold solve: {report['solve_s']:.2f} s."
     if report["change_count"]:
         summary += f" Changes: {report['change_count']}, p99 {report['change_latency_s']['p99']:.2f} s."
@@ -175,7 +178,7 @@ def run_command(
 ) -> None:
     """Solve SCENARIO on local agent processes, apply a change stream, and write every agent's answer.
 
-    Exit code: 0 solved, 1 failure, 2 bad input, 3 unsatisfiable, 4 timeout, 5 incomplete.
+    Exit code: 0 solved, 1 failure, 2 bad input, 3 unsatisfiable or partial, 4 timeout, 5 incomplete.
     """
     launched_at = time.monotonic()
     check_output_paths([output_path, report_path], [scenario_path, changes_path])

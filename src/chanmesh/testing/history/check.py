@@ -13,6 +13,7 @@ from itertools import accumulate, pairwise
 from msgspec import Struct
 
 from chanmesh.checkers.problem import JsonObject, build_problem
+from chanmesh.checkers.refuted import check_fields, check_refuted_counts, get_in_force, is_global_refutation
 from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S
 from chanmesh.errors import InputError
 from chanmesh.testing.history.documents import DocumentLog
@@ -51,6 +52,14 @@ def check_history(events: Iterable[Event], solver_timeout_s: float = DEFAULT_TIM
         *checker.check_quiet_nightly(),
     ]
     return HistoryReport(violations, dict(sorted(checker.counts.items())), checker.convergence_s)
+
+
+def _are_consistent(first: JsonObject, second: JsonObject) -> bool:
+    """Return whether one agent may give both results for one epoch."""
+    if "pending" not in (first["status"], second["status"]):
+        return first == second
+    are_counts_equal = first.get("refuted_count", 0) == second.get("refuted_count", 0)
+    return bool(are_counts_equal) and get_in_force(first) == get_in_force(second)
 
 
 class _Checker:
@@ -122,35 +131,48 @@ class _Checker:
             prefix = f"{operator}: the read at {read.invoked_at:.3f} s"
             if result["operator"] != operator or read.epoch not in (None, epoch):
                 yield Violation("P2", f"{prefix} for epoch {read.epoch} returned {result}")
-            elif result["status"] in ("pending", "unsatisfiable") and result.get("assignment") is not None:
-                yield Violation("P2", f"{prefix} has an assignment with status {result['status']!r}")
-            elif result["status"] == "pending":
-                self.counts["pending_count"] += 1
-            elif first := self._by_operator[operator].get(epoch):
-                self.counts["repeated_result_count"] += 1
-                if first.result != result:
-                    yield Violation("P2", f"{prefix} returned {result}, and an earlier one {first.result}")
-            elif version := self._logs[operator].find_version(result["revision"], read.completed_at):
-                report = Report(result, version.document, version.invoked_at, read.completed_at)
-                self._by_operator[operator][epoch] = self._by_epoch[epoch][operator] = report
+            elif messages := list(check_fields(result)):
+                yield Violation("P2", f"{prefix} {messages[0]}")
             else:
-                yield Violation("P1", f"{prefix} covers revision {result['revision']}, which was not written")
+                self.counts["pending_count"] += result["status"] == "pending"
+                if result["status"] != "pending" or get_in_force(result):
+                    yield from self._add_report(read, result, prefix)
+
+    def _add_report(self, read: AssignmentRead, result: JsonObject, prefix: str) -> Iterator[Violation]:
+        operator, epoch, in_force = read.operator, result["epoch"], get_in_force(result)
+        if first := self._by_operator[operator].get(epoch):
+            self.counts["repeated_result_count"] += 1
+            if not _are_consistent(first.result, result):
+                yield Violation("P2", f"{prefix} returned {result}, and an earlier one {first.result}")
+            if first.saved or result["status"] == "pending":
+                return
+        versions = []
+        refuted_revision = result["revision"] if result["status"] == "unsatisfiable" else None
+        for revision in (in_force["revision"] if in_force else None, refuted_revision):
+            version = (
+                None if revision is None else self._logs[operator].find_version(revision, read.completed_at)
+            )
+            if revision is not None and version is None:
+                yield Violation("P1", f"{prefix} covers revision {revision}, which was not written")
+                return
+            versions.append(version)
+        report = Report(result, versions[0], versions[1], read.completed_at)
+        self._by_operator[operator][epoch] = self._by_epoch[epoch][operator] = report
 
     def check_covered_revisions(self) -> Iterator[Violation]:
-        """A later epoch never omits a change that an earlier one covered, whichever one disk was lost."""
+        """The revision in force never decreases, whichever one disk was lost."""
         for operator, reports in self._by_operator.items():
-            for epoch, later_epoch in pairwise(sorted(reports)):
-                earlier, later = reports[epoch], reports[later_epoch]
-                revision, later_revision = earlier.result["revision"], later.result["revision"]
-                if later_revision >= revision:
+            versions = {epoch: report.in_force for epoch, report in reports.items() if report.in_force}
+            for (epoch, earlier), (later_epoch, later) in pairwise(sorted(versions.items())):
+                if later.revision >= earlier.revision:
                     continue
-                if self._has_lost_both(operator, earlier.written_at, later.completed_at):
+                if self._has_lost_both(operator, earlier.invoked_at, reports[later_epoch].completed_at):
                     self.counts["forgotten_revision_count"] += 1
                 else:
                     yield Violation(
                         "P4",
-                        f"{operator}: epoch {later_epoch} covers revision {later_revision}, but epoch "
-                        f"{epoch} covered revision {revision}",
+                        f"{operator}: epoch {later_epoch} covers revision {later.revision}, but epoch "
+                        f"{epoch} covered revision {earlier.revision}",
                     )
 
     def _has_lost_both(self, operator: str, since: float, until: float) -> bool:
@@ -161,44 +183,47 @@ class _Checker:
 
     def check_epochs(self) -> Iterator[Violation]:
         for epoch, reports in sorted(self._by_epoch.items()):
-            refuters = [
-                name for name, report in reports.items() if report.result["status"] == "unsatisfiable"
-            ]
-            if not refuters:
-                problem = build_problem(report.document for report in reports.values())
-                self.counts["solved_epoch_count"] += 1
+            results = [report.result for report in reports.values()]
+            for message in check_refuted_counts(results, len(self._logs)):
+                yield Violation("P2", f"epoch {epoch}: {message}")
+            if not is_global_refutation(results):
+                problem = build_problem(each.in_force.document for each in reports.values() if each.in_force)
+                self.counts[
+                    "partial_epoch_count" if results[0].get("refuted_count") else "solved_epoch_count"
+                ] += 1
                 self.counts["fully_read_epoch_count"] += len(reports) == len(self._logs)
                 self.counts["checked_relation_count"] += len(problem.relations)
                 for message in check_solution(problem, reports):
                     yield Violation("P1", f"epoch {epoch}: {message}")
-            elif len(refuters) < len(reports):
-                other = min(reports.keys() - refuters)
-                yield Violation(
-                    "P2", f"epoch {epoch} is unsatisfiable at {refuters[0]} and solved at {other}"
-                )
-            else:
-                yield from self._check_refutation(
-                    epoch, min(report.completed_at for report in reports.values())
-                )
+            if any(report.refuted for report in reports.values()):
+                yield from self._check_refutation(epoch, reports)
 
-    def _check_refutation(self, epoch: int, decided_by: float) -> Iterator[Violation]:
+    def _check_refutation(self, epoch: int, reports: dict[str, Report]) -> Iterator[Violation]:
+        decided_by = min(report.completed_at for report in reports.values())
+        refutations = [report.result for report in reports.values() if report.refuted]
+        has_unread_owner = len(refutations) < refutations[0].get("refuted_count", 0)
         changed, unchanged = [], []
         for operator, log in self._logs.items():
             if len(log.versions) == 1 or log.versions[1].invoked_at > decided_by:
                 unchanged.append(log.versions[0].document)
+            elif operator in reports and (saved := reports[operator].saved):
+                changed.append([saved.document])
             else:
-                reports = {
-                    number: report
+                revisions = {
+                    number: report.in_force.revision
                     for number, report in self._by_operator[operator].items()
-                    if number == epoch
-                    or (number < epoch and not self._has_lost_both(operator, report.written_at, decided_by))
-                    or (number > epoch and not self._has_lost_both(operator, -math.inf, report.completed_at))
+                    if report.in_force
+                    and not (
+                        self._has_lost_both(operator, report.in_force.invoked_at, decided_by)
+                        if number < epoch
+                        else self._has_lost_both(operator, -math.inf, report.completed_at)
+                    )
                 }
-                changed.append(list_possible_documents(log, reports, epoch, decided_by))
+                changed.append(list_possible_documents(log, revisions, epoch, decided_by, has_unread_owner))
         outcome = check_refutation(changed, unchanged, self._solver_timeout_s)
         self.counts[f"{outcome}_refutation_count"] += 1
         if outcome == "false":
-            yield Violation("P3", f"epoch {epoch} is unsatisfiable, but a central solver found a solution")
+            yield Violation("P3", f"epoch {epoch} refutes revisions, but a central solver found a solution")
 
     def check_liveness(self) -> Iterator[Violation]:
         healed = next((event for event in reversed(self._events) if isinstance(event, Healed)), None)
@@ -229,6 +254,6 @@ class _Checker:
             earlier = self._by_epoch.get(nightly.epoch, {})
             for epoch in later_epochs:
                 for operator, report in self._by_epoch[epoch].items():
-                    assignment = report.result.get("assignment")
-                    if operator in earlier and assignment != earlier[operator].result.get("assignment"):
+                    in_force = get_in_force(report.result)
+                    if operator in earlier and in_force != get_in_force(earlier[operator].result):
                         yield Violation("P9", f"{operator}: epoch {epoch} retunes cells without any change")

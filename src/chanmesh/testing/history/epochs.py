@@ -10,59 +10,85 @@ from typing import Literal, NamedTuple
 
 from chanmesh.checkers.central_sat import solve_with_cadical
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_domain, get_neighbour
-from chanmesh.checkers.verify import check_assignments as check_assignments
-from chanmesh.testing.history.documents import DocumentLog
+from chanmesh.checkers.refuted import find_excluded, get_in_force
+from chanmesh.checkers.verify import check_assignments
+from chanmesh.testing.history.documents import DocumentLog, Version
 
 MAX_INLINE_CELL_COUNT = 20_000
 """Up to this size the solver runs in this process, which is faster and has no timeout."""
 
 
 class Report(NamedTuple):
-    """The first result that an agent gave for an epoch, with the document of the revision that it names."""
+    """An agent's first verdict for an epoch, or else its first pending result with a revision in force."""
 
     result: JsonObject
-    document: JsonObject
-    written_at: float
+    in_force: Version | None
+    refuted: Version | None
     completed_at: float
+
+    @property
+    def saved(self) -> Version | None:
+        """The refuted version or else the one in force. None if the result is pending, which hides it."""
+        return None if self.result["status"] == "pending" else self.refuted or self.in_force
 
 
 def check_solution(problem: Problem, reports: Mapping[str, Report]) -> Iterator[str]:
-    """`problem` holds the documents of `reports`. A constraint on any other operator cannot be checked."""
-    yield from check_assignments(problem, [report.result for report in reports.values()])
-    for operator, (result, document, *_) in reports.items():
-        constraints, reported = document.get("constraints", {}), set(result.get("unbound", ()))
-        if (result["status"] == "incomplete") != bool(reported):
-            yield f"{operator}: status is {result['status']!r} with unbound {sorted(reported)}"
-        for name in sorted(reported.symmetric_difference(problem.unbound.get(operator, ()))):
+    """`problem` holds the documents in force. A constraint on an operator without a report is not checked."""
+    yield from check_assignments(
+        problem, list(filter(None, (get_in_force(r.result) for r in reports.values())))
+    )
+    saved = {operator: report.saved.document for operator, report in reports.items() if report.saved}
+    is_partial = any(report.refuted for report in reports.values())
+    exclusions = find_excluded(problem, build_problem(saved.values())) if is_partial else {}
+    for operator, document in saved.items():
+        if reports[operator].refuted:
+            continue
+        result, constraints = reports[operator].result, document.get("constraints", {})
+        unbound, excluded = set(result.get("unbound", ())), set(result.get("excluded", ()))
+        if (result["status"] == "incomplete") != bool(unbound or excluded):
+            yield (
+                f"{operator}: status is {result['status']!r} with unbound {sorted(unbound)} "
+                f"and excluded {sorted(excluded)}"
+            )
+        for name in sorted(
+            unbound.symmetric_difference(problem.unbound.get(operator, ())) - (excluded - unbound)
+        ):
             if name not in constraints:
                 yield f"{operator}: unbound names {name!r}, which is not one of its constraints"
-            elif constraints[name]["cells"][1].split("/")[0] in reports:
+            elif get_neighbour(constraints[name]) in reports:
                 state = (
-                    "binds, but is reported as unbound" if name in reported else "is unbound, but not listed"
+                    "binds, but is reported as unbound" if name in unbound else "is unbound, but not listed"
                 )
                 yield f"{operator}: constraints.{name}: {state}"
+        for name in sorted(excluded.symmetric_difference(exclusions.get(operator, ()))):
+            neighbour = get_neighbour(constraints[name]) if name in constraints else name.split("/")[0]
+            if name not in excluded:
+                yield f"{operator}: {name!r} is left out with a refuted revision, but excluded omits it"
+            elif neighbour in saved or not result.get("refuted_count"):
+                yield f"{operator}: excluded lists {name!r}, which no refuted revision leaves out"
 
 
 def list_possible_documents(
-    log: DocumentLog, reports: Mapping[int, Report], epoch: int, decided_by: float
+    log: DocumentLog, revisions: Mapping[int, int], epoch: int, decided_by: float, may_be_refuted: bool
 ) -> list[JsonObject]:
-    """Return the documents that `epoch` may cover. Revision numbers must not decrease over `reports`."""
-    if epoch in reports:
-        return [reports[epoch].document]
-    revisions = {number: report.result["revision"] for number, report in reports.items()}
-    lowest = max((revision for number, revision in revisions.items() if number < epoch), default=0)
-    highest = min((revision for number, revision in revisions.items() if number > epoch), default=math.inf)
+    """Return the documents that `epoch` may have in force or, if `may_be_refuted`, refuted.
+
+    `revisions` maps epochs to the revisions in force, which must not decrease.
+    """
+    lowest = max((revision for number, revision in revisions.items() if number <= epoch), default=0)
+    highest = min((revision for number, revision in revisions.items() if number >= epoch), default=math.inf)
     return [
         version.document
         for version in log.versions
-        if lowest <= version.revision <= highest and version.invoked_at <= decided_by
+        if lowest <= version.revision <= (math.inf if may_be_refuted else highest)
+        and version.invoked_at <= decided_by
     ]
 
 
 def check_refutation(
     changed: Sequence[Sequence[JsonObject]], unchanged: Sequence[JsonObject], timeout_s: float
 ) -> Literal["confirmed", "false", "undecided"]:
-    """Decide an unsatisfiable epoch. `changed` has the possible documents of each operator that wrote.
+    """Decide an epoch's refuted set. `changed` has the possible documents of each operator that wrote.
 
     The verdict is confirmed if what all possible documents have in common has no solution. The changed
     operators are tried alone first, because they are few. It is false if one solution satisfies all

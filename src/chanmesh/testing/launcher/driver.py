@@ -62,7 +62,7 @@ class ChangeOutcome(Struct, frozen=True):
     change: Change
     revision: int
     result: Result
-    """The owner's first answer that covers `revision`."""
+    """The owner's first answer that commits or refutes `revision` or a later one."""
     latency_s: float
     """From the scheduled time until `result`."""
 
@@ -235,7 +235,7 @@ class ClusterDriver:
         return SolveOutcome([answer.result for answer in answers], latencies_s, started_at)
 
     async def apply_changes(self, changes: Sequence[Change]) -> list[ChangeOutcome]:
-        """Submit each change `at_s` seconds from now, and return once epochs cover them all.
+        """Submit each change `at_s` seconds from now, and return once each is committed or refuted.
 
         The load is open loop: a change waits only for the acknowledgement of its operator's previous one.
         """
@@ -279,6 +279,14 @@ class ClusterDriver:
                 return [results[name] for name in operators]
             polls = [Poll(self.urls[name], name, self.access.operator_tokens[name], None) for name in stale]
             await poll_agents(polls, lambda: None, record_answer)
+
+    async def read_epoch(self, epoch: int, operators: Sequence[str] | None = None) -> list[Result]:
+        """Read what was in force in `epoch` from `operators`, by default from every agent."""
+
+        async def read_result(operator: str) -> Result:
+            return await retry_request(lambda: self.get_agent_client(operator).get_assignment(epoch=epoch))
+
+        return await self.map_concurrently(read_result, list(self.urls) if operators is None else operators)
 
     async def read_metrics(
         self, processes: Sequence[ProcessSpec] | None = None

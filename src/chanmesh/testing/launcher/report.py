@@ -34,10 +34,13 @@ def sum_counters(metrics: Mapping[str, Mapping[str, float]]) -> Counter[str]:
     return totals
 
 
-def get_verdict(results: Iterable[Result]) -> tuple[str, ExitCode]:
+def get_verdict(results: Sequence[Result]) -> tuple[str, ExitCode]:
+    """Return the cooperative's verdict on the epoch of `results`, with its exit code."""
     statuses = {result.status for result in results}
-    if "unsatisfiable" in statuses:
+    if statuses == {"unsatisfiable"} and not any(result.in_force for result in results):
         return "unsatisfiable", ExitCode.UNSATISFIABLE
+    if "unsatisfiable" in statuses or any(result.refuted_count for result in results):
+        return "partial", ExitCode.UNSATISFIABLE
     if "incomplete" in statuses:
         return "incomplete", ExitCode.INCOMPLETE
     return ("solved", ExitCode.DONE) if statuses == {"solved"} else ("pending", ExitCode.UNDECIDED)
@@ -51,9 +54,13 @@ async def run_workload(driver: ClusterDriver, changes: Sequence[Change]) -> tupl
     outcomes = await driver.apply_changes(changes)
     results = await driver.read_results()
     counters = sum_counters(await driver.read_metrics())
+    verdict, _ = get_verdict(results)
     return results, {
-        "status": get_verdict(results)[0],
+        "status": verdict,
         "epoch": results[0].epoch,
+        "refuted_operators": [
+            result.operator for result in results if result.status == "unsatisfiable" and verdict == "partial"
+        ],
         "operator_count": len(results),
         "process_count": len(driver.agent_processes),
         "solve_s": round(solve.duration_s, 4),

@@ -29,7 +29,7 @@ MAX_CONCURRENT_READ_COUNT = 500
 NEIGHBOUR_READ_COUNT = 8
 """How many neighbours are asked for the epoch that covered a change, so that its links can be checked."""
 FINAL_READ_BUDGET = 20_000
-"""Reads by number after the repair: this many for whole solved epochs, and as many for refuted ones."""
+"""Reads by number after the repair: this many for whole epochs, and as many for the epochs of refutations."""
 
 
 class ChangeTiming(msgspec.Struct):
@@ -53,8 +53,9 @@ class _Writer:
 class ClientLoad:
     def __init__(self, recorder: Recorder, documents: Sequence[Document], seed: int) -> None:
         self.timings: list[ChangeTiming] = []
-        self.verdicts: dict[int, bool] = {}
-        """Each observed epoch, and whether it is unsatisfiable."""
+        self._epochs: dict[int, None] = {}
+        self._refuted_epochs: dict[tuple[str, int], int] = {}
+        """For each refuted (operator, revision), the first epoch in which it was read."""
         self._recorder = recorder
         self._random = Random(seed)
         self._documents = {document.operator: document for document in documents}
@@ -100,6 +101,8 @@ class ClientLoad:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 await join_tasks([writer.task for writer in self._writers.values() if writer.task])
+                # The last change can reopen a refuted revision, so the writers are read twice.
+                await _map_concurrently(self._wait_for_coverage, self._writers)
                 await _map_concurrently(self._wait_for_coverage, self._operators)
             if wait_for_solves is not None:
                 await wait_for_solves()
@@ -169,7 +172,9 @@ class ClientLoad:
     async def _read_assignment(self, operator: str, **query: int) -> Result | None:
         result = await self._recorder.read_assignment(operator, **query)
         if result is not None and result.status != "pending":
-            self.verdicts[result.epoch] = result.status == "unsatisfiable"
+            self._epochs[result.epoch] = None
+            if result.status == "unsatisfiable":
+                self._refuted_epochs.setdefault((operator, result.revision), result.epoch)
         return result
 
     async def _wait_for_result(self, operator: str, get_revision: Callable[[], int], **query: int) -> Result:
@@ -214,10 +219,10 @@ class ClientLoad:
             draw = random.random()
             if draw < 0.1:
                 self._start_task(self._recorder.read_document(operator))
-            elif draw < 0.2 and self.verdicts:
-                self._start_task(self._read_assignment(operator, after=max(self.verdicts)))
-            elif draw < 0.4 and self.verdicts:
-                self._start_task(self._read_assignment(operator, epoch=random.choice(list(self.verdicts))))
+            elif draw < 0.2 and self._epochs:
+                self._start_task(self._read_assignment(operator, after=max(self._epochs)))
+            elif draw < 0.4 and self._epochs:
+                self._start_task(self._read_assignment(operator, epoch=random.choice(list(self._epochs))))
             else:
                 self._start_task(self._read_assignment(operator))
 
@@ -225,9 +230,11 @@ class ClientLoad:
         await _map_concurrently(lambda operator: self._read_assignment(operator, epoch=epoch), operators)
 
     async def _read_past_epochs(self) -> None:
-        """Read sampled solved epochs at every agent, and refuted ones at every agent that made a change."""
-        for is_refuted, operators in ((False, self._operators), (True, list(self._writers))):
-            epochs = sorted(epoch for epoch, verdict in self.verdicts.items() if verdict == is_refuted)
+        """Read sampled epochs at every agent, and those of refutations at every agent that made a change."""
+        for epochs, operators in (
+            (sorted(self._epochs), self._operators),
+            (sorted(set(self._refuted_epochs.values())), list(self._writers)),
+        ):
             count = min(len(epochs), math.ceil(FINAL_READ_BUDGET / max(len(operators), 1)))
             for epoch in self._random.sample(epochs, count):
                 await self._read_epoch(epoch, operators)

@@ -102,6 +102,9 @@ class Recorder:
         )
         result = await self._await_reply(read, request)
         read.result = msgspec.to_builtins(result)
+        if read.result and read.result.pop("latest_epoch", None):
+            # A replayed result does not claim to be the latest, so it counts as a read by number.
+            read.epoch = read.result["epoch"]
         self._append_event(read)
         return result
 
