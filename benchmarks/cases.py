@@ -8,8 +8,7 @@ from pathlib import Path
 
 from benchmarks.central import SOLVERS, measure_solver
 from benchmarks.roofline import compute_roofline, simulate_network_floor_s
-from benchmarks.session import LocalSession, open_local_session, summarize_changes
-from chanmesh.model.document import split_reference
+from benchmarks.session import LocalSession, open_local_session
 from chanmesh.net.conditions import NetworkConditions
 from chanmesh.testing.launcher.layout import ClusterOptions, count_cores
 from chanmesh.testing.launcher.report import Report, sum_counters
@@ -19,8 +18,6 @@ from chanmesh.testing.workloads.generate import generate_scenario
 
 REFERENCE_WAN = NetworkConditions(rtt_ms=100, jitter_ms=20, loss_percent=1, reorder_percent=1)
 DOWNTIME_S = 2.0
-OFFLINE_TAIL_S = 15.0
-"""How long after the stream's end the offline operators return, which releases any blocked change."""
 
 
 @dataclass(frozen=True)
@@ -85,71 +82,6 @@ async def measure_changes(parameters: Parameters) -> Report:
             }
 
         return await cluster.supervise(run_phases())
-
-
-async def measure_failover(parameters: Parameters) -> Report:
-    """Additions on three coordinators and etcd. The largest hub is killed, and later the leader."""
-    async with parameters.open_session(coordinator_count=3) as (session, cluster, _, hub_process, _):
-        driver = cluster.driver
-        await cluster.supervise(session.measure_solve("cold"))
-        changes = session.generate_changes(parameters.change_count)
-
-        async def inject_faults() -> Report:
-            await asyncio.sleep(changes[-1].at_s / 3)
-            await cluster.restart_process(hub_process, DOWNTIME_S)
-            await asyncio.sleep(changes[-1].at_s / 3)
-            leader = await driver.find_leader()
-            await cluster.kill_process(leader)
-            killed_at = time.monotonic()
-            epoch = (await driver.get_leader_status()).epoch
-            while (await driver.get_leader_status()).epoch == epoch and not stream.done():
-                await asyncio.sleep(0.05)
-            resumed_s = time.monotonic() - killed_at
-            cluster.start_process(leader)
-            return {"hub_downtime_s": DOWNTIME_S, "leader_kill_to_epoch_s": round(resumed_s, 2)}
-
-        stream = asyncio.create_task(session.apply_changes(changes))
-        outcomes, faults = await cluster.supervise(asyncio.gather(stream, inject_faults()))
-        await session.verify_solution()
-        return {"additions": summarize_changes(outcomes), **faults}
-
-
-async def measure_offline(parameters: Parameters) -> Report:
-    """With 1% of the operators offline: a nightly run, and additions that name none of them."""
-    async with parameters.open_session() as (session, cluster, _, _, offline_process):
-        await cluster.supervise(session.measure_solve("cold"))
-        offline = set(cluster.processes[offline_process].operators)
-        await cluster.kill_process(offline_process)
-        while (await cluster.driver.get_leader_status()).online_count > len(session.documents) - len(offline):
-            await asyncio.sleep(0.1)
-        online = [operator for operator in session.documents if operator not in offline]
-        nightly = await cluster.supervise(cluster.driver.solve("nightly", online))
-        changes = [
-            _remove_constraints(change, offline)
-            for change in session.generate_changes(parameters.change_count)
-            if change.operator not in offline
-        ]
-        stream = asyncio.create_task(session.apply_changes(changes))
-        await cluster.supervise(asyncio.wait([stream], timeout=changes[-1].at_s + OFFLINE_TAIL_S))
-        was_blocked = not stream.done()
-        cluster.start_process(offline_process)
-        outcomes = await cluster.supervise(stream)
-        await session.verify_solution()
-        return {
-            "offline_count": len(offline),
-            "nightly_s": round(nightly.duration_s, 3),
-            "additions": summarize_changes(outcomes),
-            "was_any_change_blocked": was_blocked,
-        }
-
-
-def _remove_constraints(change: Change, neighbours: set[str]) -> Change:
-    constraints = {
-        name: constraint
-        for name, constraint in change.patch.get("constraints", {}).items()
-        if constraint is None or split_reference(constraint["cells"][1])[0] not in neighbours
-    }
-    return Change(change.at_s, change.operator, change.patch | {"constraints": constraints})
 
 
 async def measure_hub_kill(parameters: Parameters) -> Report:

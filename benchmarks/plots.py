@@ -14,8 +14,6 @@ from chanmesh.testing.launcher.report import Report
 STREAM_LABELS = {
     "changes": "no fault",
     "changes-small": "no fault",
-    "offline": "1% offline",
-    "failover": "hub and leader killed",
 }
 
 

@@ -5,24 +5,27 @@ import contextlib
 import gc
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Sequence
-from itertools import islice
+from functools import reduce
+from itertools import groupby, islice
+from operator import attrgetter
 from pathlib import Path
 from random import Random
 from typing import Any, Literal, NamedTuple
 
 import msgspec
 
-from chanmesh.checkers.verify import verify_results
-from chanmesh.errors import ChanmeshError
+from chanmesh.checkers.problem import build_problem, get_neighbour, merge_patch
+from chanmesh.checkers.refuted import get_in_force
+from chanmesh.checkers.verify import check_assignments, verify_results
+from chanmesh.errors import ChanmeshError, EpochUnavailableError
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.result import Result
 from chanmesh.testing.launcher.driver import ChangeOutcome, ClusterDriver
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.local import LocalCluster
 from chanmesh.testing.launcher.report import Report, sum_counters, summarize_distribution
-from chanmesh.testing.workloads.central import solve_centrally
 from chanmesh.testing.workloads.changes import ChangeStream
 from chanmesh.testing.workloads.contradictions import generate_contradiction_changes
 from chanmesh.testing.workloads.files import Change
@@ -53,21 +56,75 @@ class Session:
 
     async def apply_changes(self, changes: Sequence[Change]) -> list[ChangeOutcome]:
         outcomes = await self.driver.apply_changes(changes)
+        self.record_changes(changes)
+        return outcomes
+
+    def record_changes(self, changes: Sequence[Change]) -> None:
+        """Add saved `changes` to the documents that answers are verified against."""
         self.changes += changes
         for change in changes:
             self.documents[change.operator] = apply_patch(self.documents[change.operator], change.patch)
-        return outcomes
 
     async def verify_solution(self, results: Sequence[Result] | None = None) -> list[Result]:
         """Raise unless `results`, by default the latest epoch's, solve the latest documents."""
         results = await self.driver.read_results() if results is None else results
         if statuses := {result.status for result in results} - {"solved"}:
             raise ChanmeshError(f"expected the status 'solved', got {sorted(statuses)}")
-        plain_results, plain_changes = msgspec.to_builtins(results), msgspec.to_builtins(self.changes)
-        verification = verify_results(self._plain_documents, plain_results, plain_changes)
+        self._verify_results(results, allow_earlier_revisions=False)
+        return list(results)
+
+    async def verify_epoch(self, epoch: int) -> None:
+        """Raise unless every agent's answer for `epoch` is correct, including those that are refuted."""
+        results = await self.driver.read_epoch(epoch)
+        if missing_count := len(self.documents) - len(results):
+            raise EpochUnavailableError(f"epoch {epoch} is not in the history of {missing_count} agents")
+        self._verify_results(results, allow_earlier_revisions=True)
+
+    async def verify_outcomes(self, outcomes: Sequence[ChangeOutcome]) -> Report:
+        """Check each answer with those of the neighbours that its change names. Return the coverage."""
+        documents = {document["operator"]: document for document in self._plain_documents}
+        applied_counts: Counter[str] = Counter()
+        patches = defaultdict(list)
+        for change in self.changes:
+            patches[change.operator].append(change.patch)
+        counts, get_epoch = Counter[str](), attrgetter("result.epoch")
+        for epoch, group in groupby(sorted(outcomes, key=get_epoch), get_epoch):
+            answers, operators = [], set()
+            for outcome in group:
+                answers.append(outcome.result)
+                constraints = filter(None, outcome.change.patch.get("constraints", {}).values())
+                operators |= {outcome.change.operator, *map(get_neighbour, constraints)}
+            replies = await self.driver.read_epoch(epoch, sorted(operators))
+            results = {result.operator: result for result in (*answers, *replies)}
+            counts["unavailable_neighbour_count"] += len(operators) - len(results)
+            in_force = list(filter(None, map(get_in_force, msgspec.to_builtins(list(results.values())))))
+            for answer in in_force:
+                operator, patch_count = answer["operator"], answer["revision"] - 1
+                if not applied_counts[operator] <= patch_count <= len(patches[operator]):
+                    raise ChanmeshError(
+                        f"epoch {epoch}: {operator}: revision {answer['revision']} is out of order"
+                    )
+                new_patches = patches[operator][applied_counts[operator] : patch_count]
+                documents[operator] = reduce(merge_patch, new_patches, documents[operator])
+                applied_counts[operator] = patch_count
+            problem = build_problem(documents[answer["operator"]] for answer in in_force)
+            violations = [
+                f"{each.operator}: the answer changed" for each in answers if each != results[each.operator]
+            ]
+            if violations := [*violations, *check_assignments(problem, in_force)]:
+                raise ChanmeshError(f"epoch {epoch}: {violations[:5]}")
+            counts["checked_relation_count"] += len(problem.relations)
+        return dict(counts)
+
+    def _verify_results(self, results: Sequence[Result], allow_earlier_revisions: bool) -> None:
+        verification = verify_results(
+            self._plain_documents,
+            msgspec.to_builtins(results),
+            msgspec.to_builtins(self.changes),
+            allow_earlier_revisions=allow_earlier_revisions,
+        )
         if verification.outcome != "accepted":
             raise ChanmeshError(f"the result is {verification.outcome}: {verification.violations[:5]}")
-        return list(results)
 
     async def measure_solve(self, kind: Literal["cold", "nightly"]) -> Report:
         before = await self.driver.read_metrics()
@@ -104,12 +161,9 @@ class Session:
         )
         await self.apply_changes(preparation)
         (refuted,) = await self.apply_changes([Change(0, trigger.operator, trigger.patch)])
-        statuses = Counter(result.status for result in await self.driver.read_results())
-        # If the participants' documents alone are unsatisfiable, so is the network.
-        participants = {change.operator for change in (*preparation, trigger)}
-        expected = solve_centrally(self.documents[operator] for operator in participants).status
-        if {expected, refuted.result.status, *statuses} != {"unsatisfiable"}:
-            raise ChanmeshError(f"the central verdict is {expected!r} and the agents report {dict(statuses)}")
+        if refuted.result.status != "unsatisfiable":
+            raise ChanmeshError(f"the contradiction got the status {refuted.result.status!r}")
+        await self.verify_epoch(refuted.result.epoch)
         (restored,) = await self.apply_changes([Change(0, retraction.operator, retraction.patch)])
         await self.verify_solution()
         return {
@@ -144,17 +198,25 @@ class LocalSession(NamedTuple):
 
 @contextlib.asynccontextmanager
 async def open_local_session(
-    kind: str, operator_count: int, seed: int, options: ClusterOptions, timeout_s: float
+    kind: str,
+    operator_count: int,
+    seed: int,
+    options: ClusterOptions,
+    timeout_s: float,
+    cluster_type: type[LocalCluster] = LocalCluster,
+    hub_count: int = 1,
 ) -> AsyncIterator[LocalSession]:
+    """Start a cluster in which each of the `hub_count` largest hubs has a process of its own."""
     workload = generate_workload(kind, operator_count, seed)
-    hub, *others = (document.operator for document in workload.rank_operators())
+    operators = [document.operator for document in workload.rank_operators()]
+    hubs, others = operators[:hub_count], operators[hub_count:]
     offline = Random(seed).sample(others, max(round(operator_count * OFFLINE_FRACTION), 1))
     with tempfile.TemporaryDirectory(prefix="chanmesh-benchmark-") as directory:
         launched_at = time.monotonic()
-        cluster = LocalCluster(
-            workload.documents, Path(directory), options, dedicated_groups=[[hub], offline]
+        cluster = cluster_type(
+            workload.documents, Path(directory), options, dedicated_groups=[*([hub] for hub in hubs), offline]
         )
         async with asyncio.timeout(timeout_s), cluster:
             startup_s = round(time.monotonic() - launched_at, 2)
-            names = (cluster.get_operator_process(operator).name for operator in (hub, offline[0]))
+            names = (cluster.get_operator_process(operator).name for operator in (hubs[0], offline[0]))
             yield LocalSession(Session(cluster.driver, workload, seed), cluster, startup_s, *names)

@@ -41,8 +41,6 @@ BENCHMARKS = {
     "central-tight": Benchmark(cases.measure_central_solvers, "tight"),
     "changes": Benchmark(cases.measure_changes, "medium"),
     "changes-small": Benchmark(cases.measure_changes, "medium", 2000),
-    "failover": Benchmark(cases.measure_failover, "medium"),
-    "offline": Benchmark(cases.measure_offline, "medium"),
     "hub-kill": Benchmark(cases.measure_hub_kill, "tight"),
     "retuning": Benchmark(cases.measure_retuning, "tight", 2000, 100),
     "storage": Benchmark(cases.measure_storage, "medium", MIN_OPERATOR_COUNT, 10_000),

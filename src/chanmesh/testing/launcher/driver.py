@@ -15,7 +15,7 @@ from msgspec import Struct
 from chanmesh.client import AgentClient, AgentUnreachableError, RateLimitError
 from chanmesh.coordinator.api_client import CooperativeClient, CoordinatorUnreachableError
 from chanmesh.core.leader.status import LeaderStatus
-from chanmesh.errors import ChanmeshError, RevisionMismatchError, UndecidedError
+from chanmesh.errors import ChanmeshError, EpochUnavailableError, RevisionMismatchError, UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.net.descriptors import get_open_file_limit
@@ -281,12 +281,22 @@ class ClusterDriver:
             await poll_agents(polls, lambda: None, record_answer)
 
     async def read_epoch(self, epoch: int, operators: Sequence[str] | None = None) -> list[Result]:
-        """Read what was in force in `epoch` from `operators`, by default from every agent."""
+        """Read what was in force in `epoch` from `operators`, by default from every agent.
 
-        async def read_result(operator: str) -> Result:
-            return await retry_request(lambda: self.get_agent_client(operator).get_assignment(epoch=epoch))
+        An agent whose history lacks `epoch` is omitted.
+        """
 
-        return await self.map_concurrently(read_result, list(self.urls) if operators is None else operators)
+        async def read_result(operator: str) -> Result | None:
+            with contextlib.suppress(EpochUnavailableError):
+                return await retry_request(
+                    lambda: self.get_agent_client(operator).get_assignment(epoch=epoch)
+                )
+            return None
+
+        results = await self.map_concurrently(
+            read_result, list(self.urls) if operators is None else operators
+        )
+        return list(filter(None, results))
 
     async def read_metrics(
         self, processes: Sequence[ProcessSpec] | None = None
