@@ -2,8 +2,13 @@ import json
 import subprocess
 import sys
 
+import pytest
+
+from benchmarks.disturbances import build_contradiction, build_undecidable
 from benchmarks.roofline import simulate_network_floor_s
 from chanmesh.net.conditions import NetworkConditions
+from chanmesh.testing.workloads.central import flatten_documents, solve_centrally
+from chanmesh.testing.workloads.changes import apply_changes
 from chanmesh.testing.workloads.generate import generate_scenario
 from tests.launcher.commands import REPOSITORY
 
@@ -21,3 +26,28 @@ def test_suite_writes_figures_and_a_plot(tmp_path):
     assert figures["cold"]["counters"]["vote_count"] >= 20
     assert "retuned_cell_count" not in figures["nightly"]["counters"]
     assert (tmp_path / "solve.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_isolation_reports_verified_latencies_while_a_hub_is_down():
+    arguments = ["hub-killed", "--operators", "30", "--processes", "1", "--duration", "3"]
+    output = subprocess.check_output(
+        [sys.executable, "-m", "benchmarks.isolation", *arguments], cwd=REPOSITORY
+    )
+    report = json.loads(output)
+    assert report["faulty_operator_count"] == 1
+    assert report["checked_relation_count"] > report["change_count"] > 0
+    assert report["latency_s"]["max"] >= report["latency_s"]["p50"] > 0
+
+
+@pytest.mark.parametrize(
+    ("build_disturbance", "span", "expected"),
+    [(build_contradiction, 5, "unsatisfiable"), (build_undecidable, 10, "undecided")],
+)
+def test_disturbance_is_satisfiable_until_its_trigger(build_disturbance, span, expected):
+    documents = generate_scenario("medium", 20, 1)
+    phases, trigger = build_disturbance([document.operator for document in documents[-span:]], 1, "d_")
+    documents = apply_changes(documents, [*phases[0], *phases[1]])
+    assert solve_centrally(documents).status == "solved"
+    documents = apply_changes(documents, [trigger])
+    assert not flatten_documents(documents).unbound
+    assert solve_centrally(documents, 2 if expected == "undecided" else None).status == expected

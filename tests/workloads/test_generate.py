@@ -206,3 +206,12 @@ def test_bad_options_write_nothing(tmp_path, monkeypatch, options, expected):
     outcome = CliRunner().invoke(main, f"generate loose -n 10 -o s {options}")
     assert (outcome.exit_code, list(tmp_path.iterdir())) == (2, [])
     assert expected in outcome.output
+
+
+def test_bounded_hubs_do_not_grow_past_the_reference_size(monkeypatch):
+    monkeypatch.setattr("chanmesh.testing.workloads.scale_free.REFERENCE_OPERATOR_COUNT", 300)
+    reference, bounded, unbounded = (
+        len(list_neighbours(generate_workload(kind, operator_count, 1).rank_operators()[0]))
+        for kind, operator_count in (("medium", 300), ("many-hubs", 3_000), ("medium", 3_000))
+    )
+    assert bounded < 2 * reference < unbounded / 2

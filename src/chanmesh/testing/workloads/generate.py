@@ -33,7 +33,9 @@ def generate_workload(kind: str, operator_count: int, seed: int) -> Workload:
         raise InputError(
             f"operator_count: {operator_count} is outside {MIN_OPERATOR_COUNT} to {MAX_OPERATOR_COUNT}"
         )
-    network = SCENARIO_KINDS[kind](operator_count, Random(f"{kind}/{seed}"))
+    # Up to the reference size, `many-hubs` is the same network as `medium`.
+    random = Random(f"{'medium' if kind == 'many-hubs' else kind}/{seed}")
+    network = SCENARIO_KINDS[kind](operator_count, random)
     return Workload(network.build_documents(), network.build_solution())
 
 
