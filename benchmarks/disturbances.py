@@ -69,6 +69,13 @@ def build_undecidable(operators: Sequence[str], seed: int, prefix: str) -> Distu
     return Disturbance(phases, Change(0, operators[0], {"cells": {guard: {"channels": [1]}}}))
 
 
+def retract_undecidable(trigger: Change) -> Change:
+    """Return the change that reverts the `trigger` of `build_undecidable`."""
+    return Change(
+        0, trigger.operator, {"cells": {guard: {"channels": [0]} for guard in trigger.patch["cells"]}}
+    )
+
+
 def _split_documents(documents: list[JsonObject]) -> tuple[list[Change], list[Change]]:
     def select_sections(*sections: str) -> list[Change]:
         return [

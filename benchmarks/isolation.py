@@ -25,6 +25,7 @@ from benchmarks.session import CHANGE_RATE, LocalSession, Session, open_local_se
 from chanmesh.errors import ChanmeshError, EpochUnavailableError
 from chanmesh.testing.launcher.chaos.cluster import ChaosCluster
 from chanmesh.testing.launcher.chaos.relays import Partition
+from chanmesh.testing.launcher.driver import retry_request
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.local import LocalCluster
 from chanmesh.testing.launcher.report import Report, summarize_distribution
@@ -143,10 +144,10 @@ async def plan_faults(situation: str, local: LocalSession, random: Random) -> di
 
 async def start_disturbances(
     session: Session, faulty: set[str], options: Options
-) -> tuple[list[str], list[str]]:
+) -> tuple[list[Change], list[Change]]:
     """Save the contradictions and wait for their refutations, then save the undecidable changes.
 
-    Each involves a healthy hub, which does not own it. Return the owners of both.
+    Each involves a healthy hub, which does not own it. Return the triggers of both.
     """
     healthy = [each.operator for each in session.workload.rank_operators() if each.operator not in faulty]
     builders = [
@@ -177,7 +178,13 @@ async def start_disturbances(
     for change in undecidable:
         await session.driver.get_agent_client(change.operator).patch_document(change.patch)
     session.record_changes(undecidable)
-    return [change.operator for change in contradictory], [change.operator for change in undecidable]
+    return contradictory, undecidable
+
+
+async def count_owners(session: Session, changes: list[Change], status: str) -> int:
+    """Return how many owners of `changes` report `status`."""
+    clients = [session.driver.get_agent_client(change.operator) for change in changes]
+    return [(await retry_request(client.get_assignment)).status for client in clients].count(status)
 
 
 def generate_additions(
@@ -221,7 +228,7 @@ async def measure_situation(situation: str, local: LocalSession, options: Option
     faulty = {operator for name in faults for operator in cluster.processes[name].operators}
     is_combined = situation == "all-at-once"
     refuted, undecided = await start_disturbances(session, faulty, options) if is_combined else ([], [])
-    excluded = faulty.union(refuted, undecided)
+    excluded = faulty.union(change.operator for change in refuted + undecided)
     committed = {
         f"{result.operator}/{cell}": channel
         for result in await driver.read_results(sorted(faulty))
@@ -229,6 +236,7 @@ async def measure_situation(situation: str, local: LocalSession, options: Option
     }
     changes = generate_additions(session, excluded, committed, rate, options.duration_s)
 
+    click.echo(f"{situation}: applying {len(changes)} additions", err=True)
     started_at = time.monotonic()
     tasks = [stream := asyncio.create_task(driver.apply_changes(changes))]
     await asyncio.sleep(FAULT_DELAY_S)
@@ -241,17 +249,17 @@ async def measure_situation(situation: str, local: LocalSession, options: Option
             tasks.append(nightly := asyncio.create_task(driver.solve("nightly", sample)))
         await asyncio.wait(tasks, timeout=started_at + options.duration_s + TAIL_S - time.monotonic())
         repaired_at_s = time.monotonic() - started_at
+    if is_combined:
+        report["refuted_count"] = await count_owners(session, refuted, "unsatisfiable")
+        report["undecided_count"] = await count_owners(session, undecided, "pending")
+        await session.apply_changes([disturbances.retract_undecidable(change) for change in undecided])
     outcomes = await stream
     results = [outcome.result for outcome in outcomes]
     if is_combined:
-        report["nightly_s"] = round((await nightly).duration_s, 3)
-        results += nightly.result().results
-        statuses = {
-            name: (await driver.get_agent_client(name).get_assignment()).status
-            for name in refuted + undecided
-        }
-        report["refuted_count"] = sum(statuses[name] == "unsatisfiable" for name in refuted)
-        report["undecided_count"] = sum(statuses[name] == "pending" for name in undecided)
+        report["nightly_s"] = None
+        if not nightly.cancel():
+            report["nightly_s"] = round(nightly.result().duration_s, 3)
+            results += nightly.result().results
     report |= {
         "faulty_operator_count": len(faulty),
         "change_count": len(outcomes),

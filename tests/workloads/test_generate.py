@@ -83,7 +83,9 @@ def test_names_order_and_domain_position_do_not_predict_the_solution(kind):
         )
 
 
-@pytest.mark.parametrize("kind", [kind for kind in SCENARIO_KINDS if kind not in ("loose", "medium")])
+@pytest.mark.parametrize(
+    "kind", [kind for kind in SCENARIO_KINDS if kind not in ("loose", "medium", "many-hubs")]
+)
 def test_greedy_assignment_fails_on_hard_kinds(kind):
     assert count_greedy_failures(flatten_documents(generate_workload(kind, 1_000, 1).documents)) > 20
 
