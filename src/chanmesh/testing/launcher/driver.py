@@ -247,7 +247,7 @@ class ClusterDriver:
             client, key = self.get_agent_client(change.operator), secrets.token_hex(16)
             async with locks[change.operator]:
                 revision = await retry_request(
-                    lambda: client.patch_document(change.patch, idempotency_key=key)
+                    lambda: client.patch_document(change.patch, idempotency_key=key, force=True)
                 )
             result = await client.wait_for_assignment(revision=revision)
             latency_s = time.monotonic() - started_at - change.at_s

@@ -72,7 +72,7 @@ class Recorder:
         while True:
             write = Write(**self._start_request(operator), method=method, key=key, body=body)
             try:
-                write.revision = await self._await_reply(write, send(body, idempotency_key=key))
+                write.revision = await self._await_reply(write, send(body, idempotency_key=key, force=True))
             finally:
                 self._append_event(write)
             if write.outcome != "unknown":
