@@ -8,6 +8,8 @@ from chanmesh.checkers.problem import JsonObject, Problem, get_neighbour, get_te
 
 def get_in_force(result: JsonObject) -> JsonObject | None:
     """Return the `operator`, `revision` and `assignment` that `result` puts in force, or None."""
+    if result["status"] == "unsatisfiable" and not result.get("refuted_count"):
+        return None
     if result["status"] not in ("pending", "unsatisfiable"):
         in_force = result
     elif not (in_force := result.get("in_force") or {}):
@@ -42,7 +44,11 @@ def check_fields(result: JsonObject) -> Iterator[str]:
             yield f"has an assignment with status {status!r}"
     elif in_force is not None:
         yield f"has in_force with status {status!r}"
-    if status == "unsatisfiable" and in_force and not 1 <= in_force["revision"] < result["revision"]:
+    if (
+        status == "unsatisfiable"
+        and (in_force := get_in_force(result))
+        and not 1 <= in_force["revision"] < result["revision"]
+    ):
         yield f"has revision {in_force['revision']} in force, and revision {result['revision']} refuted"
 
 

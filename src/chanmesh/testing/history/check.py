@@ -126,6 +126,7 @@ class _Checker:
 
     def collect_reports(self) -> Iterator[Violation]:
         """Index the results. An agent's result for an epoch never changes, and names a written revision."""
+        refuted_epochs = {result["epoch"] for _, result in self._reads if is_global_refutation([result])}
         for read, result in self._reads:
             operator, epoch = read.operator, result["epoch"]
             prefix = f"{operator}: the read at {read.invoked_at:.3f} s"
@@ -135,7 +136,7 @@ class _Checker:
                 yield Violation("P2", f"{prefix} {messages[0]}")
             else:
                 self.counts["pending_count"] += result["status"] == "pending"
-                if result["status"] != "pending" or get_in_force(result):
+                if result["status"] != "pending" or (get_in_force(result) and epoch not in refuted_epochs):
                     yield from self._add_report(read, result, prefix)
 
     def _add_report(self, read: AssignmentRead, result: JsonObject, prefix: str) -> Iterator[Violation]:
