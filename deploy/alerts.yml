@@ -58,3 +58,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: More than 5% of the members are offline.
+      - alert: ChanmeshMemberRefused
+        expr: max by (condition) (chanmesh_coordinator_member_conditions{condition=~"expired|outdated"}) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Members cannot connect. Run `chanmesh cooperative members --condition {{ $labels.condition }}`."
+      - alert: ChanmeshMemberInactive
+        expr: max by (condition) (chanmesh_coordinator_member_conditions{condition=~"expiring|never_started"}) > 0
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: "Agents must be started. Run `chanmesh cooperative members --condition {{ $labels.condition }}`."
+      - alert: ChanmeshRotationUnfinished
+        expr: max(chanmesh_coordinator_is_rotating_authority) == 1
+        for: 14d
+        labels: {severity: warning}
+        annotations:
+          summary: The old certificate authority is still trusted. `chanmesh cooperative rotate-ca` says who needs it.
+      - alert: ChanmeshAuthorityExpiring
+        expr: max(chanmesh_coordinator_authority_expiry_timestamp_seconds) - time() < 400 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate authority expires within 400 days. Run `chanmesh cooperative rotate-ca start`.

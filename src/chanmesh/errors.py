@@ -44,3 +44,7 @@ class EpochUnavailableError(ChanmeshError):
 
 class PeerProtocolError(ChanmeshError):
     """A peer sent a malformed or oversized message."""
+
+
+class IncompatibleReplicaError(ChanmeshError):
+    """A replica lacks the cooperative's feature level or certificate authority, so it must stop."""

@@ -73,7 +73,8 @@ class StoredCooperative(Cooperative):
             revision = self.revisions[operator]
             assert await service.get_document() == (revision, parse_document(self.documents[operator]))
             for result in msgspec.convert(self.expected["results"][operator], list[Result]):
-                assert await service.read_assignment(epoch=result.epoch) == result
+                answer = await service.read_assignment(epoch=result.epoch)
+                assert msgspec.to_builtins(result).items() <= msgspec.to_builtins(answer).items()
         assert await self.services["b"].patch_document({}, None, ("key-2", b"request")) == 2
         status = await self.client.get_status()
         assert (status.settings.nightly_time, status.settings.timezone) == (None, "Europe/Oslo")

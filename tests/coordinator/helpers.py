@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import inspect
+import shutil
 
 from chanmesh.agent.host import Host, HostSettings
 from chanmesh.coordinator import wire
 from chanmesh.coordinator.api_client import CooperativeClient
 from chanmesh.coordinator.client import ControlClient, ControlListener
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.coordinator.enrolment import Token
 from chanmesh.coordinator.registry.etcd import EtcdRegistry
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.coordinator.replica import ReplicaOptions
@@ -128,6 +130,18 @@ class Cooperative(contextlib.AsyncExitStack):
         del self.replicas[index], self.clients[index]
         await self._stacks.pop(index).aclose()
 
+    async def copy_disk(self):
+        await self.stop_replica()
+        shutil.copytree(self.directories[0].path, self.path / "disk-copy")
+        await self.start_replica()
+
+    async def restore_disk(self):
+        """Restart the first replica on the directory that `copy_disk` saved."""
+        await self.stop_replica()
+        shutil.rmtree(self.directories[0].path)
+        shutil.copytree(self.path / "disk-copy", self.directories[0].path)
+        await self.start_replica()
+
     async def find_leader(self):
         return self.addresses.index((await wait_until(self.client.get_status)).leader)
 
@@ -182,3 +196,17 @@ async def wait_for_solution(services, after=0):
             return epoch, [result.assignment["north"] for result in results]
 
     return await wait_until(read_solution)
+
+
+async def create_token(cooperative, operator, **options):
+    (invitation,) = await cooperative.client.invite_operators([operator], **options)
+    return Token.decode(invitation.token)
+
+
+def reissue_certificate(authority, credentials, lifetime_s):
+    identity = credentials.identity
+    credentials.replace_certificate(
+        authority.issue_certificate(
+            identity.role, identity.name, identity.public_key, identity.generation, lifetime_s
+        )
+    )

@@ -27,6 +27,11 @@ PROTECTED_ROUTES = [
     ("POST", "/v1/invitations"),
     ("PATCH", "/v1/settings"),
     ("GET", "/v1/backup"),
+    ("GET", "/v1/band-plan"),
+    ("PUT", "/v1/band-plan"),
+    ("DELETE", "/v1/band-plan"),
+    ("PUT", "/v1/feature-level"),
+    ("POST", "/v1/authority/rotation"),
 ]
 
 
@@ -55,6 +60,12 @@ async def test_bad_requests_name_the_cause_and_change_nothing(tmp_path):
         ("POST", "/v1/invitations", '{"operators": ["alder", "../birch"]}', 400, "../birch"),
         ("POST", "/v1/invitations", '{"operators": ["alder"], "lifetime_s": -1}', 400, "lifetime_s"),
         ("PATCH", "/v1/settings", '{"nightly_time": "2 am"}', 400, "2 am"),
+        ("PATCH", "/v1/settings", '{"relays": ["relay1"]}', 400, "relay1"),
+        ("PUT", "/v1/band-plan", '{"unit_hz": 1000}', 400, "bands"),
+        ("PUT", "/v1/feature-level", '{"level": 99}', 409, "upgrade it first"),
+        ("PUT", "/v1/feature-level", '{"level": 2}', 409, "cannot be lowered"),
+        ("PUT", "/v1/feature-level", '{"level": 1e30}', 400, "level"),
+        ("POST", "/v1/authority/rotation", '{"action": "undo"}', 400, "undo"),
         ("GET", "/v1/epochs?after=last", None, 400, "last"),
         ("DELETE", "/v1/members/alder", None, 400, "not a member"),
     ]

@@ -2,6 +2,9 @@
 
 import shutil
 import tarfile
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 
 from tests.coordinator.shell import stop_process
 
@@ -39,3 +42,36 @@ def test_cold_solve_needs_confirmation(shell):
     assert "--yes" in shell.run("cooperative", "solve", "--cold", "--wait", exit_codes=(2,)).stderr
     assert "cold" not in shell.run("cooperative", "solve", "--wait").stdout
     assert "(cold" in shell.run("cooperative", "solve", "--cold", "--yes", "--wait").stdout
+
+
+def test_token_does_not_reach_the_next_holder_of_the_port(shell, tmp_path):
+    requests = []
+
+    class RecordingHandler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            requests.append(f"{self.path} {self.headers}")
+            self.send_error(404)
+
+    stop_process(shell.start_coordinator())
+    port = int((tmp_path / "cooperative/api-address").read_text().split(":")[1])
+    with HTTPServer(("127.0.0.1", port), RecordingHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        shell.run("cooperative", "status", exit_codes=(1,))
+        server.shutdown()
+    assert requests and (tmp_path / "cooperative/api-token").read_text().strip() not in "".join(requests)
+
+
+def test_policy_commands_show_what_they_published(shell):
+    shell.start_coordinator()
+    assert shell.read_json("cooperative", "band-plan") is None
+    example_path = Path(__file__).parents[2] / "examples" / "band-plan.toml"
+    assert "channel n is" in shell.run("cooperative", "band-plan", str(example_path)).stdout
+    assert "Band plan:" in shell.run("cooperative", "status").stdout
+    assert shell.read_json("cooperative", "band-plan", "--remove") is None
+    shell.run(*shell.run("cooperative", "invite", "relay1").stdout.split()[-2:], "--data-dir", "relay1")
+    assert "relay1" in shell.run("cooperative", "members", "--condition", "never_started").stdout
+    assert shell.read_json("cooperative", "relays", "relay1") == ["relay1"]
+    level = shell.read_json("cooperative", "feature-level")["feature_level"]
+    assert "upgrade" in shell.run("cooperative", "feature-level", str(level + 1), exit_codes=(1,)).stderr
+    assert "rotating to number 2" in shell.run("cooperative", "rotate-ca", "start").stdout
+    shell.run("cooperative", "rotate-ca", "finish", exit_codes=(1,))

@@ -32,7 +32,7 @@ def test_single_coordinator(shell):
     shell.set_channels("alder", [1], exit_code=3)
     shell.run("cooperative", "solve", "--wait", exit_codes=(3,))
     status = shell.run("cooperative", "status").stdout
-    assert "Refuted: alder" in status and "2 of 2 online" in status and "north" not in status
+    assert "Refuted:   alder" in status and "2 of 2 online" in status and "north" not in status
     shell.set_channels("alder", [5])
 
     assert "running" in shell.run("cooperative", "restore", "registry.backup", exit_codes=(1,)).stderr

@@ -1,6 +1,5 @@
 """Enrolment, authentication, renewal and revocation over real TLS connections."""
 
-import shutil
 import time
 
 import pytest
@@ -16,25 +15,13 @@ from chanmesh.protocol.control import Presence
 from tests.coordinator.helpers import (
     Cooperative,
     create_sync,
+    create_token,
     receive_frame,
+    reissue_certificate,
     wait_for_solution,
     wait_until,
 )
 from tests.net.helpers import run_async
-
-
-async def create_token(cooperative, operator, **options):
-    (invitation,) = await cooperative.client.invite_operators([operator], **options)
-    return Token.decode(invitation.token)
-
-
-def reissue_certificate(authority, credentials, lifetime_s):
-    identity = credentials.identity
-    credentials.replace_certificate(
-        authority.issue_certificate(
-            identity.role, identity.name, identity.public_key, identity.generation, lifetime_s
-        )
-    )
 
 
 @run_async
@@ -185,7 +172,7 @@ async def test_revocation_ends_the_session_and_clears_the_directory(tmp_path):
         returning.client.watch(["birch"])
         await wait_until(lambda: returning.client.rejections)
         assert not (host.sessions or returning.sessions or returning.client.entries)
-        await join_cooperative(await create_token(cooperative, "alder"), alder.directory)
+        await join_cooperative(await create_token(cooperative, "alder", is_replacement=True), alder.directory)
         await cooperative.connect_host(pki.Credentials.load(alder.directory))
 
 
@@ -270,17 +257,60 @@ async def test_old_registry_prefers_the_later_enrolment(tmp_path):
     async with Cooperative(tmp_path) as cooperative:
         old_key = cooperative.provision("alder")
         await (await cooperative.connect_host(old_key)).client.close()
-        await cooperative.stop_replica()
-        shutil.copytree(tmp_path / "replica0", tmp_path / "old")
-        await cooperative.start_replica()
+        await cooperative.copy_disk()
         await join_cooperative(
             await create_token(cooperative, "alder", is_replacement=True), tmp_path / "new"
         )
-        await cooperative.stop_replica()
-        shutil.rmtree(tmp_path / "replica0")
-        (tmp_path / "old").rename(tmp_path / "replica0")
-        await cooperative.start_replica()
+        await cooperative.restore_disk()
         await cooperative.connect_host(pki.Credentials.load(tmp_path / "new"))
         returning = cooperative.start_host(old_key)
         await wait_until(lambda: returning.client.rejections)
         assert not returning.sessions
+
+
+@run_async
+async def test_former_members_name_passes_to_no_other_operator(tmp_path):
+    async with Cooperative(tmp_path) as cooperative:
+        for operator in ("alder", "birch"):
+            # A withdrawn invitation does not retire the name.
+            await create_token(cooperative, operator)
+            await cooperative.client.revoke_member(operator)
+            await join_cooperative(await create_token(cooperative, operator), tmp_path / operator)
+        await cooperative.client.revoke_member("alder")
+        await leave_cooperative(tmp_path / "birch")
+        for operator in ("alder", "birch"):
+            await create_token(cooperative, operator, is_replacement=True)
+            await cooperative.client.revoke_member(operator)
+            with pytest.raises(ConflictError, match="former member"):
+                await create_token(cooperative, operator)
+
+
+@pytest.mark.parametrize("is_token_reused", [False, True])
+@run_async
+async def test_old_disk_relearns_a_revocation_from_a_member(tmp_path, is_token_reused):
+    async with Cooperative(tmp_path) as cooperative:
+        token = await create_token(cooperative, "cedar")
+        await cooperative.copy_disk()
+        await join_cooperative(token, tmp_path / "cedar")
+        await cooperative.client.revoke_member("cedar")
+        await (await cooperative.connect_host(cooperative.provision("alder"))).client.close()
+        await cooperative.restore_disk()
+        if is_token_reused:
+            await join_cooperative(token, tmp_path / "cedar")
+        revoked = await cooperative.connect_host(pki.Credentials.load(tmp_path / "cedar"))
+        await cooperative.connect_host(pki.Credentials.load(tmp_path / "alder"))
+        assert await cooperative.get_member_states() == {"alder": "online", "cedar": "revoked"}
+        await wait_until(lambda: revoked.client.rejections)
+        with pytest.raises(ChanmeshError, match="withdrawn"):
+            await join_cooperative(token, tmp_path / "cedar")
+
+
+@run_async
+async def test_certificates_issued_while_the_clock_was_ahead_are_valid(tmp_path, monkeypatch):
+    cooperative, get_time = Cooperative(tmp_path), time.time
+    monkeypatch.setattr(time, "time", lambda: get_time() + 30 * pki.DAY_S)
+    async with cooperative:
+        credentials = cooperative.provision("alder")
+        monkeypatch.undo()
+        connection, _ = await cooperative.open_connection(credentials)
+        assert not connection.is_closed

@@ -1,12 +1,17 @@
 """The cooperative's requests to the leader, and their replies. They hold nothing private."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
+from chanmesh.coordinator.rotation import Phase
 from chanmesh.core.leader.status import EpochSummary, LeaderStatus
+from chanmesh.model.band_plan import BandPlan
 
 DEFAULT_INVITATION_LIFETIME_S = 7 * 86_400
+
+Condition = Literal["expired", "outdated", "never_started", "expiring", "old_authority"]
+"""What a member must fix, most urgent first. `member_health` defines each."""
 
 
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -15,6 +20,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     timezone: str = "UTC"
     addresses: tuple[str, ...] = ()
     """If set, agents replace their coordinator addresses by these."""
+    relays: tuple[str, ...] = ()
+    """The members that run `chanmesh relay`."""
 
 
 class Request(Struct, frozen=True, tag_field="request", tag=True, forbid_unknown_fields=True):
@@ -33,7 +40,7 @@ class Invite(Request, frozen=True):
     operators: tuple[str, ...]
     lifetime_s: float = DEFAULT_INVITATION_LIFETIME_S
     is_replacement: bool = False
-    """Allow inviting a member, whose present key is revoked when the token is used."""
+    """The name's present or former holder gets a new key. The old key is revoked when the token is used."""
 
 
 class Revoke(Request, frozen=True):
@@ -55,6 +62,25 @@ class ChangeSettings(Request, frozen=True):
     """New values for fields of `Settings`."""
 
 
+class PublishBandPlan(Request, frozen=True):
+    plan: BandPlan | None
+    """None removes the plan."""
+    is_forced: bool = False
+    """Allow a plan in which channel numbers mean other frequencies."""
+
+
+class RaiseFeatureLevel(Request, frozen=True):
+    level: Annotated[int, Meta(ge=1, le=0xFFFF)]
+    is_forced: bool = False
+    """Disconnect the members that do not support `level`."""
+
+
+class RotateAuthority(Request, frozen=True):
+    action: Literal["start", "finish"]
+    is_forced: bool = False
+    """Finish although members and tokens still depend on the old authority."""
+
+
 class ReadRows(Request, frozen=True):
     pass
 
@@ -70,13 +96,34 @@ class Depart(Request, frozen=True):
 
 
 AnyRequest = (
-    GetStatus | ListMembers | Invite | Revoke | Solve | Audit | ChangeSettings | ReadRows | Redeem | Depart
+    GetStatus
+    | ListMembers
+    | Invite
+    | Revoke
+    | Solve
+    | Audit
+    | ChangeSettings
+    | PublishBandPlan
+    | RaiseFeatureLevel
+    | RotateAuthority
+    | ReadRows
+    | Redeem
+    | Depart
 )
 
 
 class ReplicaStatus(Struct, frozen=True):
     address: str
     operator_count: int
+    version: str
+    max_feature_level: int
+
+
+class AuthorityStatus(Struct, frozen=True):
+    number: int
+    """Of the newest certificate authority. The first is 1."""
+    phase: Phase
+    expires_at: float
 
 
 class CooperativeStatus(LeaderStatus, frozen=True, kw_only=True):
@@ -90,6 +137,15 @@ class CooperativeStatus(LeaderStatus, frozen=True, kw_only=True):
     """When a nightly or cold solve was last decided. Times are seconds since the Unix epoch."""
     decided_at: dict[int, float]
     """For the epochs in `history`, accurate to about a second."""
+    conditions: dict[Condition, tuple[str, ...]]
+    """The members in each condition that any member has."""
+    versions: dict[str, int]
+    """How many members last connected with each release."""
+    feature_level: int
+    max_feature_level: int
+    """The highest level that every connected replica and every member supports."""
+    authority: AuthorityStatus
+    band_plan: BandPlan | None
 
 
 class MemberStatus(Struct, frozen=True):
@@ -98,6 +154,11 @@ class MemberStatus(Struct, frozen=True):
     address: str = ""
     enrolled_at: float | None = None
     invitation_expires_at: float | None = None
+    condition: Condition | None = None
+    version: str | None = None
+    max_feature_level: int | None = None
+    last_seen_at: float | None = None
+    certificate_expires_at: float | None = None
 
 
 class InvitationSecret(Struct, frozen=True):

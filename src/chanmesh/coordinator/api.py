@@ -1,7 +1,6 @@
 """The cooperative's HTTP API and status page. Any replica answers, by calling the leader."""
 
 import asyncio
-import hmac
 import logging
 import time
 from importlib.resources import files
@@ -19,7 +18,9 @@ from chanmesh.coordinator.enrolment import Token, hash_authority
 from chanmesh.coordinator.metrics import render_metrics
 from chanmesh.coordinator.replica import Replica
 from chanmesh.errors import InputError, UndecidedError
+from chanmesh.model.band_plan import parse_band_plan
 from chanmesh.model.parsing import decode_json
+from chanmesh.net.http_tokens import enable_signed_requests, is_authorized
 from chanmesh.net.rate_limit import RateLimit
 from chanmesh.net.responses import create_json_response, translate_errors
 
@@ -45,7 +46,7 @@ class CooperativeApi:
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
         self._call_leader = replica.router.call_leader
-        self._token = replica.directory.read_token().encode()
+        self._token = replica.directory.read_token()
         self._initial_addresses = replica.directory.read_addresses()
         self._limit = RateLimit(limits.MAX_ADMIN_REQUEST_RATE)
 
@@ -53,6 +54,7 @@ class CooperativeApi:
         application = web.Application(
             middlewares=[translate_errors], client_max_size=limits.MAX_ADMIN_BODY_BYTES
         )
+        enable_signed_requests(application)
         protected_routes = (
             ("GET", "/v1/status", self._get_status),
             ("GET", "/v1/epochs", self._list_epochs),
@@ -62,6 +64,11 @@ class CooperativeApi:
             ("DELETE", "/v1/members/{operator}", self._revoke_member),
             ("POST", "/v1/invitations", self._create_invitations),
             ("PATCH", "/v1/settings", self._change_settings),
+            ("GET", "/v1/band-plan", self._get_band_plan),
+            ("PUT", "/v1/band-plan", self._publish_band_plan),
+            ("DELETE", "/v1/band-plan", self._publish_band_plan),
+            ("PUT", "/v1/feature-level", self._raise_feature_level),
+            ("POST", "/v1/authority/rotation", self._rotate_authority),
             ("GET", "/v1/backup", self._create_backup),
         )
         for method, path, handler in protected_routes:
@@ -74,9 +81,7 @@ class CooperativeApi:
 
     def _require_token(self, handler: Handler) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
-            scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-            is_valid = hmac.compare_digest(token.strip().encode(errors="replace"), self._token)
-            if scheme.lower() != "bearer" or not is_valid:
+            if not is_authorized(request, self._token):
                 raise web.HTTPUnauthorized(text="expected 'Authorization: Bearer TOKEN' with the API token")
             if not self._limit.try_acquire(time.monotonic()):
                 raise web.HTTPTooManyRequests(text=f"the limit is {self._limit.rate:g} requests a second")
@@ -132,6 +137,30 @@ class CooperativeApi:
         settings = await self._call_leader(admin.ChangeSettings(changes), admin.Settings)
         logger.info("settings changed", extra=msgspec.structs.asdict(settings))
         return create_json_response(settings)
+
+    async def _get_band_plan(self, request: web.Request) -> web.Response:
+        status = await self._call_leader(admin.GetStatus(), admin.CooperativeStatus)
+        return create_json_response(status.band_plan)
+
+    async def _publish_band_plan(self, request: web.Request) -> web.Response:
+        plan = None
+        if request.method == "PUT":
+            plan = parse_band_plan(decode_json(await request.read(), "request body"), "request body")
+        await self._call_leader(
+            admin.PublishBandPlan(plan, _parse_query(request, "force", bool, False)), NoneType
+        )
+        logger.info("band plan removed" if plan is None else "band plan published")
+        return create_json_response(plan)
+
+    async def _raise_feature_level(self, request: web.Request) -> web.Response:
+        change = await _parse_body(request, admin.RaiseFeatureLevel)
+        await self._call_leader(change, NoneType)
+        logger.info("feature level set", extra={"feature_level": change.level})
+        return create_json_response({"level": change.level})
+
+    async def _rotate_authority(self, request: web.Request) -> web.Response:
+        rotation = await _parse_body(request, admin.RotateAuthority)
+        return create_json_response(await self._call_leader(rotation, admin.AuthorityStatus))
 
     async def _create_backup(self, request: web.Request) -> web.Response:
         rows = await self._call_leader(admin.ReadRows(), dict[str, bytes])

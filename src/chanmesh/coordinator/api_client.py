@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Literal, Self, TypeVar
+from urllib.parse import parse_qsl
 
 import aiohttp
 import msgspec
@@ -11,7 +12,9 @@ import msgspec
 from chanmesh.coordinator import admin
 from chanmesh.core.leader.status import AuditStatus, EpochSummary
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, UndecidedError
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.parsing import validate_operator_name
+from chanmesh.net.http_client import create_session, send_signed_request
 
 Result = TypeVar("Result")
 
@@ -35,9 +38,8 @@ class CooperativeClient:
             raise InputError("the API token must be printable ASCII text")
         self.url = url.rstrip("/")
         self.token = token
-        self._session = aiohttp.ClientSession(
-            headers={"Authorization": f"Bearer {token}"}, timeout=aiohttp.ClientTimeout(total=timeout_s)
-        )
+        self._timeout_s = timeout_s
+        self._session = create_session()
 
     async def __aenter__(self) -> Self:
         return self
@@ -102,6 +104,21 @@ class CooperativeClient:
     async def change_settings(self, changes: Mapping[str, object]) -> admin.Settings:
         return await self._call("PATCH", "settings", admin.Settings, changes)
 
+    async def publish_band_plan(self, plan: BandPlan, is_forced: bool = False) -> None:
+        await self._send_request("PUT", f"band-plan?force={int(is_forced)}", plan)
+
+    async def remove_band_plan(self) -> None:
+        await self._send_request("DELETE", "band-plan", None)
+
+    async def raise_feature_level(self, level: int, is_forced: bool = False) -> None:
+        await self._send_request("PUT", "feature-level", {"level": level, "is_forced": is_forced})
+
+    async def rotate_authority(
+        self, action: Literal["start", "finish"], is_forced: bool = False
+    ) -> admin.AuthorityStatus:
+        body = {"action": action, "is_forced": is_forced}
+        return await self._call("POST", "authority/rotation", admin.AuthorityStatus, body)
+
     async def download_backup(self) -> bytes:
         return await self._send_request("GET", "backup", None)
 
@@ -114,20 +131,27 @@ class CooperativeClient:
             raise ChanmeshError(f"unexpected response from {self.url}: {error}") from error
 
     async def _send_request(self, method: str, resource: str, body: object) -> bytes:
-        data = None if body is None else msgspec.json.encode(body)
-        url = f"{self.url}/v1/{resource}"
+        path, _, query = resource.partition("?")
         try:
-            async with self._session.request(method, url, data=data, allow_redirects=False) as response:
-                content = await response.read()
+            response = await send_signed_request(
+                self._session,
+                method,
+                self.url,
+                f"/v1/{path}",
+                self.token,
+                timeout_s=self._timeout_s,
+                query=dict(parse_qsl(query)),
+                body=None if body is None else msgspec.json.encode(body),
+            )
         except (aiohttp.InvalidURL, aiohttp.NonHttpUrlClientError):
             raise InputError(f"url is {self.url!r}, expected http://HOST:PORT") from None
         except (aiohttp.ClientError, TimeoutError) as error:
             reason = str(error) or type(error).__name__
             raise CoordinatorUnreachableError(f"no response from {self.url}: {reason}") from error
         if response.status == 200:
-            return content
+            return response.body
         try:
-            message = msgspec.json.decode(content, type=_ErrorBody).error
+            message = msgspec.json.decode(response.body, type=_ErrorBody).error
         except msgspec.DecodeError:
             message = f"unexpected HTTP {response.status} from {self.url}"
         raise _ERROR_CLASSES.get(response.status, ChanmeshError)(message)

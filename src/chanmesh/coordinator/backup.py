@@ -8,7 +8,6 @@ from pathlib import Path
 
 import msgspec
 
-from chanmesh.coordinator.enrolment import hash_authority
 from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Registry
 from chanmesh.coordinator.tables import CORE_PREFIX, INVITATION_TABLE, MEMBER_TABLE, REVOCATION_TABLE
 from chanmesh.core.leader.ledger import RESTORED_KEY
@@ -35,7 +34,7 @@ class Backup(msgspec.Struct, frozen=True):
 
 
 def encode_backup(rows: dict[str, bytes], authority: Authority) -> bytes:
-    backup = Backup(FORMAT_VERSION, hash_authority(authority.certificate_pem), time.time(), rows)
+    backup = Backup(FORMAT_VERSION, authority.cooperative_id, time.time(), rows)
     return gzip.compress(msgspec.msgpack.encode(backup), compresslevel=1)
 
 
@@ -73,7 +72,7 @@ def _decode_file(path: Path) -> Backup:
 
 def read_backup(path: Path, authority: Authority) -> Backup:
     backup = _decode_file(path)
-    if backup.authority_hash != hash_authority(authority.certificate_pem):
+    if backup.authority_hash != authority.cooperative_id:
         raise InputError(f"{path}: the backup belongs to another cooperative")
     return backup
 

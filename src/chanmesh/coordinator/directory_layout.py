@@ -6,14 +6,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from chanmesh.errors import InputError
+from chanmesh.files import write_private_file
 from chanmesh.net.pki import (
     AUTHORITY_FILE,
-    AUTHORITY_KEY_FILE,
     COORDINATORS_FILE,
     Authority,
     read_coordinators,
     write_coordinators,
-    write_private_file,
 )
 
 _INIT_HINT = "create it with `chanmesh cooperative init`"
@@ -33,6 +32,11 @@ class CooperativeDirectory:
     def identity_path(self) -> Path:
         """The replica's key and certificate, issued at each start."""
         return self.path / "replica.pem"
+
+    @property
+    def uplink_identity_path(self) -> Path:
+        """The same for its connection to the leader."""
+        return self.path / "uplink.pem"
 
     @property
     def registry_path(self) -> Path:
@@ -69,11 +73,12 @@ class CooperativeDirectory:
 
     def copy_to(self, path: Path) -> "CooperativeDirectory":
         """Create the directory of another replica of this cooperative."""
-        self.load_authority()
+        authority = self.load_authority()
         copy = CooperativeDirectory(path)
         copy._create_directory()
-        for name in (self.token_path.name, COORDINATORS_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE):
+        for name in (self.token_path.name, COORDINATORS_FILE):
             write_private_file(path / name, (self.path / name).read_bytes())
+        authority.save(path)
         return copy
 
     def load_authority(self) -> Authority:

@@ -6,6 +6,7 @@ import hashlib
 import random
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -13,7 +14,10 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from chanmesh.coordinator import wire
+from chanmesh.coordinator.band_plan_file import save_band_plan
+from chanmesh.coordinator.policy import Policy
 from chanmesh.errors import ChanmeshError, InputError, UndecidedError
+from chanmesh.files import write_private_file
 from chanmesh.net import pki
 from chanmesh.net.connection import connect
 from chanmesh.net.tls import TlsContext
@@ -22,6 +26,7 @@ Reply = TypeVar("Reply")
 
 _TOKEN_PREFIX = "chanmesh1-"
 _CHECKSUM_BYTES = 4
+_HASH_BYTES = 32
 _REPLICA_TIMEOUT_S = 10.0
 
 
@@ -55,7 +60,17 @@ class Token(msgspec.Struct, frozen=True, array_like=True):
 
 
 def hash_authority(authority_pem: bytes) -> bytes:
-    return hashlib.sha256(authority_pem).digest()
+    """Return the concatenated hashes of the certificates in `authority_pem`: two during a rotation."""
+    return b"".join(hashlib.sha256(pem).digest() for pem in pki.split_certificates(authority_pem))
+
+
+def _select_pinned_certificates(authority_pem: bytes, token: Token) -> bytes:
+    """Return the certificates in `authority_pem` that `token` pins, or raise ConnectionError."""
+    hashes = (token.authority_hash[:_HASH_BYTES], token.authority_hash[_HASH_BYTES:])
+    with suppress(ValueError):
+        if pinned := [pem for pem in pki.split_certificates(authority_pem) if hash_authority(pem) in hashes]:
+            return b"".join(pinned)
+    raise ConnectionError("the token is for another cooperative, or predates a rotation of its authority")
 
 
 async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) -> None:
@@ -71,27 +86,33 @@ async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) ->
             if operator != token.operator:
                 raise InputError(f"{path} belongs to {operator!r}, but the token is for {token.operator!r}")
         authority_path = path / pki.AUTHORITY_FILE
-        if authority_path.exists() and hash_authority(authority_path.read_bytes()) != token.authority_hash:
-            raise InputError(f"{path} belongs to another cooperative than the token")
+        stored_id = pki.parse_cooperative_id(authority_path.read_bytes()) if authority_path.exists() else None
         if (path / pki.AUTHORITY_KEY_FILE).exists():
             raise InputError(f"{path} is a coordinator's directory")
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
         if not pending_path.exists():
-            pki.write_private_file(pending_path, pki.encode_key(Ed25519PrivateKey.generate()))
+            write_private_file(pending_path, pki.encode_key(Ed25519PrivateKey.generate()))
         key = pki.decode_key(pending_path.read_bytes())
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
+    except ValueError as error:
+        raise InputError(
+            f"{path}: {pki.AUTHORITY_FILE} or {pending_path.name} is damaged: {error}"
+        ) from error
     request = wire.Enrol(token.secret, key.public_key().public_bytes_raw())
 
-    async def enrol_at(address: str) -> tuple[bytes, bytes]:
+    async def enrol_at(address: str) -> bytes:
         # This connection is unverified. It carries no secret, and its answer is checked against the token.
-        authority_pem = await _exchange_frames(address, TlsContext(None), wire.FetchAuthority())
-        if hash_authority(authority_pem) != token.authority_hash:
-            raise ConnectionError("the server belongs to another cooperative than the token")
-        return authority_pem, await _exchange_frames(address, TlsContext(authority_pem), request)
+        offered_pem = await _exchange_frames(address, TlsContext(None), wire.FetchAuthority())
+        pinned_pem = _select_pinned_certificates(offered_pem, token)
+        if stored_id not in (None, pki.parse_cooperative_id(pinned_pem)):
+            raise InputError(f"{path} belongs to another cooperative than the token")
+        return await _exchange_frames(address, TlsContext(pinned_pem), request)
 
-    authority_pem, certificate = await _try_replicas(token.coordinators, enrol_at, timeout_s)
-    pki.Credentials(path, key, certificate).save(authority_pem, token.coordinators)
+    reply = await _try_replicas(token.coordinators, enrol_at, timeout_s)
+    certificate, policy = msgspec.msgpack.decode(reply, type=tuple[bytes, Policy])
+    save_band_plan(path, policy.band_plan)
+    pki.Credentials(path, key, certificate).save(policy.authority_pem, token.coordinators)
     pending_path.unlink()
 
 

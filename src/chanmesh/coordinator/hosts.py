@@ -113,9 +113,10 @@ class HostServer:
             admin.Redeem(frame.secret, frame.public_key), admin.Enrolment
         )
         logger.info("member enrolled", extra={"operator": enrolment.operator, "peer": connection.peer_host})
-        return self.authority.issue_certificate(
+        certificate = self.authority.issue_certificate(
             pki.Role.OPERATOR, enrolment.operator, frame.public_key, enrolment.generation
         )
+        return wire.encode_frame((certificate, self.router.policy))
 
     def _add_connection(self, public_key: bytes, connection: Connection, max_count: int) -> None:
         """Close the oldest connection above the limit, since that is the one most likely to be dead."""

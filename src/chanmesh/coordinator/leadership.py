@@ -14,12 +14,12 @@ from dataclasses import dataclass, field
 import msgspec
 
 from chanmesh.coordinator import admin, uplink
+from chanmesh.coordinator.administration import Administration
 from chanmesh.coordinator.epoch_marker import EpochMarker
-from chanmesh.coordinator.membership import Membership, MembershipChanges
+from chanmesh.coordinator.membership import MembershipChanges
 from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.refusals import reject_duplicate, reject_revoked
 from chanmesh.coordinator.registry.interface import Lease
-from chanmesh.coordinator.schedule import Schedule
 from chanmesh.coordinator.tables import CORE_PREFIX
 from chanmesh.coordinator.wire import DirectoryEntry, Rejected
 from chanmesh.core.io import LeaderOutput
@@ -27,7 +27,9 @@ from chanmesh.core.leader import Leader
 from chanmesh.core.leader.status import LeaderStatus
 from chanmesh.core.options import LeaderOptions
 from chanmesh.errors import ConflictError, InputError
+from chanmesh.net.pki import Authority
 from chanmesh.protocol.control import Presence
+from chanmesh.versions import Build
 
 logger = logging.getLogger(__name__)
 
@@ -37,7 +39,6 @@ REATTACH_TIMEOUT_S = 4.0
 _MAX_STEP_MESSAGE_COUNT = 10_000
 """Bounds how long one step blocks the event loop."""
 _MAINTENANCE_INTERVAL_S = 1.0
-_INVITATION_SWEEP_INTERVAL_S = 600.0
 
 
 @dataclass(eq=False, slots=True)
@@ -49,6 +50,7 @@ class ReplicaLink:
     publication: uplink.Publication = field(default_factory=uplink.Publication)
     policy: Policy | None = None
     """The last one that was published to the replica."""
+    build: Build = field(default_factory=Build)
 
 
 class Leadership:
@@ -61,6 +63,7 @@ class Leadership:
         is_nightly_enabled: bool,
         counters: Counter[str],
         epoch_marker: EpochMarker,
+        authority: Authority,
     ) -> None:
         self._lease = lease
         self._epoch_marker = epoch_marker
@@ -72,8 +75,11 @@ class Leadership:
             key[len(CORE_PREFIX) :]: row for key, row in stored.items() if key.startswith(CORE_PREFIX)
         }
         self._core = Leader(core_rows, time.monotonic(), options=options)
-        self._membership = Membership(stored, self._writes)
-        self._schedule = Schedule(stored, self._writes, time.time())
+        self._administration = administration = Administration(stored, self._writes, authority)
+        self._membership, self._schedule = administration.membership, administration.schedule
+        self._policy = administration.build_policy()
+        self._detached = set(self._membership.members)
+        """Includes every member without a session."""
         self._events: deque[tuple[ReplicaLink, uplink.Event | None]] = deque()
         self._is_step_due = asyncio.Event()
         self._links: list[ReplicaLink] = []
@@ -82,7 +88,7 @@ class Leadership:
         self._directory: dict[str, DirectoryEntry] = {}
         self._membership.changes.directory.update(dict.fromkeys(self._membership.members))
         self._queries: list[tuple[ReplicaLink, uplink.Call]] = []
-        self._maintenance_at = self._invitation_sweep_at = 0.0
+        self._maintenance_at = 0.0
         self._has_unrecorded_writes = False
 
     def submit(self, link: ReplicaLink, event: uplink.Event | None) -> None:
@@ -106,15 +112,30 @@ class Leadership:
 
     def get_status(self) -> admin.CooperativeStatus:
         status = self._record_decisions()
+        administration, members = self._administration, self._membership.members
+        health = administration.health.summarize_members(administration.requirements, time.time())
+        offline = tuple(sorted({*status.offline, *(name for name in self._detached if name in members)}))
+        max_levels = [*health.max_levels, *(link.build.max_level for link in self._links)]
         return admin.CooperativeStatus(
-            **msgspec.structs.asdict(status),
+            **msgspec.structs.asdict(msgspec.structs.replace(status, offline=offline)),
             leader=self._address,
-            replicas=tuple(admin.ReplicaStatus(link.address, len(link.attachments)) for link in self._links),
+            replicas=tuple(
+                admin.ReplicaStatus(
+                    link.address, len(link.attachments), link.build.release, link.build.max_level
+                )
+                for link in self._links
+            ),
             member_count=len(self._membership.members),
             settings=self._schedule.settings,
             next_nightly_at=self._schedule.next_run_at if self._is_nightly_enabled else None,
             last_nightly_at=self._schedule.last_run_at,
             decided_at=self._schedule.get_decision_times(),
+            conditions=health.conditions,
+            versions=health.versions,
+            feature_level=administration.feature_level,
+            max_feature_level=min(max_levels, default=administration.feature_level),
+            authority=administration.get_authority_status(),
+            band_plan=administration.band_plan.plan,
         )
 
     def get_core_counters(self) -> Mapping[str, int]:
@@ -129,7 +150,9 @@ class Leadership:
         output = self._core.step(now)
         self._prepare_publications(output)
         writes = {CORE_PREFIX + key: value for key, value in output.writes.items()} | self._writes
-        self._writes.clear()
+        if self._writes:
+            self._writes.clear()
+            self._policy = self._administration.build_policy()
         self._has_unrecorded_writes |= bool(output.writes)
         publications = [(link, link.publication) for link in self._links]
         needs_fence = (
@@ -149,11 +172,13 @@ class Leadership:
         self._counters["leader_step_microseconds"] += int((stepped_at - now) * 1e6)
         self._counters["registry_wait_microseconds"] += int((time.monotonic() - stepped_at) * 1e6)
         await self._answer_queries()
-        policy = Policy(self._schedule.settings.addresses)
         empty = uplink.Publication()
         for link, publication in publications:
-            if link.policy != policy:
-                link.policy = publication.policy = policy
+            if link.policy != self._policy:
+                # Each phase of a rotation changes the policy.
+                publication.rotation = msgspec.msgpack.encode(self._administration.rotation.latest)
+                publication.policy = self._policy
+            link.policy = self._policy
             if publication != empty:
                 link.publication = uplink.Publication()
                 link.downlink.publish(publication)
@@ -169,9 +194,7 @@ class Leadership:
             self._core.request_solve(is_cold=False)
         if self._has_unrecorded_writes:
             self._record_decisions()
-        if now >= self._invitation_sweep_at:
-            self._invitation_sweep_at = now + _INVITATION_SWEEP_INTERVAL_S
-            self._membership.delete_expired_invitations(time.time())
+        self._administration.run_maintenance(self._routes)
 
     def _record_decisions(self) -> LeaderStatus:
         self._has_unrecorded_writes = False
@@ -203,8 +226,10 @@ class Leadership:
                         self._end_session(operator)
                 case uplink.Call():
                     self._handle_call(link, event)
-                case uplink.Hello(address, revocations):
-                    link.address, link.publication.is_snapshot = address, True
+                case uplink.Refusal(operator, _, build):
+                    self._administration.health.record_refusal(operator, build, time.time())
+                case uplink.Hello(address, revocations, build):
+                    link.address, link.build, link.publication.is_snapshot = address, build, True
                     self._links.append(link)
                     self._membership.merge_revocations(revocations)
                     self._end_revoked_sessions()
@@ -225,6 +250,7 @@ class Leadership:
         self._end_revoked_sessions()
         self._remove_route(operator, reject_duplicate(operator))
         self._routes[operator], link.attachments[operator] = link, claim.attachment_id
+        self._detached.discard(operator)
         link.publication.accepted.append((operator, claim.attachment_id))
 
     def _remove_route(self, operator: str, rejection: Rejected | None) -> None:
@@ -237,6 +263,8 @@ class Leadership:
 
     def _end_session(self, operator: str, rejection: Rejected | None = None) -> None:
         self._remove_route(operator, rejection)
+        self._detached.add(operator)
+        self._administration.health.record_disconnection(operator, time.time())
         self._core.on_disconnected(operator)
 
     def _end_revoked_sessions(self) -> None:
@@ -259,30 +287,24 @@ class Leadership:
             self._reattach_deadlines[operator] = deadline
 
     def _handle_call(self, link: ReplicaLink, call: uplink.Call) -> None:
-        request, membership, now = call.request, self._membership, time.time()
-        result: object = None
+        request = call.request
+        result: object
         try:
             match request:
-                case admin.Invite():
-                    result = membership.invite(request, now)
-                case admin.Redeem():
-                    result = membership.redeem(request, now)
-                case admin.Revoke():
-                    membership.revoke(request, now)
-                case admin.Depart():
-                    membership.depart(request, now)
                 case admin.Solve():
                     result = admin.SolveReceipt(self._core.get_status(time.monotonic()).epoch)
                     self._core.request_solve(is_cold=request.kind == "cold")
                 case admin.Audit():
                     epoch = self._core.get_status(time.monotonic()).epoch
                     result = admin.AuditReceipt(epoch, self._core.request_audit())
-                case admin.ChangeSettings():
-                    self._schedule.change_settings(request.changes, now)
-                    result = self._schedule.settings
-                case _:
+                case admin.GetStatus() | admin.ListMembers() | admin.ReadRows():
                     self._queries.append((link, call))
                     return
+                case _:
+                    builds = {other.address: other.build for other in self._links}
+                    result = self._administration.handle_request(request, builds)
+                    if isinstance(result, admin.Enrolment) and result.operator not in self._routes:
+                        self._detached.add(result.operator)
             reply = uplink.Reply(call.call_id, msgspec.msgpack.encode(result))
         except (InputError, ConflictError) as error:
             reply = uplink.Reply(call.call_id, error=str(error), is_conflict=isinstance(error, ConflictError))
@@ -299,7 +321,8 @@ class Leadership:
                 if isinstance(call.request, admin.GetStatus):
                     result = self.get_status()
                 elif isinstance(call.request, admin.ListMembers):
-                    result = self._membership.list_members(self._routes, time.time())
+                    requirements = self._administration.requirements
+                    result = self._administration.health.list_members(self._routes, requirements, time.time())
                 else:
                     result = await self._lease.read_rows()
                 contents[call.request] = msgspec.msgpack.encode(result)

@@ -1,11 +1,13 @@
-"""The credentials, coordinator addresses and revocations that a host process keeps on disk."""
+"""The credentials, policy and revocations that a host process keeps on disk."""
 
 import logging
 import time
 from collections.abc import Container, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
+from chanmesh.coordinator.band_plan_file import save_band_plan
 from chanmesh.coordinator.policy import Policy
 from chanmesh.errors import InputError
 from chanmesh.files import write_private_file
@@ -17,6 +19,7 @@ logger = logging.getLogger(__name__)
 REVOCATIONS_FILE = "revocations.json"
 
 _RENEWAL_MARGIN_S = pki.CERTIFICATE_LIFETIME_S / 2
+_THREAD_COUNT = 8
 
 
 class MemberFiles:
@@ -31,6 +34,9 @@ class MemberFiles:
         self.identity = pki.HostIdentity(primary)
         self.coordinators = tuple(coordinators or pki.read_coordinators(primary.directory))
         self.is_overridden = bool(coordinators)
+        self._policy = Policy()
+        self._unsaved: set[str] = set()
+        """Operators whose files may differ from `_policy`."""
         self.revocations = RevocationList()
         for entry in credentials:
             self._load_revocations(entry)
@@ -44,19 +50,31 @@ class MemberFiles:
         return None
 
     def apply_policy(self, policy: Policy) -> None:
-        if self.is_overridden or not policy.addresses or policy.addresses == self.coordinators:
+        self._policy = policy
+        if policy.addresses and not self.is_overridden and policy.addresses != self.coordinators:
+            self.coordinators = policy.addresses
+            logger.info("coordinator addresses changed", extra={"coordinators": policy.addresses})
+        if policy.authority_pem:
+            self.identity.context.load_authorities(policy.authority_pem)
+        self._unsaved = set(self.credentials)
+        if len(self.credentials) == 1:
+            self._save_policy(*self.credentials)
             return
-        self.coordinators = policy.addresses
-        logger.info("coordinator addresses changed", extra={"coordinators": policy.addresses})
-        for credentials in self.credentials.values():
-            try:
-                pki.write_coordinators(credentials.directory, policy.addresses)
-            except OSError as error:
-                logger.error("cannot save the coordinator addresses", extra={"error": str(error)})
+        # Serial fsyncs for a thousand co-hosted operators would exceed the heartbeat timeout.
+        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+            list(executor.map(self._save_policy, self.credentials))
 
     def is_renewal_due(self, operator: str) -> bool:
-        """Asked when a session opens, after each policy, and once an hour."""
-        return self.credentials[operator].identity.expires_at < time.time() + _RENEWAL_MARGIN_S
+        """Return whether `operator` needs a new certificate, after retrying a failed save of the policy.
+
+        It is called when a session opens, after each policy, and once an hour.
+        """
+        # A certificate is saved only after its issuer.
+        if operator in self._unsaved and not self._save_policy(operator):
+            return False
+        identity = self.credentials[operator].identity
+        is_superseded = identity.issuer_number < self._policy.issuer_number
+        return is_superseded or identity.expires_at < time.time() + _RENEWAL_MARGIN_S
 
     def save_certificate(self, operator: str, certificate: bytes) -> bool:
         """Return whether the renewed `certificate` was saved and is now in use."""
@@ -79,6 +97,29 @@ class MemberFiles:
                 write_private_file(path, msgspec.json.encode(self.revocations.entries))
             except OSError as error:
                 logger.error("cannot save the revocations", extra={"error": str(error)})
+
+    def _save_policy(self, operator: str) -> bool:
+        """Write the files of `operator` that differ from the policy, and return whether all are current."""
+        policy, directory = self._policy, self.credentials[operator].directory
+        authority_path = directory / pki.AUTHORITY_FILE
+        try:
+            if policy.authority_pem and authority_path.read_bytes() != policy.authority_pem:
+                write_private_file(authority_path, policy.authority_pem)
+            if save_band_plan(directory, policy.band_plan):
+                logger.info("band plan changed", extra={"operator": operator})
+            if (
+                policy.addresses
+                and not self.is_overridden
+                and tuple(pki.read_coordinators(directory)) != policy.addresses
+            ):
+                pki.write_coordinators(directory, policy.addresses)
+        except (OSError, InputError) as error:
+            logger.error(
+                "cannot save the cooperative's policy", extra={"operator": operator, "error": str(error)}
+            )
+            return False
+        self._unsaved.discard(operator)
+        return True
 
     def _load_revocations(self, credentials: pki.Credentials) -> None:
         """A damaged file is skipped, because the coordinator sends the revocations again."""

@@ -3,11 +3,14 @@
 A certificate from the authority is accepted unless the registry contradicts it, so members reconnect to an
 old or empty registry without enrolling again. A revocation is the lowest generation that is still accepted
 for a name. It only grows, so copies of the revocations merge by taking the maximum.
+
+Documents give consent to a name, so a name never passes to another operator. Only a replacement, which is a
+new key for the same operator, reinstates a revoked name.
 """
 
 import hashlib
 import secrets
-from collections.abc import Container, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from msgspec import Struct
@@ -15,15 +18,15 @@ from msgspec.structs import replace
 
 from chanmesh import limits
 from chanmesh.coordinator import admin
-from chanmesh.coordinator.tables import INVITATION_TABLE, Table
+from chanmesh.coordinator.tables import INVITATION_TABLE, MEMBER_TABLE, REVOCATION_TABLE, Table
 from chanmesh.coordinator.uplink import Attach
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.model.diagnostics import suggest_name
 from chanmesh.model.parsing import validate_operator_name
+from chanmesh.net.pki import CERTIFICATE_LIFETIME_S
+from chanmesh.versions import Build
 
-REVOKED_REASON = "the certificate was revoked or replaced; ask the cooperative for a new token"
-
-_MICROSECONDS_PER_S = 1_000_000
+MICROSECONDS_PER_S = 1_000_000
 _RETRY_WINDOW_S = 3_600
 """How long a used token is accepted again for the same key, in case the reply was lost."""
 
@@ -33,6 +36,14 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     generation: int
     address: str = ""
     host_id: bytes = b""
+    build: Build | None = None
+    """Of the agent that last connected."""
+    expires_at: float | None = None
+    issuer_number: int = 1
+    enrolled_at: float | None = None
+    last_seen_at: float | None = None
+    is_connected: bool = False
+    """No leader has recorded the end of its last session, so `last_seen_at` does not apply."""
 
 
 class Invitation(Struct, frozen=True, array_like=True):
@@ -41,6 +52,10 @@ class Invitation(Struct, frozen=True, array_like=True):
     is_replacement: bool
     public_key: bytes = b""
     """Set once the token is used."""
+    generation: int = 0
+    """Fixed in advance, so that a revocation also covers a used token that an old registry accepts again."""
+    issuer_number: int = 1
+    """The newest authority that the token pins."""
 
 
 @dataclass(slots=True)
@@ -57,10 +72,12 @@ class Membership:
     """Methods that raise have changed nothing. `now` is seconds since the Unix epoch."""
 
     def __init__(self, stored: Mapping[str, bytes], writes: dict[str, bytes | None]) -> None:
-        self.members = Table("member", Member, stored, writes)
-        self.revocations = Table("revocation", int, stored, writes)
+        self.members = Table(MEMBER_TABLE, Member, stored, writes)
+        self.revocations = Table(REVOCATION_TABLE, int, stored, writes)
         self.changes = MembershipChanges()
         self._invitations = Table(INVITATION_TABLE, Invitation, stored, writes)
+        self._unused_names = Table("unused-name", bool, stored, writes)
+        """Names that were revoked before anybody joined under them."""
         self._invited = {row.secret_hash: operator for operator, row in self._invitations.items()}
 
     def admit(self, claim: Attach) -> bool:
@@ -74,13 +91,23 @@ class Membership:
                 return False
             # The registry is older than this enrolment.
             self._retire_key(operator, claim.generation)
-        admitted = Member(claim.public_key, claim.generation, claim.address, claim.host_id)
+        admitted = Member(
+            claim.public_key,
+            claim.generation,
+            claim.address,
+            claim.host_id,
+            claim.build,
+            claim.identity.expires_at,
+            claim.identity.issuer_number,
+            member.enrolled_at if member else None,
+            is_connected=True,
+        )
         if admitted != member:
             self.members[operator] = admitted
             self.changes.directory[operator] = None
         return True
 
-    def invite(self, request: admin.Invite, now: float) -> list[admin.InvitationSecret]:
+    def invite(self, request: admin.Invite, issuer_number: int, now: float) -> list[admin.InvitationSecret]:
         """Create one secret per operator. It replaces the operator's earlier invitation."""
         if not 0 < request.lifetime_s <= limits.MAX_INVITATION_LIFETIME_S:
             raise InputError(
@@ -91,18 +118,34 @@ class Membership:
         for operator in operators:
             if operator in self.members and not request.is_replacement:
                 raise ConflictError(f"{operator!r} is already a member; to replace its key, use --replace")
+            if self._is_retired(operator) and not request.is_replacement:
+                raise ConflictError(
+                    f"{operator!r} is the name of a former member, and its neighbours' documents may still "
+                    "consent to it; choose another name for a new operator, or readmit the same one "
+                    "with --replace"
+                )
+        if len(self._invitations) + len(operators) > limits.MAX_INVITATION_COUNT:
+            self.delete_expired_invitations(now)
         if len(self._invitations) + len(operators) > limits.MAX_INVITATION_COUNT:
             raise ConflictError(f"the limit is {limits.MAX_INVITATION_COUNT} open invitations")
         created = []
         for operator in operators:
             self._delete_invitation(operator)
             secret = secrets.token_bytes(16)
-            row = Invitation(_hash_secret(secret), now + request.lifetime_s, request.is_replacement)
+            generation = self._get_next_generation(operator, now)
+            row = Invitation(
+                _hash_secret(secret),
+                now + request.lifetime_s,
+                request.is_replacement,
+                b"",
+                generation,
+                issuer_number,
+            )
             self._invitations[operator], self._invited[row.secret_hash] = row, operator
             created.append(admin.InvitationSecret(operator, secret, row.expires_at))
         return created
 
-    def redeem(self, request: admin.Redeem, now: float) -> admin.Enrolment:
+    def redeem(self, request: admin.Redeem, issuer_number: int, now: float) -> admin.Enrolment:
         operator = self._invited.get(_hash_secret(request.secret))
         if operator is None or self._invitations[operator].expires_at < now:
             raise ConflictError("the token is expired, used or withdrawn; ask the cooperative for a new one")
@@ -111,13 +154,21 @@ class Membership:
             if member is None or not invitation.public_key == member.public_key == request.public_key:
                 raise ConflictError("the token was already used; ask the cooperative for a new one")
             return admin.Enrolment(operator, member.generation)
-        if member is not None and not invitation.is_replacement:
-            raise ConflictError(f"{operator!r} is already a member; ask the cooperative for a new token")
-        generation = self._get_next_generation(operator, now)
+        if (member is not None or self._is_retired(operator)) and not invitation.is_replacement:
+            raise ConflictError(f"{operator!r} is or was a member; ask the cooperative for a new token")
+        generation = max(
+            invitation.generation or int(now * MICROSECONDS_PER_S), self._get_next_generation(operator, 0)
+        )
         # The certificate that is replaced may be unknown to a restored registry.
         if invitation.is_replacement:
             self._retire_key(operator, generation)
-        self.members[operator] = Member(request.public_key, generation)
+        self.members[operator] = Member(
+            request.public_key,
+            generation,
+            expires_at=now + CERTIFICATE_LIFETIME_S,
+            issuer_number=issuer_number,
+            enrolled_at=now,
+        )
         self._invitations[operator] = replace(
             invitation, public_key=request.public_key, expires_at=now + _RETRY_WINDOW_S
         )
@@ -129,8 +180,16 @@ class Membership:
         is_known = operator in self.members or operator in self._invitations or operator in self.revocations
         if not is_known and not request.is_forced:
             raise InputError(f"{operator!r} is not a member{suggest_name(operator, list(self.members))}")
+        invitation = self._invitations.get(operator)
+        was_invited = operator in self._unused_names or (invitation and not invitation.is_replacement)
+        is_unused = was_invited and operator not in self.members and not self._is_retired(operator)
+        generation = max(
+            self._get_next_generation(operator, now), invitation.generation + 1 if invitation else 0
+        )
         self._delete_invitation(operator)
-        self._remove_member(operator, self._get_next_generation(operator, now))
+        self._remove_member(operator, generation)
+        if is_unused:
+            self._unused_names[operator] = True
 
     def depart(self, request: admin.Depart, now: float) -> None:
         """The holder of a certificate leaves. A certificate that is already refused changes nothing."""
@@ -143,7 +202,10 @@ class Membership:
     def merge_revocations(self, revocations: Mapping[str, int]) -> None:
         for operator, generation in revocations.items():
             if generation > self.revocations.get(operator, 0):
-                member = self.members.get(operator)
+                member, invitation = self.members.get(operator), self._invitations.get(operator)
+                self._unused_names.pop(operator, None)
+                if invitation is not None and invitation.generation <= generation:
+                    self._delete_invitation(operator)
                 if member is not None and member.generation < generation:
                     self._remove_member(operator, generation)
                 else:
@@ -153,30 +215,36 @@ class Membership:
         for operator in [name for name, row in self._invitations.items() if row.expires_at < now]:
             self._delete_invitation(operator)
 
-    def list_members(self, online: Container[str], now: float) -> list[admin.MemberStatus]:
-        expiries = {
+    def get_invitation_expiries(self, now: float) -> dict[str, float]:
+        return {
             operator: row.expires_at
             for operator, row in self._invitations.items()
             if not row.public_key and row.expires_at >= now
         }
-        statuses = {name: admin.MemberStatus(name, "revoked") for name in self.revocations}
-        for name, expires_at in expiries.items():
-            statuses[name] = admin.MemberStatus(name, "invited", invitation_expires_at=expires_at)
-        for name, member in self.members.items():
-            statuses[name] = admin.MemberStatus(
-                name,
-                "online" if name in online else "offline",
-                member.address,
-                member.generation / _MICROSECONDS_PER_S,
-                expiries.get(name),
-            )
-        return [statuses[name] for name in sorted(statuses)]
+
+    def list_dependents(self, issuer_number: int, now: float) -> set[str]:
+        """Return the operators whose valid certificate or token needs the authority `issuer_number`."""
+        holders = {
+            name
+            for name, row in self.members.items()
+            if row.issuer_number == issuer_number and (row.expires_at or now) >= now
+        }
+        invited = self.get_invitation_expiries(now)
+        return holders | {name for name in invited if self._invitations[name].issuer_number == issuer_number}
+
+    def _is_retired(self, operator: str) -> bool:
+        """Return whether `operator` names a member that left or was revoked."""
+        return (
+            operator in self.revocations
+            and operator not in self.members
+            and operator not in self._unused_names
+        )
 
     def _get_next_generation(self, operator: str, now: float) -> int:
         """Return a generation above every known one of `operator`, even if the clock went back."""
         member = self.members.get(operator)
         lowest = max(self.revocations.get(operator, 0), member.generation + 1 if member else 0)
-        return max(int(now * _MICROSECONDS_PER_S), lowest)
+        return max(int(now * MICROSECONDS_PER_S), lowest)
 
     def _retire_key(self, operator: str, generation: int) -> None:
         self.revocations[operator] = self.changes.revocations[operator] = generation
@@ -192,6 +260,7 @@ class Membership:
     def _remove_member(self, operator: str, generation: int) -> None:
         self._retire_key(operator, generation)
         self.members.pop(operator, None)
+        self._unused_names.pop(operator, None)
         self.changes.removed.append(operator)
 
     def _delete_invitation(self, operator: str) -> None:

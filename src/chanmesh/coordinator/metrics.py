@@ -1,11 +1,13 @@
 """A replica's Prometheus metrics. They hold counts only, and no operator's name."""
 
 from collections.abc import Iterator
+from typing import get_args
 
 from prometheus_client import PROCESS_COLLECTOR, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from chanmesh.coordinator.admin import Condition
 from chanmesh.coordinator.leadership import Leadership
 from chanmesh.coordinator.replica import Replica
 
@@ -18,6 +20,9 @@ _COUNTERS = {
     "refused_claims": "Operators refused for their certificate or displaced by another host.",
     "heartbeat_timeouts": "Hosts disconnected for silence.",
     "rate_limited_hosts": "Hosts disconnected for their message rate.",
+    "connection_requests": "Requests that a host dial a peer that cannot reach it.",
+    "relay_forwarded_bytes": "Ciphertext that the embedded relay forwarded.",
+    "relay_refusals": "Requests that the embedded relay refused.",
     "elections": "Terms that this replica has led.",
     "leader_failures": "Terms that ended with an internal error.",
     "leader_messages": "Agents' messages handled while leading.",
@@ -44,6 +49,8 @@ class ReplicaCollector(Collector):
             ("has_leader", "1 if this replica reaches a leader.", router.has_leader.is_set()),
             ("hosts", "Connected host processes.", len(router.hosts)),
             ("operators", "Operators on this replica's connections.", len(router.routes)),
+            ("relay_hosts", "Hosts connected to the embedded relay.", replica.endpoints.relay.host_count),
+            ("relay_circuits", "Open circuits of the embedded relay.", replica.endpoints.relay.circuit_count),
         )
         for name, description, value in gauges:
             yield GaugeMetricFamily(_PREFIX + name, description, value)
@@ -75,17 +82,35 @@ def _collect_leader_metrics(leadership: Leadership) -> Iterator[Metric]:
         ("attempt_age_seconds", "Of the open attempt, or 0.", status.attempt.age_s if status.attempt else 0),
         ("members", "Enrolled operators.", status.member_count),
         ("online_members", "Operators with a session.", status.online_count),
-        ("offline_members", "Operators in a decided epoch without a session.", len(status.offline)),
+        ("offline_members", "Members without a session.", len(status.offline)),
         ("waiting_changes", "Changes that wait for an attempt.", status.waiting_count),
         ("deferred_changes", "Changes deferred as hard.", status.deferred_count),
         ("blocked_changes", "Changes that wait for an offline operator.", status.blocked_count),
         ("replicas", "Replicas connected to the leader, itself included.", len(status.replicas)),
         ("last_nightly_timestamp_seconds", "Last decided nightly or cold solve.", status.last_nightly_at),
         ("next_nightly_timestamp_seconds", "Next scheduled nightly run.", status.next_nightly_at),
+        ("feature_level", "The level that every member must support.", status.feature_level),
+        ("max_feature_level", "The level that every replica and member supports.", status.max_feature_level),
+        (
+            "is_rotating_authority",
+            "1 during a rotation of the authority.",
+            status.authority.phase != "finished",
+        ),
+        ("authority_expiry_timestamp_seconds", "Of the newest authority.", status.authority.expires_at),
     )
     for name, description, value in gauges:
         if value is not None:
             yield GaugeMetricFamily(_PREFIX + name, description, value)
+    conditions = GaugeMetricFamily(
+        _PREFIX + "member_conditions", "Members in each condition.", labels=["condition"]
+    )
+    for condition in get_args(Condition):
+        conditions.add_metric([condition], len(status.conditions.get(condition, ())))
+    yield conditions
+    versions = GaugeMetricFamily(_PREFIX + "member_versions", "Members on each release.", labels=["version"])
+    for version, count in status.versions.items():
+        versions.add_metric([version], count)
+    yield versions
     events = CounterMetricFamily(_PREFIX + "events", "Protocol events in this term.", labels=["event"])
     for name, count in sorted(leadership.get_core_counters().items()):
         events.add_metric([name.removesuffix("_count")], count)

@@ -2,6 +2,7 @@
 
 from msgspec import Struct, field
 
+from chanmesh.coordinator.band_plan_file import VersionedBandPlan
 from chanmesh.versions import get_build
 
 
@@ -13,3 +14,8 @@ class Policy(Struct, frozen=True):
     feature_level: int = field(default_factory=lambda: get_build().min_level)
     relays: tuple[str, ...] = ()
     """The members that run `chanmesh relay`."""
+    band_plan: VersionedBandPlan = field(default_factory=VersionedBandPlan)
+    authority_pem: bytes = b""
+    """The certificates that members trust."""
+    issuer_number: int = 1
+    """A member renews a certificate from an earlier authority at once."""

@@ -6,6 +6,8 @@ import time
 from collections import Counter
 from dataclasses import dataclass
 
+import msgspec
+
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.endpoints import Endpoints
 from chanmesh.coordinator.epoch_marker import EpochMarker
@@ -13,10 +15,12 @@ from chanmesh.coordinator.leadership import Leadership, ReplicaLink
 from chanmesh.coordinator.registry.interface import Lease, Registry, RegistryError
 from chanmesh.coordinator.replica_links import LeaderAddress, follow_leader
 from chanmesh.coordinator.replica_revocations import ReplicaRevocations
+from chanmesh.coordinator.rotation import Rotation, apply_rotation
 from chanmesh.coordinator.router import Router
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
-from chanmesh.errors import ChanmeshError
+from chanmesh.errors import ChanmeshError, IncompatibleReplicaError
 from chanmesh.net import pki
+from chanmesh.net.tls import TlsContext
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +55,9 @@ class Replica:
         self._options = options
         self.endpoints = Endpoints(self.authority, self.router, self.counters, lambda: self.leadership)
         self.listener = self.endpoints.listener
+        self.router.on_rotation = self._apply_rotation
+        self._uplink_context = TlsContext(self.authority.certificate_pem)
+        self._failure: IncompatibleReplicaError | None = None
         self._lease_value = ""
         self._following: tuple[str, asyncio.Task[None]] | None = None
         self._tasks: list[asyncio.Task[None]] = []
@@ -59,7 +66,7 @@ class Replica:
     async def start(self) -> None:
         options = self._options
         try:
-            self._issue_certificate()
+            self._issue_certificates()
         except OSError as error:
             raise ChanmeshError(f"cannot write {self.directory.identity_path}: {error}") from error
         own = await self.endpoints.listen(
@@ -86,21 +93,36 @@ class Replica:
         await self._stop_following()
         self.endpoints.close()
 
-    def _issue_certificate(self) -> None:
-        path = self.directory.identity_path
-        self.authority.issue_identity_file(
-            path, pki.Role.COORDINATOR, "replica", [pki.COORDINATOR_SERVER_NAME]
-        )
-        self.endpoints.tls_context.load_identity(path)
+    def _issue_certificates(self) -> None:
+        authority, directory = self.authority, self.directory
+        # With the newest issuer, a replica that missed the end of a rotation can still learn of it.
+        for context, path, issuer in (
+            (self.endpoints.tls_context, directory.identity_path, authority.current),
+            (self._uplink_context, directory.uplink_identity_path, authority.issuers[-1]),
+        ):
+            names = [pki.COORDINATOR_SERVER_NAME]
+            authority.issue_identity_file(path, pki.Role.COORDINATOR, "replica", names, issuer=issuer)
+            context.load_identity(path)
+            context.load_authorities(authority.certificate_pem)
+
+    def _apply_rotation(self, content: bytes) -> None:
+        try:
+            if apply_rotation(
+                msgspec.msgpack.decode(content, type=Rotation), self.authority, self.directory.path
+            ):
+                self._issue_certificates()
+        except (IncompatibleReplicaError, OSError) as error:
+            self._failure = IncompatibleReplicaError(f"cannot adopt the certificate authority: {error}")
+            raise self._failure from error
 
     async def _reissue_certificates(self) -> None:
         while True:
             await asyncio.sleep(_CERTIFICATE_REISSUE_INTERVAL_S)
-            self._issue_certificate()
+            self._issue_certificates()
 
     async def _run_elections(self) -> None:
         is_first_outcome = True
-        while True:
+        while self._failure is None:
             try:
                 outcome = await self._registry.elect_leader(self._lease_value)
             except RegistryError as error:
@@ -119,6 +141,7 @@ class Replica:
                         await self._depose_leader(outcome)
                 is_first_outcome = False
             await asyncio.sleep(_ELECTION_INTERVAL_S)
+        raise self._failure
 
     async def _lead_term(self, lease: Lease) -> None:
         self.counters["elections"] += 1
@@ -137,6 +160,7 @@ class Replica:
                     options.is_nightly_enabled,
                     self.counters,
                     marker,
+                    self.authority,
                 )
                 logger.info("leading", extra={"replica": self.address, "row_count": len(stored)})
                 del stored
@@ -148,6 +172,8 @@ class Replica:
             if isinstance(error, RegistryError):
                 self.counters["registry_errors"] += 1
                 logger.warning("stepping down", extra={"error": str(error)})
+            elif isinstance(error, IncompatibleReplicaError):
+                self._failure = error
             else:
                 self.counters["leader_failures"] += 1
                 logger.error("stepping down after an internal error", exc_info=error)
@@ -164,7 +190,7 @@ class Replica:
         await follow_leader(
             LeaderAddress.decode(lease_value),
             self.address,
-            self.endpoints.tls_context,
+            self._uplink_context,
             self.router,
             self._log_warning,
             lambda: self._depose_leader(lease_value),

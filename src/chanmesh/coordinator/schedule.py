@@ -2,7 +2,7 @@
 
 import logging
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from datetime import UTC, datetime, time, timedelta, tzinfo
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
@@ -16,6 +16,7 @@ from chanmesh.errors import InputError
 
 logger = logging.getLogger(__name__)
 
+_MAX_RELAY_COUNT = 256
 _CLOCK_TOLERANCE_S = 600
 """A clock that is set back by less than this does not repeat a nightly run."""
 
@@ -64,7 +65,10 @@ class Schedule:
     def last_run_at(self) -> float | None:
         return self._times.get("decided_at")
 
-    def change_settings(self, changes: Mapping[str, object], now: float) -> None:
+    def change_settings(
+        self, changes: Mapping[str, object], now: float, members: Container[str] = ()
+    ) -> None:
+        """Apply `changes`. New relays must be among `members`."""
         try:
             settings = msgspec.convert({**msgspec.structs.asdict(self.settings), **changes}, Settings)
         except msgspec.ValidationError as error:
@@ -72,6 +76,11 @@ class Schedule:
         if "timezone" in changes:
             load_timezone(settings.timezone)
         validate_addresses(settings.addresses)
+        if len(settings.relays) > _MAX_RELAY_COUNT:
+            raise InputError(f"there are {len(settings.relays)} relays, expected at most {_MAX_RELAY_COUNT}")
+        for name in settings.relays if "relays" in changes else ():
+            if name not in members:
+                raise InputError(f"relay {name!r} is not a member; enrol it with `invite` and `join` first")
         find_next_run(settings, now)
         self.settings = self._settings["current"] = settings
         if changes.keys() & {"nightly_time", "timezone"}:

@@ -1,6 +1,6 @@
 """Typed views of the registry's rows. A row's key is its table's name, a slash and its key in the table."""
 
-from collections.abc import Iterator, Mapping, MutableMapping
+from collections.abc import ItemsView, Iterator, Mapping, MutableMapping
 from typing import TypeVar
 
 import msgspec
@@ -22,6 +22,7 @@ class Table(MutableMapping[str, Row]):
     ) -> None:
         self._prefix = prefix = f"{name}/"
         self._writes = writes
+        self.change_count = 0
         decode = msgspec.msgpack.Decoder(row_type).decode
         self._rows: dict[str, Row] = {
             key.removeprefix(prefix): decode(value) for key, value in stored.items() if key.startswith(prefix)
@@ -33,11 +34,19 @@ class Table(MutableMapping[str, Row]):
     def __setitem__(self, key: str, row: Row) -> None:
         if self._rows.get(key) != row:
             self._rows[key] = row
+            self.change_count += 1
             self._writes[self._prefix + key] = msgspec.msgpack.encode(row)
 
     def __delitem__(self, key: str) -> None:
         del self._rows[key]
+        self.change_count += 1
         self._writes[self._prefix + key] = None
+
+    def __contains__(self, key: object) -> bool:
+        return key in self._rows
+
+    def items(self) -> ItemsView[str, Row]:
+        return self._rows.items()
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._rows)

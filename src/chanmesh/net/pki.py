@@ -10,9 +10,11 @@ challenge. The directory then maps each operator to a host id, so two hosts need
 further signatures, however many operators they run.
 """
 
+import hashlib
 import secrets
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from enum import StrEnum
@@ -33,10 +35,13 @@ from chanmesh.net.tls import TlsContext
 
 AUTHORITY_FILE = "ca.pem"
 AUTHORITY_KEY_FILE = "ca-key.pem"
+SUCCESSOR_FILE = "next-ca.pem"
+"""During a rotation: the private key and the certificate that will replace the two files above."""
 IDENTITY_FILE = "identity.pem"
 """A private key followed by its certificate. One file, so that a renewal is one atomic rename."""
 COORDINATORS_FILE = "coordinators.txt"
 
+AUTHORITY_NAME = "chanmesh cooperative"
 COORDINATOR_SERVER_NAME = "coordinator.chanmesh.internal"
 """Only coordinators' certificates hold this name, so an operator cannot pose as a coordinator."""
 
@@ -44,11 +49,12 @@ DAY_S = 86_400
 AUTHORITY_LIFETIME_S = 20 * 365 * DAY_S
 CERTIFICATE_LIFETIME_S = 365 * DAY_S
 CLOCK_SKEW_S = DAY_S
-"""Certificates are valid from this long before they are issued."""
+"""Certificates are valid from this long before the cooperative's creation, in case a later clock is ahead."""
 
 _SERIAL_RANDOM_BITS = 64
 _PROOF_PREFIX = b"chanmesh host proof 1\0"
 _STATEMENT_PREFIX = b"chanmesh authority statement 1\0"
+_COOPERATIVE_ID_PREFIX = "urn:sha256:"
 
 
 class CertificateError(ChanmeshError):
@@ -70,6 +76,8 @@ class Identity:
     public_key: bytes
     generation: int
     expires_at: float
+    issuer_number: int = 1
+    """Which of the cooperative's successive authorities signed it."""
 
 
 def create_generation() -> int:
@@ -83,8 +91,8 @@ def encode_key(key: Ed25519PrivateKey) -> bytes:
     )
 
 
-def decode_key(pem: bytes) -> Ed25519PrivateKey:
-    key = serialization.load_pem_private_key(pem, password=None)
+def decode_key(pem: bytes, password: bytes | None = None) -> Ed25519PrivateKey:
+    key = serialization.load_pem_private_key(pem, password)
     if not isinstance(key, Ed25519PrivateKey):
         raise ValueError("the private key is not an Ed25519 key")
     return key
@@ -111,39 +119,74 @@ def parse_identity(certificate: bytes) -> Identity:
             public_key.public_bytes_raw(),
             parsed.serial_number >> _SERIAL_RANDOM_BITS,
             parsed.not_valid_after_utc.timestamp(),
+            _parse_issuer_number(parsed.issuer),
         )
     except (ValueError, KeyError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
         raise CertificateError(f"malformed certificate: {error}") from error
 
 
+def _parse_issuer_number(name: x509.Name) -> int:
+    attributes = name.get_attributes_for_oid(NameOID.SERIAL_NUMBER)
+    return int(attributes[0].value) if attributes else 1
+
+
+def split_certificates(pem: bytes) -> list[bytes]:
+    """Return the PEM form of each certificate in `pem`. Raise ValueError if it has none."""
+    return [item.public_bytes(serialization.Encoding.PEM) for item in x509.load_pem_x509_certificates(pem)]
+
+
+def parse_cooperative_id(authority_pem: bytes) -> bytes:
+    """Return the hash of the cooperative's first authority, which each later one states as its URI."""
+    for extension in x509.load_pem_x509_certificate(authority_pem).extensions:
+        if isinstance(extension.value, x509.SubjectAlternativeName):
+            return bytes.fromhex(str(extension.value[0].value).removeprefix(_COOPERATIVE_ID_PREFIX))
+    return hashlib.sha256(split_certificates(authority_pem)[0]).digest()
+
+
 def _start_certificate(
-    subject: x509.Name, issuer: x509.Name, public_key: Ed25519PublicKey, generation: int, lifetime_s: float
+    subject: x509.Name,
+    issuer: x509.Name,
+    public_key: Ed25519PublicKey,
+    generation: int,
+    valid_from: datetime,
+    lifetime_s: float,
 ) -> x509.CertificateBuilder:
-    now = time.time()
     return x509.CertificateBuilder(
         issuer,
         subject,
         public_key,
         generation << _SERIAL_RANDOM_BITS | secrets.randbits(_SERIAL_RANDOM_BITS),
-        datetime.fromtimestamp(now - CLOCK_SKEW_S, UTC),
-        datetime.fromtimestamp(now + lifetime_s, UTC),
+        valid_from,
+        datetime.fromtimestamp(time.time() + lifetime_s, UTC),
     )
 
 
-class Authority:
-    """A certificate authority with its private key."""
+class Issuer:
+    """One self-signed certificate of an authority, with its private key."""
 
     def __init__(self, key: Ed25519PrivateKey, certificate: x509.Certificate) -> None:
-        self._key = key
-        self._certificate = certificate
-        self._subject = certificate.subject
-        self._key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key())
+        if certificate.public_key() != key.public_key():
+            raise ValueError("the certificate does not match the private key")
+        self.key = key
+        self.certificate = certificate
+        self.subject = certificate.subject
+        self.number = _parse_issuer_number(self.subject)
+        self.key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key())
         self.certificate_pem = certificate.public_bytes(serialization.Encoding.PEM)
 
     @classmethod
-    def create(cls, common_name: str = "chanmesh cooperative") -> Self:
+    def decode(cls, pem: bytes) -> Self:
+        return cls(decode_key(pem), x509.load_pem_x509_certificate(pem))
+
+    @classmethod
+    def create(cls, common_name: str, predecessor: "Issuer | None" = None) -> Self:
         key = Ed25519PrivateKey.generate()
-        subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+        attributes = [x509.NameAttribute(NameOID.COMMON_NAME, common_name)]
+        valid_from = datetime.fromtimestamp(time.time() - CLOCK_SKEW_S, UTC)
+        if predecessor is not None:
+            attributes.append(x509.NameAttribute(NameOID.SERIAL_NUMBER, str(predecessor.number + 1)))
+            valid_from = predecessor.certificate.not_valid_before_utc
+        subject = x509.Name(attributes)
         key_usage = x509.KeyUsage(
             digital_signature=False,
             content_commitment=False,
@@ -155,20 +198,43 @@ class Authority:
             encipher_only=False,
             decipher_only=False,
         )
-        certificate = (
-            _start_certificate(subject, subject, key.public_key(), create_generation(), AUTHORITY_LIFETIME_S)
+        builder = (
+            _start_certificate(
+                subject, subject, key.public_key(), create_generation(), valid_from, AUTHORITY_LIFETIME_S
+            )
             .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
             .add_extension(key_usage, critical=True)
             .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
-            .sign(key, None)
         )
-        return cls(key, certificate)
+        if predecessor is not None:
+            uri = _COOPERATIVE_ID_PREFIX + parse_cooperative_id(predecessor.certificate_pem).hex()
+            names = x509.SubjectAlternativeName([x509.UniformResourceIdentifier(uri)])
+            builder = builder.add_extension(names, critical=False)
+        return cls(key, builder.sign(key, None))
+
+
+class Authority:
+    """A certificate authority. During a rotation, it trusts both `current` and `successor`."""
+
+    def __init__(self, current: Issuer, successor: Issuer | None = None) -> None:
+        self.current = current
+        self.successor = successor
+        self.member_issuer = current
+        """Signs operators' certificates. Servers keep `current`, which offline members trust too."""
+
+    @classmethod
+    def create(cls, common_name: str = AUTHORITY_NAME) -> Self:
+        return cls(Issuer.create(common_name))
 
     @classmethod
     def load(cls, directory: Path) -> Self:
         try:
-            key = decode_key((directory / AUTHORITY_KEY_FILE).read_bytes())
-            return cls(key, x509.load_pem_x509_certificate((directory / AUTHORITY_FILE).read_bytes()))
+            key_pem, successor = (directory / AUTHORITY_KEY_FILE).read_bytes(), None
+            if (directory / SUCCESSOR_FILE).exists():
+                successor = Issuer.decode((directory / SUCCESSOR_FILE).read_bytes())
+                if encode_key(successor.key) == key_pem:
+                    return cls(successor)  # `save` was interrupted at the end of a rotation.
+            return cls(Issuer.decode(key_pem + (directory / AUTHORITY_FILE).read_bytes()), successor)
         except (OSError, ValueError) as error:
             raise InputError(
                 f"{directory}: cannot load the certificate authority ({error}); "
@@ -177,8 +243,36 @@ class Authority:
 
     def save(self, directory: Path) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        write_private_file(directory / AUTHORITY_FILE, self.certificate_pem)
-        write_private_file(directory / AUTHORITY_KEY_FILE, encode_key(self._key))
+        write_private_file(directory / AUTHORITY_KEY_FILE, encode_key(self.current.key))
+        write_private_file(directory / AUTHORITY_FILE, self.current.certificate_pem)
+        if (successor := self.successor) is None:
+            (directory / SUCCESSOR_FILE).unlink(missing_ok=True)
+        else:
+            write_private_file(
+                directory / SUCCESSOR_FILE, encode_key(successor.key) + successor.certificate_pem
+            )
+
+    @property
+    def issuers(self) -> tuple[Issuer, ...]:
+        return (self.current,) if self.successor is None else (self.current, self.successor)
+
+    @property
+    def issuer_number(self) -> int:
+        return self.member_issuer.number
+
+    @property
+    def certificate_pem(self) -> bytes:
+        """The trusted certificates, oldest first."""
+        return b"".join(issuer.certificate_pem for issuer in self.issuers)
+
+    @property
+    def cooperative_id(self) -> bytes:
+        return parse_cooperative_id(self.current.certificate_pem)
+
+    @property
+    def created_at(self) -> float:
+        """When the first issuer was created, rounded down to a second."""
+        return self.current.certificate.not_valid_before_utc.timestamp() + CLOCK_SKEW_S
 
     def issue_certificate(
         self,
@@ -188,6 +282,7 @@ class Authority:
         generation: int,
         lifetime_s: float = CERTIFICATE_LIFETIME_S,
         server_names: Sequence[str] = (),
+        issuer: Issuer | None = None,
     ) -> bytes:
         """Return a DER certificate for both TLS roles. `server_names` are DNS names or IP addresses."""
         subject = x509.Name(
@@ -198,15 +293,17 @@ class Authority:
         )
         key = Ed25519PublicKey.from_public_bytes(public_key)
         usages = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
+        issuer = issuer or (self.member_issuer if role is Role.OPERATOR else self.current)
+        valid_from = issuer.certificate.not_valid_before_utc
         builder = (
-            _start_certificate(subject, self._subject, key, generation, lifetime_s)
+            _start_certificate(subject, issuer.subject, key, generation, valid_from, lifetime_s)
             .add_extension(usages, critical=False)
-            .add_extension(self._key_identifier, critical=False)
+            .add_extension(issuer.key_identifier, critical=False)
         )
         if server_names:
             alternative_names = x509.SubjectAlternativeName(map(_parse_server_name, server_names))
             builder = builder.add_extension(alternative_names, critical=False)
-        return builder.sign(self._key, None).public_bytes(serialization.Encoding.DER)
+        return builder.sign(issuer.key, None).public_bytes(serialization.Encoding.DER)
 
     def issue_identity_file(
         self,
@@ -215,31 +312,39 @@ class Authority:
         name: str,
         server_names: Sequence[str] = (),
         lifetime_s: float = CERTIFICATE_LIFETIME_S,
+        issuer: Issuer | None = None,
     ) -> None:
         """Write a new key and its certificate to `path`, for a server that the cooperative runs."""
         key = Ed25519PrivateKey.generate()
         certificate = self.issue_certificate(
-            role, name, key.public_key().public_bytes_raw(), create_generation(), lifetime_s, server_names
+            role,
+            name,
+            key.public_key().public_bytes_raw(),
+            create_generation(),
+            lifetime_s,
+            server_names,
+            issuer,
         )
         write_private_file(path, encode_identity_file(key, certificate))
 
     def sign(self, data: bytes) -> bytes:
         """Return a deterministic signature of `data`, which is never valid for a certificate."""
-        return self._key.sign(_STATEMENT_PREFIX + data)
+        return self.member_issuer.key.sign(_STATEMENT_PREFIX + data)
 
     def is_signature_valid(self, data: bytes, signature: bytes) -> bool:
         """Return whether `signature` is the result of `sign(data)` by a trusted authority."""
-        try:
-            self._key.public_key().verify(signature, _STATEMENT_PREFIX + data)
-        except InvalidSignature:
-            return False
-        return True
+        for issuer in self.issuers:
+            with suppress(InvalidSignature):
+                issuer.key.public_key().verify(signature, _STATEMENT_PREFIX + data)
+                return True
+        return False
 
     def verify_certificate(self, certificate: bytes) -> Identity:
         """Check the issuer and the expiry of a DER certificate that arrived outside a TLS handshake."""
         identity = parse_identity(certificate)
+        issuer = self.current if identity.issuer_number == self.current.number else self.issuers[-1]
         try:
-            x509.load_der_x509_certificate(certificate).verify_directly_issued_by(self._certificate)
+            x509.load_der_x509_certificate(certificate).verify_directly_issued_by(issuer.certificate)
         except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm) as error:
             raise CertificateError("the certificate was not issued by this cooperative") from error
         if identity.expires_at < time.time():

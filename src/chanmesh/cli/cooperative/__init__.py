@@ -2,7 +2,7 @@
 
 import click
 
-from chanmesh.cli.cooperative import epochs, members, setup
+from chanmesh.cli.cooperative import epochs, members, policy, setup
 
 cooperative_command = click.Group(
     "cooperative",
@@ -10,7 +10,11 @@ cooperative_command = click.Group(
         "init": setup.init_command,
         "add-replica": setup.add_replica_command,
         "etcd-certificates": setup.etcd_certificates_command,
-        "addresses": setup.addresses_command,
+        "addresses": policy.addresses_command,
+        "relays": policy.relays_command,
+        "band-plan": policy.band_plan_command,
+        "feature-level": policy.feature_level_command,
+        "rotate-ca": policy.rotate_authority_command,
         "backup": setup.backup_command,
         "restore": setup.restore_command,
         "invite": members.invite_command,

@@ -75,3 +75,7 @@ def confirm_action(consequence: str) -> None:
 
 def format_time(timestamp: float | None) -> str | None:
     return None if timestamp is None else f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%d %H:%M:%S} UTC"
+
+
+def format_date(timestamp: float | None) -> str | None:
+    return None if timestamp is None else f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%d}"

@@ -8,6 +8,7 @@ import click
 import msgspec
 
 from chanmesh.cli.cooperative.connection import confirm_action, format_time, pass_client
+from chanmesh.cli.cooperative.policy import describe_authority, describe_feature_level
 from chanmesh.cli.operator.output import format_count, format_names, print_json, print_line, print_table
 from chanmesh.cli.parameters import add_json_option, create_timeout_option
 from chanmesh.coordinator.admin import CooperativeStatus
@@ -83,11 +84,19 @@ async def status_command(client: CooperativeClient, is_json: bool) -> None:
         ),
         "Members": f"{status.online_count} of {status.member_count} online",
         "Offline": format_names(status.offline),
+        **{
+            condition.replace("_", " ").capitalize(): format_names(names)
+            for condition, names in status.conditions.items()
+            if condition != "old_authority"
+        },
+        "Versions": describe_feature_level(status),
+        "Authority": "" if status.authority.phase == "finished" else describe_authority(status),
+        "Band plan": status.band_plan.describe_bands() if status.band_plan else "",
         "Nightly": _describe_schedule(status),
     }
     for label, text in lines.items():
         if text:
-            print_line(f"{label + ':':<9}{text}")
+            print_line(f"{label + ':':<10} {text}")
     print_line("")
     print_table(
         ("replica", "role", "operators"),

@@ -1,12 +1,14 @@
 """Commands that invite, revoke and list members."""
 
+from typing import get_args
+
 import click
 
 from chanmesh import limits
-from chanmesh.cli.cooperative.connection import format_time, pass_client
+from chanmesh.cli.cooperative.connection import format_date, format_time, pass_client
 from chanmesh.cli.operator.output import print_json, print_line, print_table
 from chanmesh.cli.parameters import NumberRange, add_json_option
-from chanmesh.coordinator.admin import DEFAULT_INVITATION_LIFETIME_S
+from chanmesh.coordinator.admin import DEFAULT_INVITATION_LIFETIME_S, Condition
 from chanmesh.coordinator.api_client import CooperativeClient
 from chanmesh.net.pki import DAY_S
 
@@ -24,7 +26,7 @@ from chanmesh.net.pki import DAY_S
     "--replace",
     "is_replacement",
     is_flag=True,
-    help="For a member that lost its key. The old key is revoked when the token is used.",
+    help="A new key for the same operator, which keeps its neighbours' consent. Joining revokes the old key.",
 )
 @add_json_option
 @pass_client
@@ -57,22 +59,43 @@ async def revoke_command(client: CooperativeClient, operator: str, is_forced: bo
 
 @click.command()
 @click.option("--state", type=click.Choice(["online", "offline", "invited", "revoked"], case_sensitive=False))
+@click.option("--condition", type=click.Choice(get_args(Condition), case_sensitive=False))
 @add_json_option
 @pass_client
-async def members_command(client: CooperativeClient, state: str | None, is_json: bool) -> None:
-    """List members, open invitations and revoked operators."""
-    members = [member for member in await client.list_members() if state in (None, member.state)]
+async def members_command(
+    client: CooperativeClient, state: str | None, condition: str | None, is_json: bool
+) -> None:
+    """List members with their health, open invitations and revoked operators."""
+    members = [
+        member
+        for member in await client.list_members()
+        if state in (None, member.state) and condition in (None, member.condition)
+    ]
     if is_json:
         print_json(members)
         return
     print_table(
-        ("operator", "state", "address", "enrolled", "token expires"),
+        (
+            "operator",
+            "state",
+            "condition",
+            "version",
+            "address",
+            "last seen",
+            "enrolled",
+            "certificate expires",
+            "token expires",
+        ),
         (
             (
                 member.operator,
                 member.state,
+                member.condition,
+                member.version,
                 member.address or None,
-                format_time(member.enrolled_at),
+                "now" if member.state == "online" else format_time(member.last_seen_at),
+                format_date(member.enrolled_at),
+                format_date(member.certificate_expires_at),
                 format_time(member.invitation_expires_at),
             )
             for member in members

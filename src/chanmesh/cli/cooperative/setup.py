@@ -11,8 +11,8 @@ from chanmesh.cli.cooperative.connection import (
     format_time,
     pass_client,
 )
-from chanmesh.cli.operator.output import print_json, print_line
-from chanmesh.cli.parameters import DIRECTORY, EXISTING_FILE, FILE, add_json_option
+from chanmesh.cli.operator.output import print_line
+from chanmesh.cli.parameters import DIRECTORY, EXISTING_FILE, FILE
 from chanmesh.cli.settings import ADDRESS
 from chanmesh.coordinator.api_client import CooperativeClient
 from chanmesh.coordinator.backup import read_backup, restore_backup, write_backup
@@ -72,22 +72,6 @@ def etcd_certificates_command(output_directory: Path, members: tuple[str, ...]) 
     except OSError as error:
         raise InputError(f"{output_directory}: {error.strerror}") from error
     print_line(f"Wrote {', '.join(f'{name}.pem' for name in member_hosts)} to {output_directory}.")
-
-
-@click.command()
-@click.argument("addresses", type=ADDRESS, nargs=-1)
-@add_json_option
-@pass_client
-async def addresses_command(client: CooperativeClient, addresses: tuple[str, ...], is_json: bool) -> None:
-    """Publish the replicas' ADDRESSES to all agents and in new invitations, or show the published ones."""
-    if addresses:
-        settings = await client.change_settings({"addresses": addresses})
-    else:
-        settings = (await client.get_status()).settings
-    if is_json:
-        print_json(settings.addresses)
-    else:
-        print_line(" ".join(settings.addresses) or "None published: agents use those of their invitation.")
 
 
 @click.command()

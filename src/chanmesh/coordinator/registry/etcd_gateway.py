@@ -59,9 +59,11 @@ class EtcdGateway:
                 asyncio.timeout(timeout_s),
                 self._session.post(url, data=msgspec.json.encode(request)) as response,
             ):
-                if response.status == 404 and response.content_type != "application/json":
+                content = await response.read()
+                # A missing lease also has the status 404.
+                if response.status == 404 and b"etcdserver:" not in content:
                     raise aiohttp.ClientError("HTTP 404; set `enable-grpc-gateway: true` in etcd's file")
-                reply: dict[str, Any] = msgspec.json.decode(await response.read(), type=dict)
+                reply: dict[str, Any] = msgspec.json.decode(content, type=dict)
             if response.status == 200 and "error" not in reply:
                 return reply
             reason = str(reply.get("message") or reply.get("error"))

@@ -1,0 +1,147 @@
+"""Commands for what the cooperative publishes to every member."""
+
+from pathlib import Path
+from typing import Literal
+
+import click
+
+from chanmesh.cli.cooperative.connection import format_time, pass_client
+from chanmesh.cli.operator.output import format_count, format_names, print_json, print_line
+from chanmesh.cli.parameters import EXISTING_FILE, add_json_option
+from chanmesh.cli.settings import ADDRESS
+from chanmesh.coordinator.admin import CooperativeStatus
+from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.model.band_plan import load_band_plan
+
+
+def describe_feature_level(status: CooperativeStatus) -> str:
+    text = f"feature level {status.feature_level}"
+    if status.max_feature_level > status.feature_level:
+        text += f", which can be raised to {status.max_feature_level}"
+    versions = (f"{format_count(count, 'member')} on {version}" for version, count in status.versions.items())
+    return "; ".join([text, *versions])
+
+
+def describe_authority(status: CooperativeStatus) -> str:
+    authority, waiting = status.authority, status.conditions.get("old_authority")
+    if authority.phase == "finished":
+        return f"number {authority.number}, valid until {format_time(authority.expires_at)}"
+    if authority.phase == "announced":
+        return f"rotating to number {authority.number}; members renew in a few seconds"
+    progress = f"not yet renewed: {format_names(waiting)}" if waiting else "run `rotate-ca finish`"
+    return f"rotating to number {authority.number}; {progress}"
+
+
+@click.command()
+@click.argument("addresses", type=ADDRESS, nargs=-1)
+@add_json_option
+@pass_client
+async def addresses_command(client: CooperativeClient, addresses: tuple[str, ...], is_json: bool) -> None:
+    """Publish the replicas' ADDRESSES to all agents and in new invitations, or show the published ones."""
+    if addresses:
+        settings = await client.change_settings({"addresses": addresses})
+    else:
+        settings = (await client.get_status()).settings
+    if is_json:
+        print_json(settings.addresses)
+    else:
+        print_line(" ".join(settings.addresses) or "None published: agents use those of their invitation.")
+
+
+@click.command()
+@click.argument("names", metavar="[NAME]...", nargs=-1)
+@click.option("--remove", "is_removal", is_flag=True, help="Use only the replicas' embedded relays.")
+@add_json_option
+@pass_client
+async def relays_command(
+    client: CooperativeClient, names: tuple[str, ...], is_removal: bool, is_json: bool
+) -> None:
+    """Publish the members that run `chanmesh relay`, or show them."""
+    if names and is_removal:
+        raise click.UsageError("pass NAME or --remove, not both")
+    if names or is_removal:
+        settings = await client.change_settings({"relays": names})
+    else:
+        settings = (await client.get_status()).settings
+    if is_json:
+        print_json(settings.relays)
+    else:
+        print_line(" ".join(settings.relays) or "None published: agents use the replicas' embedded relays.")
+
+
+@click.command()
+@click.argument("path", metavar="[FILE]", type=EXISTING_FILE, required=False)
+@click.option("--remove", "is_removal", is_flag=True, help="Let agents accept any channel again.")
+@click.option("--force", "is_forced", is_flag=True, help="Allow another unit or origin than the present one.")
+@add_json_option
+@pass_client
+async def band_plan_command(
+    client: CooperativeClient, path: Path | None, is_removal: bool, is_forced: bool, is_json: bool
+) -> None:
+    """Publish the band plan in FILE, or show the published one.
+
+    Agents then refuse new entries with a channel outside it. FILE is TOML or JSON.
+    """
+    if path and is_removal:
+        raise click.UsageError("pass FILE or --remove, not both")
+    if path:
+        await client.publish_band_plan(load_band_plan(path), is_forced)
+    elif is_removal:
+        await client.remove_band_plan()
+    plan = (await client.get_status()).band_plan
+    if is_json:
+        print_json(plan)
+    elif plan is None:
+        print_line("No band plan is published.")
+    else:
+        print_line(f"Band plan: {plan.describe_unit()}")
+        for band in plan.bands:
+            print_line(f"  {plan.describe_band(band)}")
+
+
+@click.command()
+@click.argument("level", type=click.IntRange(1), required=False)
+@click.option("--force", "is_forced", is_flag=True, help="Disconnect members that do not support LEVEL.")
+@add_json_option
+@pass_client
+async def feature_level_command(
+    client: CooperativeClient, level: int | None, is_forced: bool, is_json: bool
+) -> None:
+    """Raise the feature level after an upgrade, or show it.
+
+    Every replica must support LEVEL. The level cannot be lowered again.
+    """
+    if level is not None:
+        await client.raise_feature_level(level, is_forced)
+    status = await client.get_status()
+    outdated = status.conditions.get("outdated", ())
+    if is_json:
+        fields = {name: getattr(status, name) for name in ("feature_level", "max_feature_level", "versions")}
+        print_json({**fields, "outdated": outdated})
+        return
+    print_line(f"Versions: {describe_feature_level(status)}")
+    if outdated:
+        print_line(f"Offline until they upgrade: {format_names(outdated)}")
+
+
+@click.command()
+@click.argument("action", type=click.Choice(["start", "finish"]), required=False)
+@click.option("--force", "is_forced", is_flag=True, help="Finish although members have not renewed.")
+@add_json_option
+@pass_client
+async def rotate_authority_command(
+    client: CooperativeClient, action: Literal["start", "finish"] | None, is_forced: bool, is_json: bool
+) -> None:
+    """Replace the certificate authority without an outage, or show its state.
+
+    After `start`, every agent renews its certificate by itself. `finish` retires the old authority.
+    """
+    if action is not None:
+        await client.rotate_authority(action, is_forced)
+    status = await client.get_status()
+    if is_json:
+        print_json(status.authority)
+        return
+    print_line(f"Authority: {describe_authority(status)}")
+    if action is not None:
+        print_line("The replicas' keys have changed. Replace the offline copy of a replica's directory.")

@@ -1,0 +1,139 @@
+"""Each member's version, last contact and certificate, and the condition that follows from them.
+
+    expired         Its certificate has expired, or its issuer was retired. It needs `invite --replace`.
+    outdated        Its agent does not support the feature level.
+    never_started   It has joined, but its agent has never connected.
+    expiring        Its certificate expires within `EXPIRY_WARNING_S`.
+    old_authority   It has not renewed its certificate during the rotation in progress.
+
+A row changes when a session starts or ends, and not when a member moves to a new leader. If the leader fails
+first, the member was last seen when that leader last recorded its own activity.
+"""
+
+from collections import Counter
+from collections.abc import Container, Mapping
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from chanmesh.coordinator import admin
+from chanmesh.coordinator.membership import MICROSECONDS_PER_S, Member, Membership
+from chanmesh.coordinator.rotation import Rotation
+from chanmesh.coordinator.tables import Table
+from chanmesh.net.pki import DAY_S
+from chanmesh.versions import Build
+
+EXPIRY_WARNING_S = 30 * DAY_S
+ACTIVITY_INTERVAL_S = 60.0
+
+
+class Requirements(Struct, frozen=True):
+    """What a member's agent and certificate must satisfy."""
+
+    feature_level: int
+    rotation: Rotation
+
+
+class HealthSummary(Struct, frozen=True):
+    conditions: dict[admin.Condition, tuple[str, ...]]
+    versions: dict[str, int]
+    max_levels: frozenset[int]
+    """The highest feature levels of the members that are not outdated."""
+
+
+def find_condition(member: Member, requirements: Requirements, now: float) -> admin.Condition | None:
+    expires_at = float("inf") if member.expires_at is None else member.expires_at
+    if expires_at < now or member.issuer_number < requirements.rotation.min_trusted_number:
+        return "expired"
+    if member.build is not None and not member.build.supports_level(requirements.feature_level):
+        return "outdated"
+    if member.build is None and not member.address:
+        return "never_started"
+    if expires_at < now + EXPIRY_WARNING_S:
+        return "expiring"
+    return "old_authority" if member.issuer_number < requirements.rotation.number else None
+
+
+def _format_version(build: Build) -> str:
+    return build.release or f"protocol {build.max_level}"
+
+
+class MemberHealth:
+    """`now` is seconds since the Unix epoch."""
+
+    def __init__(
+        self, stored: Mapping[str, bytes], writes: dict[str, bytes | None], membership: Membership, now: float
+    ) -> None:
+        self._membership = membership
+        self._members = membership.members
+        self._activity = Table("activity", float, stored, writes)
+        self._activity.setdefault("leader", now)
+        self._has_inherited_sessions = True
+        self._cached_summary: tuple[object, HealthSummary] | None = None
+
+    def record_disconnection(self, operator: str, seen_at: float) -> None:
+        member = self._members.get(operator)
+        if member is not None and member.is_connected:
+            self._members[operator] = replace(member, is_connected=False, last_seen_at=seen_at)
+
+    def record_refusal(self, operator: str, build: Build, now: float) -> None:
+        """Record an agent that a replica refused for its `build`. Its retries cause few writes."""
+        member = self._members.get(operator)
+        if member and (member.build != build or now - (member.last_seen_at or 0) > 10 * ACTIVITY_INTERVAL_S):
+            self._members[operator] = replace(member, build=build, is_connected=False, last_seen_at=now)
+
+    def record_activity(self, online: Container[str], now: float) -> None:
+        """Call it every `ACTIVITY_INTERVAL_S`, first when members have had that long to reconnect."""
+        if self._has_inherited_sessions:
+            self._has_inherited_sessions = False
+            for name in [name for name in self._members if name not in online]:
+                self.record_disconnection(name, self._activity["leader"])
+        self._activity["leader"] = now
+
+    def summarize_members(self, requirements: Requirements, now: float) -> HealthSummary:
+        """The result is reused until a row or `requirements` changes, for a minute at most."""
+        cache_key = (self._members.change_count, requirements, now // ACTIVITY_INTERVAL_S)
+        if self._cached_summary is None or self._cached_summary[0] != cache_key:
+            self._cached_summary = cache_key, self._compute_summary(requirements, now)
+        return self._cached_summary[1]
+
+    def list_members(
+        self, online: Container[str], requirements: Requirements, now: float
+    ) -> list[admin.MemberStatus]:
+        expiries = self._membership.get_invitation_expiries(now)
+        statuses = {name: admin.MemberStatus(name, "revoked") for name in self._membership.revocations}
+        for name, expires_at in expiries.items():
+            statuses[name] = admin.MemberStatus(name, "invited", invitation_expires_at=expires_at)
+        for name, member in self._members.items():
+            build = member.build
+            last_seen_at = self._activity["leader"] if member.is_connected else member.last_seen_at
+            statuses[name] = admin.MemberStatus(
+                name,
+                "online" if name in online else "offline",
+                member.address,
+                member.enrolled_at or member.generation / MICROSECONDS_PER_S,
+                expiries.get(name),
+                find_condition(member, requirements, now),
+                None if build is None else _format_version(build),
+                None if build is None else build.max_level,
+                now if name in online else last_seen_at,
+                member.expires_at,
+            )
+        return [statuses[name] for name in sorted(statuses)]
+
+    def _compute_summary(self, requirements: Requirements, now: float) -> HealthSummary:
+        conditions: dict[admin.Condition, list[str]] = {}
+        for name, member in self._members.items():
+            if (condition := find_condition(member, requirements, now)) is not None:
+                conditions.setdefault(condition, []).append(name)
+        builds = Counter(member.build for _, member in self._members.items() if member.build is not None)
+        versions: Counter[str] = Counter()
+        for build, count in builds.items():
+            versions[_format_version(build)] += count
+        return HealthSummary(
+            {condition: tuple(sorted(names)) for condition, names in conditions.items()},
+            dict(versions.most_common()),
+            frozenset(
+                build.max_level for build in builds if build.supports_level(requirements.feature_level)
+            ),
+        )
