@@ -55,7 +55,7 @@ class SearchObserver(Observer):
             elif row is not None and f"/{LOG_PREFIX}" in key:
                 self.log_byte_counts[operator] += len(row)
                 derivation = decode_derivation(row)
-                self.is_local_refutation |= not (derivation.nogood.terms or derivation.premises)
+                self.is_local_refutation |= derivation.nogood.is_empty and not derivation.premises
         self.max_stored_count = max(self.max_stored_count, self.stored_counts[operator])
 
 

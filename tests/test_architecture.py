@@ -23,7 +23,7 @@ ALLOWED_IMPORTS = {
     "protocol": FOUNDATION | {"search.messages"},
     "core.io": {"protocol"},
     "core.options": {"search.options"},
-    "core.agent": CORE | {"search", "checkers.derivation_step"},
+    "core.agent": CORE | {"search", "checkers.derivation_step", "checkers.counting_step"},
     "core.leader": UTILITIES | {"protocol.control", "protocol.peer", "core.io", "core.options"},
     "net": FOUNDATION | {"protocol"},
     "client": FOUNDATION | {"net.http_client"},

@@ -156,7 +156,7 @@ def test_solved_epoch_has_no_refutation_and_frees_the_logs():
 def test_checker_accepts_exactly_the_channels_without_support(definition, boundaries, is_valid):
     checker = StepChecker({"operator": "a", "cells": {"x": {"channels": [10, 11]}}})
     checker.add_constraint("k", "x", "b/y", definition, is_own_first=True)
-    checker.start_step([[Membership("b/y", boundaries)]], ["k"])
+    checker.start_step([[[Membership("b/y", boundaries)]]], ["k"])
     assert checker.continue_step() is is_valid
 
 
@@ -168,6 +168,6 @@ def test_checker_finishes_a_step_that_exceeds_many_conflict_budgets():
         for pair in combinations(cells, 2)
     }
     checker = StepChecker({"operator": "a", "cells": cells, "rules": rules})
-    checker.start_step([], checker.rule_keys)
+    checker.start_step([[]], checker.rule_keys)
     assert any(checker.continue_step() for _ in range(100))
     assert set(checker.find_core(set(checker.rule_keys))) == set(checker.rule_keys)

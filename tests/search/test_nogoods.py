@@ -31,7 +31,7 @@ def test_nogoods_are_implied_and_give_the_central_verdict(build_instance, option
 
 
 def test_eviction_bounds_the_stored_nogoods_and_keeps_completeness():
-    options = SearchOptions(max_unpinned_nogoods=4)
+    options = SearchOptions(max_unpinned_nogoods=4, has_counting=False)
     network = SearchNetwork(build_clique(list("abcdef"), 5), options).start()
     stored_counts, deadline_s = [], 0.0
     while network.run(deadline_s := deadline_s + 0.1) == "timeout" and deadline_s < 600:
@@ -45,7 +45,7 @@ def test_eviction_bounds_the_stored_nogoods_and_keeps_completeness():
 
 
 def test_hard_local_problem_is_refuted_in_slices():
-    network = SearchNetwork(build_clique(["a"] * 9, 8)).start()
+    network = SearchNetwork(build_clique(["a"] * 9, 8), SearchOptions(has_counting=False)).start()
     assert network.run() == "unsatisfiable"
     assert network.get_total("solver_call_count") > 10
 

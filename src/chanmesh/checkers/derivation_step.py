@@ -11,10 +11,12 @@ from typing import NamedTuple
 from pysat.solvers import Solver
 
 from chanmesh.checkers.central_sat import Clause, Encoder
-from chanmesh.checkers.problem import JsonObject, Problem, is_satisfied
+from chanmesh.checkers.problem import JsonObject, Problem, get_domain, is_satisfied
 
 CHANNEL_LIMIT = 2**31
 CONFLICT_BUDGET = 5_000
+MINIMIZATION_CONFLICT_BUDGET = 100
+SOLVER_CALL_BUDGET = 200
 MINISAT_TIMEOUT_COUNT = 4
 """MiniSat resets its restart and clause limits at each call, so budgeted calls need not terminate. After this
 many timeouts CaDiCaL, which keeps its limits, replaces it."""
@@ -37,10 +39,10 @@ class StepChecker(Encoder):
     """Assumptions switch entries and premises on, so that a core names the ones that a step needs."""
 
     def __init__(self, document: JsonObject) -> None:
-        names = list(document["cells"])
-        domains = [list(dict.fromkeys(document["cells"][name]["channels"])) for name in names]
-        super().__init__(Problem([(document["operator"], name) for name in names], list(domains), [], {}))
-        self._cells = dict(zip(names, self.literals, strict=True))
+        self.domains = {name: get_domain(cell) for name, cell in document["cells"].items()}
+        names = [(document["operator"], name) for name in self.domains]
+        super().__init__(Problem(names, list(self.domains.values()), [], {}))
+        self._cells = dict(zip(self.domains, self.literals, strict=True))
         self._solver = Solver(name="minisat22")
         self._clauses: list[Clause] = []
         self._timeout_count = 0
@@ -50,10 +52,12 @@ class StepChecker(Encoder):
         self._true = self._add_variable()
         self._add_clauses([[self._true]])
         self._assumed: dict[int, Hashable] = {}
-        self._conclusion = self._true
+        self._conclusion = self._add_variable()
+        self._domain_selector = self._add_variable()
+        """The selector of the clauses that give each cell one of its channels."""
         for literals in self.literals:
             variables = list(literals.values())
-            self._add_clauses([variables, *self._encode_at_most(variables, 1)])
+            self._add_clauses([[-self._domain_selector, *variables], *self._encode_at_most(variables, 1)])
         for name, rule in document.get("rules", {}).items():
             cells = [self._cells[cell] for cell in rule["cells"]]
             self._add_entry(("rule", name), getattr(self, f"_encode_{rule['type']}")(cells, rule))
@@ -90,42 +94,72 @@ class StepChecker(Encoder):
                     clauses.append([-variable, -lower, upper])
         self._add_entry(key, clauses)
 
-    def add_premise(self, key: Hashable, terms: Terms) -> None:
+    def add_premise(self, key: Hashable, nogoods: Iterable[Terms]) -> None:
         if key not in self._selectors:
-            negated = [-self._define_disjunction([self._get_atom(atom) for atom in term]) for term in terms]
-            self._add_entry(key, [negated])
+            self._add_entry(key, [self._negate_terms(terms) for terms in nogoods])
 
-    def start_step(self, conclusion: Terms, keys: Iterable[Hashable]) -> None:
-        """Claim `conclusion` from the rules, constraints and premises named by `keys`."""
-        if self._conclusion != self._true:
-            self._add_clauses([[-self._conclusion]])
-        self._conclusion = self._add_variable()
-        for term in conclusion:
-            self._add_clauses([[-self._conclusion, *map(self._get_atom, term)]])
+    def _negate_terms(self, terms: Terms) -> Clause:
+        return [-self._define_disjunction([self._get_atom(atom) for atom in term]) for term in terms]
+
+    def start_step(
+        self, conclusions: Iterable[Terms], keys: Iterable[Hashable], is_count: bool = False
+    ) -> None:
+        """Claim `conclusions` from the rules, constraints and premises named by `keys`.
+
+        Only with `is_count` can there be several. The rules may then contradict each other in a way that
+        takes resolution exponential time, so each is tried first without the at-least-one clauses.
+        """
+        self._pending = list(conclusions)
+        self._is_count = is_count
         self._assumed = {self._selectors[key]: key for key in keys}
+        self._core: dict[int, None] = {}
+        self._start_conclusion()
+
+    def _start_conclusion(self) -> None:
+        self._add_clauses([[-self._conclusion]])
+        self._conclusion, self._has_domains = self._add_variable(), not self._is_count
+        for term in self._pending[-1] if self._pending else ():
+            self._add_clauses([[-self._conclusion, *map(self._get_atom, term)]])
 
     def continue_step(self) -> bool | None:
-        """Return whether the claim holds, or None if the conflict budget ended first."""
-        is_satisfiable = self._solve(list(self._assumed))
-        if is_satisfiable is not None:
-            return not is_satisfiable
-        self._timeout_count += 1
-        if self._timeout_count == MINISAT_TIMEOUT_COUNT:
-            self._solver = Solver(name="cadical195", bootstrap_with=self._clauses)
+        """Return whether the claim holds, or None if the budget of conflicts or solver calls ended first."""
+        for _ in range(SOLVER_CALL_BUDGET):
+            if not self._pending:
+                return True
+            is_satisfiable = self._solve(list(self._assumed), CONFLICT_BUDGET)
+            if is_satisfiable is None:
+                self._timeout_count += 1
+                if self._timeout_count == MINISAT_TIMEOUT_COUNT:
+                    self._solver = Solver(name="cadical195", bootstrap_with=self._clauses)
+                break
+            if not is_satisfiable:
+                self._core.update(dict.fromkeys(self._get_core()))
+                del self._pending[-1]
+                if self._pending:
+                    self._start_conclusion()
+            elif self._has_domains:
+                return False
+            else:
+                self._has_domains = True
         return None
 
     def find_core(self, known: set[Hashable]) -> list[Hashable]:
-        """After a claim held: the keys that it needs. Those outside `known` are dropped where possible."""
-        core = self._get_core()
-        for selector in list(core):
-            is_candidate = selector in core and self._assumed[selector] not in known
-            if is_candidate and self._solve([other for other in core if other != selector]) is False:
-                core = self._get_core()
+        """After a claim held: the keys that it needs.
+
+        Except in a count, those outside `known` are dropped where a short search allows it.
+        """
+        core = list(self._core)
+        for selector in () if self._is_count else self._core:
+            if selector in core and self._assumed[selector] not in known:
+                others = [other for other in core if other != selector]
+                if self._solve(others, MINIMIZATION_CONFLICT_BUDGET) is False:
+                    core = self._get_core()
         return [self._assumed[selector] for selector in core]
 
-    def _solve(self, selectors: list[int]) -> bool | None:
-        self._solver.conf_budget(CONFLICT_BUDGET)
-        outcome: bool | None = self._solver.solve_limited([self._conclusion, *selectors])
+    def _solve(self, selectors: list[int], conflict_count: int) -> bool | None:
+        self._solver.conf_budget(conflict_count)
+        domains = self._domain_selector if self._has_domains else -self._domain_selector
+        outcome: bool | None = self._solver.solve_limited([self._conclusion, domains, *selectors])
         return outcome
 
     def _get_core(self) -> list[int]:

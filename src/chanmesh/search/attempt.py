@@ -63,7 +63,7 @@ class AttemptSearch:
 
     def reset_peer(self, name: str) -> None:
         peer = self._scope.learn_priority(name, ())
-        for component in (self._backtracking, self._learner, self._portfolio):
+        for component in (self._backtracking, self._portfolio):
             if component is not None:
                 component.reset_peer(peer)
 
@@ -89,8 +89,8 @@ class AttemptSearch:
             for dead_end in backtracking.new_dead_ends:
                 self._get_learner().record_dead_end(list(dead_end.exclusions), now)
                 self._get_portfolio().record_dead_end(list(dead_end.exclusions), now)
-            for nogood in self._learner.step(now) if self._learner is not None else ():
-                backtracking.broadcast_nogood(nogood)
+            if self._learner is not None:
+                self._learner.step(now)
         return self._scope.outbox.take_output()
 
     def close(self) -> None:

@@ -15,7 +15,14 @@ from msgspec import Struct
 
 from chanmesh.model.channel_sets import ChannelSet
 from chanmesh.search.sealing import LiteralCipher, hash_cell_name
-from chanmesh.search.wire_types import NOGOOD_ID_BYTES, Nogood, SealedLiteral, SealedTerm
+from chanmesh.search.wire_types import (
+    NOGOOD_ID_BYTES,
+    CountingClaim,
+    Footprint,
+    Nogood,
+    SealedLiteral,
+    SealedTerm,
+)
 
 LOG_PREFIX = "log/"
 
@@ -25,11 +32,36 @@ class Premise(Struct, frozen=True, array_like=True, gc=False):
     author: str
 
 
+class CountedCell(Struct, frozen=True, array_like=True, gc=False):
+    name: str
+    """An own cell, or "operator/cell" of a neighbour."""
+    footprint: Footprint
+    channels: tuple[int, ...]
+
+
+class Certificate(Struct, frozen=True, array_like=True, gc=False):
+    """A counting proof, so that the audit need not search for it. It never leaves its author.
+
+    No two `cells` overlap, and the nogood's terms confine each to its channels. The least weights that they
+    occupy there add up to more than the weight of all units.
+    """
+
+    cells: tuple[CountedCell, ...]
+    weights: tuple[tuple[int, int], ...]
+    """(unit, weight) pairs."""
+
+
 class Derivation(Struct, frozen=True, array_like=True, gc=False):
     nogood: Nogood
     premises: tuple[Premise, ...]
     peers: tuple[str, ...]
     """The neighbours whose constraints were used. Their links were current."""
+    certificate: Certificate | None = None
+
+    def compute_id(self, attempt_tag: bytes) -> bytes:
+        """Return the id that `nogood` must have."""
+        nogood = self.nogood
+        return compute_nogood_id(attempt_tag, nogood.author, nogood.terms, self.premises, nogood.claim)
 
 
 def format_log_key(nogood_id: bytes) -> str:
@@ -41,9 +73,13 @@ def decode_derivation(row: bytes) -> Derivation:
 
 
 def compute_nogood_id(
-    attempt_tag: bytes, author: str, terms: tuple[SealedTerm, ...], premises: tuple[Premise, ...]
+    attempt_tag: bytes,
+    author: str,
+    terms: tuple[SealedTerm, ...],
+    premises: tuple[Premise, ...],
+    claim: CountingClaim | None = None,
 ) -> bytes:
-    content = msgspec.msgpack.encode((attempt_tag, author, terms, premises))
+    content = msgspec.msgpack.encode((attempt_tag, author, terms, premises, claim))
     return blake2b(content, digest_size=NOGOOD_ID_BYTES).digest()
 
 

@@ -34,6 +34,13 @@ class DisclosureBudget:
         earned_count = self._dead_end_counts[peer.name] // self._dead_ends_per_channel
         return earned_count - len(self._disclosed.get((peer.name, cell.name), ()))
 
+    def record_channels(self, peer: Peer, cell: Cell, channels: Iterable[int]) -> None:
+        """Charge and report `channels` of `cell` that a counting argument shows to `peer`."""
+        disclosed = self._disclosed.setdefault((peer.name, cell.name), set())
+        if added := set(channels) - disclosed:
+            disclosed |= added
+            self._outbox.output.disclosed.append((peer.name, cell.name, tuple(sorted(added))))
+
     def try_disclose(self, peer: Peer, cell: Cell, mask: int) -> bool:
         """Return whether `peer` may be shown the channels in `mask`, and if so charge and report them."""
         mask &= ~self.get_shown_mask(peer, cell)

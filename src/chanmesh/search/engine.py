@@ -12,6 +12,8 @@ from chanmesh.search.problem import LocalProblem
 from chanmesh.search.scope import AttemptScope
 
 _COUNTER_NAMES = (
+    "counting_nogood_count",
+    "counting_request_count",
     "dead_end_count",
     "evicted_nogood_count",
     "forwarded_nogood_count",

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
-from chanmesh.search.derivation import Derivation, Premise, compute_nogood_id, format_log_key
+from chanmesh.search.derivation import Certificate, Derivation, Premise, compute_nogood_id, format_log_key
 from chanmesh.search.disclosure import DisclosureBudget
 from chanmesh.search.interface import AttemptContext, Priority, Refutation
 from chanmesh.search.keyring import Keyring
@@ -19,7 +19,7 @@ from chanmesh.search.priority import (
     compute_tie_break,
 )
 from chanmesh.search.problem import LocalProblem, Peer
-from chanmesh.search.wire_types import Nogood, SealedTerm
+from chanmesh.search.wire_types import CountingClaim, Nogood, SealedTerm
 
 
 class AttemptScope:
@@ -90,18 +90,26 @@ class AttemptScope:
         premises: Sequence[Nogood],
         peers: Iterable[Peer],
         offline: Iterable[str],
+        certificate: Certificate | None = None,
+        claim: CountingClaim | None = None,
     ) -> Nogood:
-        """Log that `terms` follow from `premises` and the links to `peers`. No terms is a refutation."""
+        """Log that `terms` or `claim` follow from `premises` and the links to `peers`.
+
+        With neither it is a refutation. `certificate` proves `terms` by counting.
+        """
         self.counters["nogood_count"] += 1
+        self.counters["counting_nogood_count"] += certificate is not None
         provisional = {name for premise in premises for name in premise.provisional}
         if self.context.is_provisional:
             provisional.add(self.operator)
         references = tuple([Premise(premise.id, premise.author) for premise in premises])
-        nogood_id = compute_nogood_id(self.context.tag, self.operator, terms, references)
-        nogood = Nogood(nogood_id, self.operator, terms, tuple(sorted(offline)), tuple(sorted(provisional)))
-        derivation = Derivation(nogood, references, tuple([peer.name for peer in peers]))
+        nogood_id = compute_nogood_id(self.context.tag, self.operator, terms, references, claim)
+        nogood = Nogood(
+            nogood_id, self.operator, terms, tuple(sorted(offline)), tuple(sorted(provisional)), claim
+        )
+        derivation = Derivation(nogood, references, tuple([peer.name for peer in peers]), certificate)
         self.outbox.output.writes[format_log_key(nogood_id)] = msgspec.msgpack.encode(derivation)
-        if not terms:
+        if nogood.is_empty:
             self.is_refuted = True
             self.outbox.output.refutation = Refutation(nogood_id, nogood.offline, nogood.provisional)
         return nogood
@@ -114,7 +122,7 @@ class AttemptScope:
     def get_solver(self) -> LocalSolver:
         if self.solver is None:
             self.counters["solver_count"] += 1
-            self.solver = LocalSolver(self.problem, self.get_layout())
+            self.solver = LocalSolver(self.problem, self.get_layout(), self.options)
         return self.solver
 
     def close(self) -> None:

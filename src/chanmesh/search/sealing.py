@@ -15,7 +15,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
 from chanmesh.model.channel_sets import ChannelSet
-from chanmesh.search.wire_types import TOKEN_BYTES, Counter
+from chanmesh.search.wire_types import ALIAS_BYTES, TOKEN_BYTES, Counter
 
 PSEUDONYM_BYTES = 8
 _CELL_DIGEST_BYTES = 12
@@ -38,6 +38,11 @@ def hash_cell_name(cell: str) -> bytes:
 def derive_pseudonym(link_key: bytes, attempt_tag: bytes, owner: str) -> bytes:
     message = owner.encode() + b"/" + attempt_tag
     return blake2b(message, key=link_key, person=b"pseudonym", digest_size=PSEUDONYM_BYTES).digest()
+
+
+def derive_cell_alias(link_key: bytes, attempt_tag: bytes, owner: str, cell: str) -> bytes:
+    message = f"{owner}/{cell}/".encode() + attempt_tag
+    return blake2b(message, key=link_key, person=b"alias", digest_size=ALIAS_BYTES).digest()
 
 
 def _encode_set(channels: ChannelSet, kept_channel: int) -> bytes:

@@ -8,6 +8,7 @@ from chanmesh import limits
 
 TOKEN_BYTES = 88
 NOGOOD_ID_BYTES = 16
+ALIAS_BYTES = 12
 
 OperatorName = Annotated[str, Meta(min_length=1, max_length=limits.MAX_OPERATOR_NAME_LENGTH)]
 OperatorNames = Annotated[tuple[OperatorName, ...], Meta(max_length=limits.MAX_NOGOOD_TERM_COUNT)]
@@ -27,8 +28,43 @@ SealedTerm = Annotated[
 """A disjunction: true if any of its literals is."""
 
 
+Alias = Annotated[bytes, Meta(min_length=ALIAS_BYTES, max_length=ALIAS_BYTES)]
+"""Names a cell on one link in one attempt. A third party can only compare it with another."""
+Boundary = Annotated[int, Meta(ge=0, le=limits.MAX_CHANNEL + 1)]
+
+
+class Footprint(Struct, frozen=True, array_like=True, gc=False, cache_hash=True):
+    """The units of spectrum that a cell occupies, as a function of its channel."""
+
+    width: Channel = 0
+    """Unless 0: channel c occupies the units from 2c - width up to, but excluding, 2c + width."""
+    slots: Annotated[tuple[tuple[Boundary, ...], ...], Meta(max_length=limits.MAX_CHANNEL_COUNT)] = ()
+    """Otherwise: the channels in the set `slots[i]` occupy unit i."""
+
+
+class CellClaim(Struct, frozen=True, array_like=True, gc=False):
+    """What holds for one shared cell in every solution. Footprints are indices into the claim's."""
+
+    aliases: Annotated[tuple[Alias, ...], Meta(min_length=1)]
+    """These cells have the same channel. The first is the cell on the link that carries the claim."""
+    footprint: Counter
+    exclusions: tuple[tuple[Alias, Counter], ...]
+    """The (cell, footprint) pairs that never share a unit with it."""
+    channels: Annotated[tuple[Channel, ...], Meta(max_length=2 * limits.MAX_CHANNEL_COUNT)] | None = None
+    """A superset of its channels."""
+    clique_demand: Counter | None = None
+    """In a request: the most units that a clique with this cell may need."""
+
+
+class CountingClaim(Struct, frozen=True, array_like=True, gc=False):
+    """One operator's part of a counting argument: a compact set of nogoods over one or two shared cells."""
+
+    footprints: tuple[Footprint, ...]
+    cells: tuple[CellClaim, ...]
+
+
 class Nogood(Struct, frozen=True, array_like=True, gc=False):
-    """No solution makes all `terms` true."""
+    """No solution makes all `terms` true. With a `claim` it has no terms, and no solution violates that."""
 
     id: NogoodId
     author: OperatorName
@@ -38,6 +74,12 @@ class Nogood(Struct, frozen=True, array_like=True, gc=False):
     """The claim holds only while these operators keep their values."""
     provisional: OperatorNames = ()
     """The claim rests on revisions that these operators have already replaced."""
+    claim: CountingClaim | None = None
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether it excludes every assignment."""
+        return not self.terms and self.claim is None
 
 
 def encode_bitmap(bits: int) -> bytes:

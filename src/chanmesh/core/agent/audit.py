@@ -22,7 +22,7 @@ from chanmesh.protocol.peer import (
     TraceRequest,
     get_attempt_tag,
 )
-from chanmesh.search.derivation import Derivation, compute_nogood_id
+from chanmesh.search.derivation import Derivation
 from chanmesh.search.messages import Nogood
 
 if TYPE_CHECKING:
@@ -113,7 +113,7 @@ class Audit:
         if is_root and refutation.nogood_id in trace.findings and (is_retry or not trace.is_reported):
             trace.is_reported = True
             nogood, finding = trace.findings[refutation.nogood_id]
-            if nogood is not None and (nogood.terms or nogood.offline):
+            if nogood is not None and (nogood.offline or not nogood.is_empty):
                 finding = Finding(finding.depth, self._operator)
             reports = output.synced_control_messages if is_synced else output.control_messages
             reports.append(Audited(refutation.attempt, trace.round, finding))
@@ -178,9 +178,7 @@ class Audit:
 
     def _has_own_id(self, derivation: Derivation, nogood_id: bytes) -> bool:
         """The id is a hash over the content and the premises' ids, which rules out cycles and edits."""
-        return nogood_id == compute_nogood_id(
-            self._tag, self._operator, derivation.nogood.terms, derivation.premises
-        )
+        return derivation.nogood.author == self._operator and nogood_id == derivation.compute_id(self._tag)
 
     def _finish_step(self, trace: Trace, nogood_id: bytes, nogood: Nogood | None, finding: Finding) -> None:
         trace.findings[nogood_id] = (nogood, finding)

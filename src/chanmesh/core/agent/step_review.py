@@ -1,18 +1,33 @@
 """Opens an agent's logged derivation steps for the independent checker, and collects what they used."""
 
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from itertools import chain
 
 from msgspec import to_builtins
 
-from chanmesh.checkers.derivation_step import Atom, Membership, StepChecker
+from chanmesh.checkers.counting_step import CellFacts, CountingReduction, Entry, Occupant
+from chanmesh.checkers.derivation_step import Atom, Membership, StepChecker, Terms
 from chanmesh.core.agent.attempt_rows import Involvement
 from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.links import derive_literal_key
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.search.derivation import Derivation, open_literal
-from chanmesh.search.messages import Nogood, SealedLiteral
-from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_pseudonym
+from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym
+from chanmesh.search.wire_types import CountingClaim, Nogood, SealedLiteral
+
+
+def _open_claim(claim: CountingClaim, names: Mapping[bytes, str]) -> Iterator[CellFacts]:
+    """Yield the facts of `claim`. An alias that is not in `names` is a cell of its own."""
+
+    def open_occupant(alias: bytes, index: int) -> Occupant:
+        footprint = claim.footprints[index]
+        return Occupant(names.get(alias) or f"/{alias.hex()}", footprint.width, footprint.slots)
+
+    for cell in claim.cells:
+        occupant, *copies = dict.fromkeys(open_occupant(alias, cell.footprint) for alias in cell.aliases)
+        excluded = [open_occupant(*exclusion) for exclusion in cell.exclusions]
+        yield CellFacts(occupant, [copy.cell for copy in copies], excluded, cell.channels)
 
 
 class StepReview:
@@ -25,13 +40,24 @@ class StepReview:
         self._operator = sharing.document.operator
         self.declarations = declarations
         self._tag = attempt_tag
-        self._checker = StepChecker(to_builtins(sharing.document))
+        document = to_builtins(sharing.document)
+        self._checker = StepChecker(document)
+        self._rules = [
+            Entry(("rule", name), rule["cells"], rule) for name, rule in document.get("rules", {}).items()
+        ]
         self._sealers = {
             derive_pseudonym(self._derive_key(peer), attempt_tag, self._operator): peer
             for peer in declarations
         }
+        self._atoms: dict[SealedLiteral, Atom] = {}
+        self._constraints: dict[str, list[Entry]] = {}
         self._needed: set[Hashable] = set()
         self._premises: dict[Hashable, Nogood] = {}
+        self._is_well_formed = False
+        self._direct_keys: list[Hashable] = []
+        """The entries that the started step uses without the solver."""
+        self._named_cells: list[tuple[str, str]] = []
+        """The (neighbour, cell) of the readable aliases in the started step."""
 
     def _derive_key(self, peer: str) -> bytes:
         return derive_literal_key(self._sharing.get_declaration(peer), self.declarations[peer])
@@ -58,32 +84,100 @@ class StepReview:
         return token
 
     def _open_terms(self, nogood: Nogood) -> list[list[Atom]]:
-        return [[self._open_literal(literal) for literal in term] for term in nogood.terms]
+        for literal in chain.from_iterable(nogood.terms):
+            if literal not in self._atoms:
+                self._atoms[literal] = self._open_literal(literal)
+        return [[self._atoms[literal] for literal in term] for term in nogood.terms]
 
-    def start_step(self, derivation: Derivation, premises: Sequence[Nogood]) -> None:
-        checker = self._checker
-        keys = list(checker.rule_keys)
-        for peer in derivation.peers:
-            if peer not in self.declarations:
-                continue
+    def _open_aliases(self, peers: Iterable[str]) -> dict[bytes, tuple[str, str]]:
+        """Return the (neighbour, cell) of each alias on the links to `peers`."""
+        cells = {}
+        for peer in peers:
+            key = self._derive_key(peer)
+            for cell in self._sharing.get_declaration(peer).cells:
+                cells[derive_cell_alias(key, self._tag, self._operator, cell)] = (peer, cell)
+            for cell in self.declarations[peer].cells:
+                cells[derive_cell_alias(key, self._tag, peer, cell)] = (peer, f"{peer}/{cell}")
+        return cells
+
+    def _list_constraints(self, peer: str) -> list[Entry]:
+        """Return the constraints with `peer`, each with its cells in the order of its declarer."""
+        if peer not in self._constraints:
+            entries = self._constraints[peer] = []
             for bound in bind_constraints(self._sharing.get_declaration(peer), self.declarations[peer]):
                 key = ("constraint", peer, bound.name, bound.is_own, bound.own_cell)
-                peer_cell, definition = f"{peer}/{bound.peer_cell}", to_builtins(bound.constraint)
-                checker.add_constraint(key, bound.own_cell, peer_cell, definition, bound.is_own)
-                keys.append(key)
-        self._premises = {premise.id: premise for premise in premises}
-        for premise in premises:
-            checker.add_premise(premise.id, self._open_terms(premise))
-        checker.start_step(self._open_terms(derivation.nogood), [*keys, *self._premises])
+                cells = [bound.own_cell, f"{peer}/{bound.peer_cell}"]
+                entries.append(
+                    Entry(key, cells if bound.is_own else cells[::-1], to_builtins(bound.constraint))
+                )
+        return self._constraints[peer]
+
+    def start_step(self, derivation: Derivation, premises: Sequence[Nogood]) -> None:
+        """Begin to check that the nogood of `derivation` follows from the verified `premises`."""
+        checker = self._checker
+        peers = [peer for peer in derivation.peers if peer in self.declarations]
+        self._premises = {premise.id: premise for premise in premises if premise.claim is None}
+        for key, premise in self._premises.items():
+            checker.add_premise(key, [self._open_terms(premise)])
+        keys = [*checker.rule_keys, *self._premises]
+        goals: list[Terms] = [self._open_terms(derivation.nogood)]
+        self._is_well_formed, self._direct_keys, self._named_cells = True, [], []
+        if is_count := derivation.nogood.claim is not None or derivation.certificate is not None:
+            reduction, self._is_well_formed = self._reduce_count(derivation, premises, peers)
+            goals, self._direct_keys = reduction.goals, list(reduction.used_keys)
+            keys.append(("equalities", derivation.nogood.id))
+            checker.add_premise(keys[-1], reduction.list_premises())
+        for key, (first, second), definition in chain(*map(self._list_constraints, peers)) if goals else ():
+            is_own_first = first in checker.domains
+            own_cell, peer_cell = (first, second) if is_own_first else (second, first)
+            checker.add_constraint(key, own_cell, peer_cell, definition, is_own_first)
+            keys.append(key)
+        checker.start_step(goals, keys, is_count)
+
+    def _reduce_count(
+        self, derivation: Derivation, premises: Sequence[Nogood], peers: Sequence[str]
+    ) -> tuple[CountingReduction, bool]:
+        """Return what remains of the claim or certificate in `derivation`, and whether the rest is valid."""
+        claims = [premise.claim for premise in premises if premise.claim is not None]
+        opened = self._open_aliases(peers)
+        names = {alias: cell for alias, (_, cell) in opened.items()}
+        cells = [cell for claim in claims for cell in claim.cells]
+        for first, *copies in (cell.aliases for cell in cells):
+            for alias in copies if first in names else ():
+                names.setdefault(alias, names[first])
+        cells += derivation.nogood.claim.cells if derivation.nogood.claim else ()
+        aliases = (alias for cell in cells for alias in (*cell.aliases, *dict(cell.exclusions)))
+        self._named_cells = [opened[alias] for alias in aliases if alias in opened]
+        reduction = CountingReduction(
+            self._checker.domains,
+            chain(self._rules, *map(self._list_constraints, peers)),
+            [facts for claim in claims for facts in _open_claim(claim, names)],
+        )
+        if derivation.nogood.claim is not None:
+            return reduction, all(map(reduction.add_claim, _open_claim(derivation.nogood.claim, names)))
+        assert derivation.certificate is not None
+        members = [
+            (Occupant(cell.name, cell.footprint.width, cell.footprint.slots), cell.channels)
+            for cell in derivation.certificate.cells
+        ]
+        terms = self._open_terms(derivation.nogood)
+        return reduction, reduction.add_certificate(members, derivation.certificate.weights, terms)
 
     def continue_step(self) -> bool | None:
         """Return whether the started step is valid, or None if that needs another call."""
-        is_valid = self._checker.continue_step()
+        is_valid = self._is_well_formed and self._checker.continue_step()
         if is_valid:
-            for key in self._checker.find_core(self._needed):
+            for key in self._direct_keys + self._checker.find_core(self._needed):
                 if key not in self._needed:
                     self._needed.add(key)
                     self._record_use(key)
+            for peer, cell in self._named_cells:
+                # Where this operator used none of the constraints, the neighbour may have used any.
+                if cell in self._checker.domains and self._needed.isdisjoint(
+                    keys := self._list_keys(peer, cell)
+                ):
+                    for key in keys:
+                        self._record_use(key)
         return is_valid
 
     def _record_use(self, key: Hashable) -> None:
@@ -93,20 +187,19 @@ class StepReview:
                 involvement.rules.add(name)
                 involvement.cells.update(self._sharing.document.rules[name].cells)
             case ("constraint", str(peer), str(name), bool(is_own), str(cell)):
-                self._record_constraint(peer, name, is_own, cell)
-            case _:
-                for term in self._premises[key].terms:
-                    for literal in term:
-                        self._record_literal(literal)
+                involvement.constraints.add((peer, name, is_own))
+                involvement.cells.add(cell)
+            case bytes():
+                for literal in chain.from_iterable(self._premises[key].terms):
+                    self._record_literal(literal)
 
     def _record_literal(self, literal: SealedLiteral) -> None:
         """A neighbour derives a literal about a cell from the constraints that it has with that cell."""
-        sealer, atom = self._find_sealer(literal), self._open_literal(literal)
+        sealer, atom = self._find_sealer(literal), self._atoms[literal]
         if sealer is not None and isinstance(atom, Membership):
-            for bound in bind_constraints(self._sharing.get_declaration(sealer), self.declarations[sealer]):
-                if bound.own_cell == atom.cell:
-                    self._record_constraint(sealer, bound.name, bound.is_own, atom.cell)
+            for key in self._list_keys(sealer, atom.cell):
+                self._record_use(key)
 
-    def _record_constraint(self, peer: str, name: str, is_own: bool, cell: str) -> None:
-        self.involvement.constraints.add((peer, name, is_own))
-        self.involvement.cells.add(cell)
+    def _list_keys(self, peer: str, cell: str) -> list[Hashable]:
+        """Return the keys of the constraints between `peer` and the own `cell`."""
+        return [key for key, cells, _ in self._list_constraints(peer) if cell in cells]

@@ -15,6 +15,7 @@ class DeadEnd:
         "_channels",
         "_literals",
         "arcs",
+        "certificate",
         "exclusions",
         "premises",
         "relaxed",
@@ -22,6 +23,7 @@ class DeadEnd:
     )
 
     def __init__(self, core: Core, restrictions: Restrictions) -> None:
+        self.certificate = core.certificate
         self.arcs: dict[Arc, int] = {}
         """The channels that each arc must exclude."""
         self.premises = dict.fromkeys(joint.reason for joint in core.clauses)

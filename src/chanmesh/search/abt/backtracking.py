@@ -356,11 +356,12 @@ class Backtracking:
             exchange.store.mark_used(stored)
         terms, owners, offline = resolve_dead_end(dead_end, scope)
         if not owners:
-            scope.log_nogood(terms, premises, peers, offline)
+            scope.log_nogood(terms, premises, peers, offline, dead_end.certificate)
             return
         dead_end.target = owners[0]
         if exchange.mark_sent(dead_end.target, terms):
-            exchange.send_nogood(dead_end.target, scope.log_nogood(terms, premises, peers, offline), owners)
+            nogood = scope.log_nogood(terms, premises, peers, offline, dead_end.certificate)
+            exchange.send_nogood(dead_end.target, nogood, owners)
             scope.disclosure.record_dead_end(peers)
             scope.counters["dead_end_count"] += len(self._dead_ends) == 1
             # A unary nogood removes a channel for good. Promoting its author would only enumerate its list.

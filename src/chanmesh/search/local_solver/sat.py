@@ -9,8 +9,11 @@ from operator import itemgetter
 from typing import NamedTuple
 
 from chanmesh.search.abt.store import Clause
+from chanmesh.search.derivation import Certificate
+from chanmesh.search.learning.local_counting import LocalCounting
 from chanmesh.search.local_solver.ejection_chain import get_move_cost
 from chanmesh.search.local_solver.restrictions import JointClause, Layout, Restrictions
+from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import Cell, LocalProblem, iterate_bits
 
 _SLICE_CONFLICT_COUNT = 1_000
@@ -30,10 +33,13 @@ class Core(NamedTuple):
 
     masks: dict[Cell, int]
     clauses: list[JointClause]
+    certificate: Certificate | None = None
 
 
 class LocalSolver:
-    def __init__(self, problem: LocalProblem, layout: Layout) -> None:
+    def __init__(self, problem: LocalProblem, layout: Layout, options: SearchOptions) -> None:
+        self._options = options
+        self._counting: LocalCounting | None = None
         self._problem = problem
         self._layout = layout
         self._timeout_count = self._step_conflict_count = 0
@@ -164,8 +170,9 @@ class LocalSolver:
         assumptions = [literal for _, literals in groups for literal in literals]
         result = self._run(assumptions, _SLICE_CONFLICT_COUNT)
         if result is None:
-            self._timeout_count += 1
-            return None
+            counted = self._count_cells(restrictions) if self._options.has_counting else None
+            self._timeout_count = 0 if counted else self._timeout_count + 1
+            return counted
         self._timeout_count = 0
         if result:
             return self._find_nearest_model(assumptions, restrictions, values)
@@ -177,6 +184,14 @@ class LocalSolver:
                 cell = self._layout.find_cell(-literal - 1)
                 core.masks[cell] = core.masks.get(cell, 0) | 1 << (-literal - 1 - cell.offset)
         return core
+
+    def _count_cells(self, restrictions: Restrictions) -> Core | None:
+        """Return a core with more mutually exclusive cells than channels, if a short search finds one."""
+        if self._counting is None:
+            self._counting = LocalCounting(self._problem, self._options.max_clique_search_nodes)
+        blocked = {cell: restrictions.get_cell(cell).blocked for cell in self._problem.cells.values()}
+        core = self._counting.find_core(blocked)
+        return None if core is None else Core(core.masks, [], core.certificate)
 
     def _minimize_core(self, assumptions: list[int]) -> list[int]:
         """Try to delete each assumption of the last core, the lowest rank first."""

@@ -12,6 +12,7 @@ from chanmesh.checkers.central_sat import Encoder
 from chanmesh.checkers.problem import build_problem
 from chanmesh.search.derivation import decode_derivation, open_literal
 from chanmesh.search.messages import Nogood, SealedLiteral
+from chanmesh.testing.simulator.checkers.counting_claims import index_variables_by_alias, iterate_violations
 from chanmesh.testing.simulator.history import Attempt, History
 
 Basis = tuple[int, ...]
@@ -90,6 +91,12 @@ def _check_group(nogoods: list[Nogood], attempts: list[Attempt], history: Histor
             if fixed is None:
                 continue
             name = f"nogood {nogood.id.hex()} of {nogood.author} in attempt {attempt.number}"
+            if nogood.claim is not None:
+                by_alias = index_variables_by_alias(variables, history.link_keys, attempt.tag)
+                if any(map(solver.solve, iterate_violations(nogood.claim, by_alias))):
+                    yield f"the claim of {name} excludes a solution"
+                    return
+                continue
             selector += 1
             for term in nogood.terms:
                 clause = [-selector]

@@ -1,0 +1,201 @@
+"""Reduces a counting claim or certificate to ordinary nogoods for `StepChecker`.
+
+What one premise, rule or constraint states outright is checked here, which usually leaves no nogood.
+This module restates footprints on purpose, and searches for nothing: it shares no logic with the agents.
+"""
+
+from bisect import bisect_right
+from collections.abc import Hashable, Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from chanmesh.checkers.derivation_step import CHANNEL_LIMIT, Membership, Terms
+from chanmesh.checkers.problem import JsonObject
+
+
+class Occupant(NamedTuple):
+    """With a `width`, `cell` on channel c occupies the units from 2c - width to 2c + width - 1.
+
+    Without one, it occupies unit i while its channel is within the boundaries `slots[i]`.
+    """
+
+    cell: str
+    width: int
+    slots: tuple[tuple[int, ...], ...]
+
+    def occupies_unit(self, channel: int, unit: int) -> bool:
+        if self.width:
+            return -self.width <= unit - 2 * channel < self.width
+        return 0 <= unit < len(self.slots) and bisect_right(self.slots[unit], channel) % 2 == 1
+
+
+class CellFacts(NamedTuple):
+    """`occupant` has the channel of its `copies`, overlaps none of `excluded`, and has one of `channels`."""
+
+    occupant: Occupant
+    copies: Sequence[str]
+    excluded: Sequence[Occupant]
+    channels: Sequence[int] | None
+
+
+class Entry(NamedTuple):
+    """A rule or constraint over `cells`, with its key in the `StepChecker`."""
+
+    key: Hashable
+    cells: Sequence[str]
+    definition: JsonObject
+
+
+def _exclude_channels(cell: str, channels: Iterable[int]) -> Membership:
+    """Return the atom "`cell` has none of `channels`"."""
+    gaps = (bound for channel in sorted(set(channels)) for bound in (channel, channel + 1))
+    return Membership(cell, (0, *gaps, CHANNEL_LIMIT))
+
+
+def _list_overlaps(occupant: Occupant, channel: int, other: Occupant) -> list[tuple[int, ...]]:
+    """Return the boundaries of the channel sets on which `other` overlaps `occupant` on `channel`."""
+    if occupant.width:
+        reach = (occupant.width + other.width - 1) // 2
+        return [(max(0, channel - reach), channel + reach + 1)]
+    return [slot for unit, slot in enumerate(other.slots) if occupant.occupies_unit(channel, unit)]
+
+
+def _have_same_units(occupants: Iterable[Occupant]) -> bool:
+    return len({None if each.width else len(each.slots) for each in occupants}) <= 1
+
+
+def _expand_equalities(cell: str, copies: Sequence[str], channels: Iterable[int]) -> list[Terms]:
+    return [
+        [[Membership(cell, (channel, channel + 1))], [_exclude_channels(copy, [channel]) for copy in copies]]
+        for channel in (channels if copies else ())
+    ]
+
+
+class CountingReduction:
+    """The step is valid if every `add_` method returns true, and `goals` follow with `list_premises`."""
+
+    def __init__(
+        self, domains: Mapping[str, Sequence[int]], entries: Iterable[Entry], premises: Sequence[CellFacts]
+    ) -> None:
+        """`domains` has the operator's own cells."""
+        self.goals: list[Terms] = []
+        self.used_keys: dict[Hashable, None] = {}
+        """The keys of the `entries` that were used outright."""
+        self._domains = domains
+        self._premises = premises
+        self._channels: set[int] = set()
+        self._entries: dict[str, dict[Hashable, Entry]] = {}
+        for entry in entries:
+            for cell in entry.cells:
+                self._entries.setdefault(cell, {})[entry.key] = entry
+        self._stated = {
+            (facts.occupant._replace(cell=cell), other)
+            for facts in premises
+            for cell in (facts.occupant.cell, *facts.copies)
+            for other in facts.excluded
+        }
+
+    def list_premises(self) -> list[Terms]:
+        """Return the equalities among the premises, as nogoods over the channels that `goals` name."""
+        channels = sorted(self._channels)
+        return [
+            nogood
+            for occupant, copies, _, _ in self._premises
+            for nogood in _expand_equalities(occupant.cell, copies, channels)
+        ]
+
+    def add_claim(self, facts: CellFacts) -> bool:
+        """Return whether `facts` are well formed and about an own cell."""
+        occupant, copies, excluded, channels = facts
+        domain = self._domains.get(occupant.cell)
+        if domain is None or not _have_same_units([occupant, *excluded]):
+            return False
+        self.goals += _expand_equalities(occupant.cell, copies, domain)
+        self._add_exclusions(occupant, copies, excluded, domain)
+        if channels is not None:
+            self._add_range(occupant.cell, channels, [])
+        return True
+
+    def add_certificate(
+        self,
+        members: Sequence[tuple[Occupant, Sequence[int]]],
+        weights: Sequence[tuple[int, int]],
+        conclusion: Terms,
+    ) -> bool:
+        """Return whether `members`, each on one of its channels, need more than the (unit, weight) pairs.
+
+        Cells that do not overlap use no unit twice. So it remains to show that no two `members` overlap, and
+        that the terms of `conclusion` confine each to its channels.
+        """
+        occupants, demand = [occupant for occupant, _ in members], 0
+        if not _have_same_units(occupants) or any(weight < 0 for _, weight in weights):
+            return False
+        for index, (occupant, channels) in enumerate(members):
+            demands = (
+                sum(weight for unit, weight in weights if occupant.occupies_unit(channel, unit))
+                for channel in channels
+            )
+            demand += min(demands, default=0)
+            self._add_range(occupant.cell, channels, conclusion)
+            self._add_exclusions(occupant, (), occupants[index + 1 :], channels)
+        return demand > sum(weight for _, weight in weights)
+
+    def _add_range(self, cell: str, channels: Sequence[int], condition: Terms) -> None:
+        """Require that `cell` has one of `channels` while all terms of `condition` are true."""
+        ranges = [facts.channels for facts in self._premises if facts.occupant.cell == cell]
+        ranges.append(self._domains.get(cell))
+        if not any(known is not None and set(known) <= set(channels) for known in ranges):
+            self.goals.append([*condition, [_exclude_channels(cell, channels)]])
+
+    def _add_exclusions(
+        self, occupant: Occupant, copies: Sequence[str], excluded: Sequence[Occupant], channels: Sequence[int]
+    ) -> None:
+        """Require that `occupant`, which equals `copies`, overlaps none of `excluded` on `channels`."""
+        self._channels.update(channels)
+        twins = [occupant._replace(cell=cell) for cell in (occupant.cell, *copies)]
+        overlaps: dict[Hashable, dict[int, list[tuple[int, ...]]]] = {}
+        for other in excluded:
+            if other[1:] not in overlaps:
+                overlaps[other[1:]] = {each: _list_overlaps(occupant, each, other) for each in channels}
+            rows = overlaps[other[1:]]
+            if not any(
+                self._use_entry(twin, other, rows)
+                or not self._stated.isdisjoint([(twin, other), (other, twin)])
+                for twin in twins
+            ):
+                self.goals += [
+                    [[Membership(occupant.cell, (each, each + 1))], [Membership(other.cell, boundaries)]]
+                    for each, row in rows.items()
+                    for boundaries in row
+                ]
+
+    def _use_entry(
+        self, first: Occupant, second: Occupant, overlaps: Mapping[int, list[tuple[int, ...]]]
+    ) -> bool:
+        """Record one entry that forbids the `overlaps` of each channel of `first`, or return False."""
+        for key, (_, cells, definition) in self._entries.get(second.cell, {}).items():
+            if first.cell == second.cell or key not in self._entries.get(first.cell, ()):
+                continue
+            intervals = (
+                (channel, range(start, stop))
+                for channel, row in overlaps.items()
+                for boundaries in row
+                for start, stop in zip(boundaries[::2], boundaries[1::2], strict=True)
+            )
+            if definition["type"] == "separation":
+                reach = definition["distance"] - 1
+                is_forbidden = all(
+                    channel - reach <= others.start and others.stop - 1 <= channel + reach
+                    for channel, others in intervals
+                )
+            elif definition["type"] == "forbidden" and len(cells) == 2:
+                direction = 1 if cells[0] == first.cell else -1
+                pairs = {tuple(row[::direction]) for row in definition["tuples"]}
+                is_forbidden = all(
+                    (channel, other) in pairs for channel, others in intervals for other in others
+                )
+            else:
+                continue
+            if is_forbidden:
+                self.used_keys[key] = None
+                return True
+        return False

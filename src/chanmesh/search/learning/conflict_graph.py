@@ -1,0 +1,172 @@
+"""An operator's cells as the vertices of a graph whose edges are its rules over two cells.
+
+Cells that the rules force onto the same channel are one vertex, also through private cells on other
+channels. So a clique stays visible when an operator shows each neighbour another copy of a cell.
+"""
+
+from bisect import bisect_right
+from collections.abc import Callable, Iterator, Sequence
+from functools import cached_property, partial
+from itertools import pairwise
+
+from chanmesh.limits import MAX_CHANNEL
+from chanmesh.model.channel_sets import (
+    NO_CHANNELS,
+    ChannelSet,
+    build_set,
+    complement_set,
+    has_channel,
+    list_intervals,
+    unite_sets,
+)
+from chanmesh.model.rules import Allowed, BaseRule, Forbidden, MaxDistinct, Offset
+from chanmesh.search.learning.footprints import compute_overlaps
+from chanmesh.search.problem import Cell, LocalProblem
+from chanmesh.search.wire_types import Footprint
+
+
+class Vertex:
+    """`cells` have the same channel, one of `channels`, in every solution."""
+
+    def __init__(self, cells: list[Cell], channels: tuple[int, ...]) -> None:
+        self.cells = cells
+        self.channels = channels
+        self.linked: list[Vertex] = []
+        """The vertices, this one included, whose `channels` correspond to these index by index."""
+        self.rules: list[tuple[BaseRule, int, Vertex]] = []
+        """(rule, index of this vertex in it, the other vertex) for each rule over two cells."""
+
+    @cached_property
+    def edges(self) -> "dict[Vertex, Edge]":
+        """The edge to each neighbour: its rules, and those that reach it through linked vertices."""
+        edges: dict[Vertex, Edge] = {}
+        for source in self.linked:
+            for rule, index, target in source.rules:
+                if source is self and target is not self:
+                    edges.setdefault(target, Edge(self.channels)).add_rule(rule, index)
+                for neighbour in target.linked if target.linked is not self.linked else ():
+                    if source is not self or neighbour is not target:
+                        relation = partial(_map_conflicts, rule, index, (self, source, target, neighbour))
+                        edges.setdefault(neighbour, Edge(self.channels)).add_relation(relation)
+        return edges
+
+
+class Edge:
+    """All rules or constraints between a vertex with `channels` and one neighbour."""
+
+    def __init__(self, channels: Sequence[int]) -> None:
+        self.table_channels: set[int] = set()
+        """The vertex's channels in the tables among the relations, which need not be in `channels`."""
+        self._channels = channels
+        self._relations: list[Callable[[int], ChannelSet]] = []
+        self._conflicts: dict[int, ChannelSet] = {}
+        self._exclusions: dict[tuple[Footprint, Footprint], bool] = {}
+
+    def add_rule(self, rule: BaseRule, index: int) -> None:
+        """Add a relation in which the vertex is cell `index` and the neighbour is the other."""
+        self.add_relation(lambda channel: rule.get_conflicts(1 - index, (channel, channel)))
+        if isinstance(rule, Allowed | Forbidden):
+            self.table_channels.update(row[index] for row in rule.tuples)
+
+    def add_relation(self, get_conflicts: Callable[[int], ChannelSet]) -> None:
+        self._relations.append(get_conflicts)
+
+    def get_conflicts(self, channel: int) -> ChannelSet:
+        """Return the neighbour's channels that conflict with `channel` on the vertex."""
+        if channel not in self._conflicts:
+            self._conflicts[channel] = unite_sets([relation(channel) for relation in self._relations])
+        return self._conflicts[channel]
+
+    @cached_property
+    def distance(self) -> int:
+        """The least difference between the two channels that the relations allow."""
+        distance = MAX_CHANNEL
+        for channel in self._channels:
+            conflicts = self.get_conflicts(channel)
+            index = bisect_right(conflicts, channel)
+            if index % 2 == 0:
+                return 0
+            start, stop = conflicts[index - 1 : index + 1]
+            distance = min(distance, stop - channel, channel - start + 1 if start else distance)
+        return distance
+
+    @cached_property
+    def is_equality(self) -> bool:
+        return all(self.get_conflicts(each) == complement_set((each, each + 1)) for each in self._channels)
+
+    def prevents_overlap(self, own: Footprint, other: Footprint) -> bool:
+        """Return whether the vertex with `own` and the neighbour with `other` never share a unit."""
+        if own.width:
+            return own.width + other.width <= 2 * self.distance
+        if (own, other) not in self._exclusions:
+            self._exclusions[own, other] = all(
+                _is_subset(compute_overlaps(own, channel, other), self.get_conflicts(channel))
+                for channel in self._channels
+            )
+        return self._exclusions[own, other]
+
+
+def _is_subset(channels: ChannelSet, superset: ChannelSet) -> bool:
+    return all(
+        (index := bisect_right(superset, start)) % 2 and stop <= superset[index]
+        for start, stop in list_intervals(channels)
+    )
+
+
+def build_vertices(problem: LocalProblem) -> dict[Cell, Vertex]:
+    """Return the vertex of each cell of `problem`."""
+    rules: dict[Cell, list[tuple[BaseRule, int, Cell]]] = {cell: [] for cell in problem.cells.values()}
+    for rule in _iterate_binary_rules(problem):
+        for index in (0, 1):
+            rules[problem.cells[rule.cells[index]]].append(
+                (rule, index, problem.cells[rule.cells[1 - index]])
+            )
+    vertices: dict[Cell, Vertex] = {}
+    for first in rules:
+        if first in vertices:
+            continue
+        images, queue = {first: tuple(first.channels)}, [first]
+        groups: dict[tuple[int, ...], list[Cell]] = {}
+        for cell in queue:
+            groups.setdefault(images[cell], []).append(cell)
+            for rule, index, other in rules[cell]:
+                if other not in images and (image := _find_image(rule, index, images[cell], other)):
+                    images[other] = image
+                    queue.append(other)
+        linked = [Vertex(cells, channels) for channels, cells in groups.items()]
+        for vertex in linked:
+            vertex.linked = linked
+            vertices.update(dict.fromkeys(vertex.cells, vertex))
+    for cell, vertex in vertices.items():
+        vertex.rules += [(rule, index, vertices[other]) for rule, index, other in rules[cell]]
+    return vertices
+
+
+def _iterate_binary_rules(problem: LocalProblem) -> Iterator[BaseRule]:
+    for rule in problem.rules:
+        if isinstance(rule, MaxDistinct) and rule.count == 1:
+            yield from (Offset(pair, 0) for pair in pairwise(rule.cells))
+        elif len(rule.cells) == 2:
+            yield rule
+
+
+def _find_image(rule: BaseRule, index: int, channels: Sequence[int], other: Cell) -> tuple[int, ...]:
+    """Return the channel of `other` that `rule` forces for each of `channels`, if it is one to one."""
+    image: dict[int, None] = {}
+    for channel in channels:
+        supports = other.full_mask & ~other.compute_mask(rule.get_conflicts(1 - index, (channel, channel)))
+        if supports.bit_count() != 1:
+            return ()
+        image[other.channels[supports.bit_length() - 1]] = None
+    return tuple(image) if len(image) == len(channels) else ()
+
+
+def _map_conflicts(rule: BaseRule, index: int, path: tuple[Vertex, ...], channel: int) -> ChannelSet:
+    """Return the conflicts of `channel` between the ends of `path`, whose middle vertices `rule` relates."""
+    source, vertex, neighbour, target = path
+    if channel not in source.channels:
+        return NO_CHANNELS
+    image = vertex.channels[source.channels.index(channel)]
+    conflicts = rule.get_conflicts(1 - index, (image, image))
+    pairs = zip(neighbour.channels, target.channels, strict=True)
+    return complement_set(build_set(mapped for other, mapped in pairs if not has_channel(conflicts, other)))

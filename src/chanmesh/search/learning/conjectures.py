@@ -1,0 +1,69 @@
+"""Guesses the footprints of a cell and its neighbours from the cell's own rules and constraints.
+
+A wrong guess costs only time: each pair's exclusion is checked by an owner of the pair's relation.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import product
+
+from chanmesh.limits import MAX_CHANNEL
+from chanmesh.model.channel_sets import ChannelSet, build_set, has_channel, intersect_sets
+from chanmesh.search.learning.conflict_graph import Edge
+from chanmesh.search.wire_types import Footprint
+
+NO_FOOTPRINT = Footprint()
+"""It occupies nothing, so its cell is left out."""
+
+
+def iterate_conjectures(channels: Sequence[int], edges: Sequence[Edge]) -> Iterator[list[Footprint]]:
+    """Yield distinct lists of the footprint of a vertex with `channels`, then one for each of `edges`."""
+    seen: list[list[Footprint]] = []
+    for generator in (_guess_widths(edges), _guess_slots(channels, edges)):
+        for footprints in generator:
+            if footprints not in seen:
+                seen.append(footprints)
+                yield footprints
+
+
+def _guess_widths(edges: Sequence[Edge]) -> Iterator[list[Footprint]]:
+    """Take each distance as the own width: first for all cells, then with each neighbour at its widest."""
+    distances = [edge.distance for edge in edges]
+    widths = sorted(set(distances) - {0})
+    for width in widths:
+        yield [Footprint(width if distance >= width else 0) for distance in (width, *distances)]
+    for width in widths:
+        yield [Footprint(min(max(0, 2 * distance - width), MAX_CHANNEL)) for distance in (width, *distances)]
+
+
+def _guess_slots(channels: Sequence[int], edges: Sequence[Edge]) -> Iterator[list[Footprint]]:
+    """Take blocks of own channels as slots. A neighbour occupies those that it blocks, or is also inside."""
+    tables = [edge for edge in edges if edge.table_channels]
+    if not tables:
+        return
+    universe = sorted(set(channels).union(*(edge.table_channels for edge in tables)))
+    interchangeable: dict[tuple[ChannelSet, ...], list[int]] = {}
+    conflicting: list[list[int]] = []
+    for channel in universe:
+        conflicts = tuple([edge.get_conflicts(channel) for edge in tables])
+        interchangeable.setdefault(conflicts if any(conflicts) else ((channel,),), []).append(channel)
+        for block in conflicting:
+            if all(_is_usual_conflict(tables, channel, other) for other in block):
+                block.append(channel)
+                break
+        else:
+            conflicting.append([channel])
+    for blocks, is_inside in product((conflicting, list(interchangeable.values())), (True, False)):
+        own = Footprint(slots=tuple(map(build_set, blocks)))
+        neighbours = (
+            [
+                intersect_sets([*map(edge.get_conflicts, block), *[slot] * is_inside])
+                for block, slot in zip(blocks, own.slots, strict=True)
+            ]
+            for edge in edges
+        )
+        yield [own, *(Footprint(slots=tuple(slots)) if any(slots) else NO_FOOTPRINT for slots in neighbours)]
+
+
+def _is_usual_conflict(tables: Sequence[Edge], first: int, second: int) -> bool:
+    """Return whether most of `tables` forbid the channels `first` and `second` together."""
+    return 2 * sum([has_channel(edge.get_conflicts(first), second) for edge in tables]) > len(tables)

@@ -1,0 +1,232 @@
+"""Looks for an overfull clique around a vertex that keeps having dead ends, and derives the empty nogood.
+
+Each round asks the owners of the remaining candidates about one conjecture. A candidate leaves when the
+cliques that it may be in demand no more than its own channels or the vertex's can hold. Channels are only
+named among the candidates that survive this.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from chanmesh.search.derivation import Certificate, CountedCell
+from chanmesh.search.learning.aliases import AliasGraph
+from chanmesh.search.learning.claims import (
+    Statement,
+    decode_claim,
+    encode_claim,
+    evaluate_conjecture,
+    list_peers,
+)
+from chanmesh.search.learning.conflict_graph import Vertex
+from chanmesh.search.learning.conjectures import NO_FOOTPRINT, iterate_conjectures
+from chanmesh.search.learning.footprints import compute_capacity, compute_max_demand
+from chanmesh.search.learning.messages import MAX_RELAY_COUNT, Stage
+from chanmesh.search.learning.overfull_clique import (
+    Candidate,
+    OverfullClique,
+    bound_clique_demand,
+    find_overfull_clique,
+)
+from chanmesh.search.learning.requests import RequestScheduler, Task
+from chanmesh.search.problem import Arc, Peer, iterate_bits
+from chanmesh.search.scope import AttemptScope
+from chanmesh.search.wire_types import Footprint, Nogood
+
+Statements = dict[int, Statement]
+"""By the index of the candidate. Candidate 0 is the initiator's vertex."""
+
+
+class _Member(NamedTuple):
+    alias: bytes
+    source: Vertex | Arc
+    """An own vertex, or a constraint with the peer's cell."""
+
+
+def _index_aliases(statements: Statements) -> dict[bytes, list[int]]:
+    """Return the candidates that have each alias. Two have the same one if a third cell equals both."""
+    indices: dict[bytes, list[int]] = {}
+    for index, statement in statements.items():
+        for alias in statement.aliases:
+            indices.setdefault(alias, []).append(index)
+    return indices
+
+
+def _build_adjacency(statements: Statements, candidate_count: int) -> list[int]:
+    """Return the mask of the candidates that each one cannot overlap, according to `statements`."""
+    adjacency, indices = [0] * candidate_count, _index_aliases(statements)
+    for index, statement in statements.items():
+        for alias, footprint in statement.exclusions.items():
+            for other in indices.get(alias, ()):
+                if other != index and footprint == statements[other].footprint:
+                    adjacency[index] |= 1 << other
+                    adjacency[other] |= 1 << index
+    return adjacency
+
+
+class CliqueCount:
+    """One run of the protocol for `vertex`. Each round waits at most `timeout_s` for its replies."""
+
+    def __init__(
+        self,
+        scope: AttemptScope,
+        graph: AliasGraph,
+        scheduler: RequestScheduler,
+        vertex: Vertex,
+        timeout_s: float,
+    ) -> None:
+        self._scope = scope
+        self._graph = graph
+        self._scheduler = scheduler
+        self._vertex = vertex
+        self._timeout_s = timeout_s
+        self._links = {each: graph.get_links(each) for each in (vertex, *vertex.edges)}
+        self._own = {next(iter(aliases)): each for each, (aliases, _) in self._links.items() if aliases}
+        self._members = [_Member(alias, each) for alias, each in self._own.items()]
+        self._members += [_Member(alias, arc) for alias, (arc, _) in self._links[vertex].neighbours.items()]
+        self._premises: dict[Peer, Nogood] = {}
+        """The answers of the last round."""
+
+    def refute_clique(self) -> Task[None]:
+        if not self._links[self._vertex].neighbours:
+            return
+        vertex, count = self._vertex, len(self._members)
+        edges = [vertex.edges[each] for each in self._own.values() if each is not vertex]
+        edges += [edge for _, edge in self._links[vertex].neighbours.values()]
+        topologies: dict[int, tuple[Statements, list[int]]] = {}
+        for footprints in iterate_conjectures(vertex.channels, edges):
+            demands = list(filter(None, map(compute_max_demand, footprints)))
+            is_large = len(demands) >= self._scope.options.min_clique_size
+            if not is_large or sum(demands) <= compute_capacity(footprints[0], vertex.channels):
+                continue
+            # Slots can name a neighbour's channels, which a relaying operator must not see.
+            relay_count = MAX_RELAY_COUNT if footprints[0].width else 0
+            if relay_count not in topologies:
+                blank = [Statement((alias,), NO_FOOTPRINT, {}) for alias, _ in self._members]
+                topology = yield from self._ask_owners(dict(enumerate(blank)), Stage.TOPOLOGY, relay_count)
+                topologies[relay_count] = topology, _build_adjacency(topology, count)
+            if (yield from self._test_conjecture(footprints, *topologies[relay_count], relay_count)):
+                return
+
+    def _test_conjecture(
+        self, footprints: Sequence[Footprint], answers: Statements, adjacency: list[int], relay_count: int
+    ) -> Task[bool]:
+        """Return whether the empty nogood follows from the `footprints`, starting from the topology."""
+        bounds: dict[int, int] = {}
+        while bounds != (bounds := self._bound_cliques(footprints, answers, adjacency)):
+            conjectures = _build_conjectures(footprints, answers, bounds)
+            if not self._find_clique(self._add_channels(conjectures, has_values=True), adjacency):
+                return False
+            answers = yield from self._ask_owners(conjectures, Stage.EXCLUSIONS, relay_count)
+            adjacency = _build_adjacency(answers, len(footprints))
+        if not self._find_clique(self._add_channels(answers, has_values=True), adjacency) or not bounds:
+            return False
+        for stage in (Stage.CHANNELS, Stage.PROOF):
+            conjectures = self._add_channels(_build_conjectures(footprints, answers, bounds))
+            answers = yield from self._ask_owners(conjectures, stage, relay_count)
+            if not (clique := self._find_clique(answers, _build_adjacency(answers, len(footprints)))):
+                return False
+            bounds = {index: bounds[index] for index in clique.members}
+        assert clique is not None
+        return (yield from self._derive_refutation(clique, answers))
+
+    def _bound_cliques(
+        self, footprints: Sequence[Footprint], statements: Statements, adjacency: Sequence[int]
+    ) -> dict[int, int]:
+        """Return a bound of the demand of each candidate's cliques, if they may overfill candidate 0."""
+        demands = list(map(compute_max_demand, footprints))
+        capacity = compute_capacity(footprints[0], self._vertex.channels)
+        remaining = sum([1 << index for index in statements if demands[index]]) & (adjacency[0] | 1)
+        while remaining & 1:
+            bounds, previous = {}, remaining
+            for index in iterate_bits(remaining):
+                neighbours = remaining & adjacency[index]
+                bounds[index] = demands[index] + bound_clique_demand(neighbours, adjacency, demands)
+                is_large = neighbours.bit_count() + 1 >= self._scope.options.min_clique_size
+                if not is_large or bounds[index] <= capacity:
+                    remaining ^= 1 << index
+            if remaining == previous:
+                return bounds
+        return {}
+
+    def _add_channels(self, statements: Statements, has_values: bool = False) -> Statements:
+        """Give the vertex's channels to the candidates with its footprint, and with `has_values` their own.
+
+        A clique that is not overfull even with only its cells' current values needs no further question.
+        """
+        result = {}
+        for index, statement in statements.items():
+            source = self._members[index].source
+            channels = self._vertex.channels if statement.footprint == statements[0].footprint else ()
+            if isinstance(source, Vertex):
+                channels += source.channels
+            elif has_values and source.peer_channel is not None:
+                channels += (source.peer_channel,)
+            result[index] = statement._replace(channels=tuple(sorted(set(channels))))
+        return result
+
+    def _find_clique(self, statements: Statements, adjacency: Sequence[int]) -> OverfullClique | None:
+        candidates = [Candidate(NO_FOOTPRINT, ())] * len(self._members)
+        for index, statement in statements.items():
+            candidates[index] = Candidate(statement.footprint, statement.channels or ())
+        return find_overfull_clique(candidates, adjacency, self._scope.options.max_clique_search_nodes)
+
+    def _ask_owners(self, conjectures: Statements, stage: Stage, relay_count: int) -> Task[Statements]:
+        """Return what holds of `conjectures`."""
+        answers: Statements = {}
+        indices: dict[Peer, list[int]] = {}
+        for index, conjecture in conjectures.items():
+            source = self._members[index].source
+            if isinstance(source, Arc):
+                indices.setdefault(source.peer, []).append(index)
+                if conjecture.channels or conjecture.footprint.slots:
+                    self._scope.disclosure.record_channels(source.peer, source.cell, self._vertex.channels)
+            elif own := evaluate_conjecture(conjecture, stage, source, self._links[source], self._own):
+                answers[index] = own
+        claims = {peer: encode_claim(conjectures[index] for index in each) for peer, each in indices.items()}
+        self._premises = yield from self._scheduler.ask_peers(claims, stage, relay_count, self._timeout_s)
+        for peer, nogood in self._premises.items():
+            statements = decode_claim(nogood.claim)
+            for index in indices[peer]:
+                statement = statements.get(self._members[index].alias)
+                if statement is not None and statement.footprint == conjectures[index].footprint:
+                    answers[index] = statement
+        return answers
+
+    def _derive_refutation(self, clique: OverfullClique, answers: Statements) -> Task[bool]:
+        """Return whether the links behind `answers` are current and unchanged, and then log the proof."""
+        cells, premises, peers = [], {}, {}
+        for index in clique.members:
+            source, statement = self._members[index].source, answers[index]
+            if isinstance(source, Arc):
+                name, linked = f"{source.peer.name}/{source.peer_cell}", [source.peer]
+                premises[source.peer] = self._premises[source.peer]
+            else:
+                name, linked = source.cells[0].name, list_peers(statement, self._links[source])
+            peers.update(dict.fromkeys(linked))
+            cells.append(CountedCell(name, statement.footprint, statement.channels or ()))
+        is_current = yield from self._scheduler.wait_for_links(peers, self._scheduler.now + self._timeout_s)
+        if not is_current or any(
+            self._graph.get_links(each) is not links for each, links in self._links.items()
+        ):
+            return False
+        certificate = Certificate(tuple(cells), clique.weights)
+        self._scope.log_nogood((), list(premises.values()), peers, (), certificate)
+        return True
+
+
+def _build_conjectures(
+    footprints: Sequence[Footprint], statements: Statements, bounds: Mapping[int, int]
+) -> Statements:
+    """Return the part of `statements` that is about the candidates in `bounds`, with their `footprints`."""
+    statements = {index: statements[index] for index in bounds}
+    indices = _index_aliases(statements)
+    named = {alias for statement in statements.values() for alias in statement.exclusions}
+    return {
+        index: Statement(
+            (aliases[0], *(alias for alias in aliases[1:] if alias in named)),
+            footprints[index],
+            {alias: footprints[indices[alias][0]] for alias in exclusions if alias in indices},
+            clique_demand=bounds[index],
+        )
+        for index, (aliases, _, exclusions, _, _) in statements.items()
+    }
