@@ -32,6 +32,12 @@ def main(scenario_path: Path, changes_path: Path, timeout_s: float, worker_count
     if any(None in channels.values() for channels in current.values()):
         raise click.UsageError(f"{scenario_path} has a cell without a current channel.")
     for change in read_changes(changes_path, documents):
+        cells = current[change.operator].keys() | change.patch.get("cells", {}).keys()
+        rules = change.patch.get("rules", {}).items()
+        # A rule on a cell that an earlier change adds does not apply to this change alone.
+        change.patch["rules"] = {
+            name: rule for name, rule in rules if cells >= {*(rule or {}).get("cells", ())}
+        }
         problem = flatten_documents(apply_changes(documents, [change]))
         retuning = compute_minimum_retuning(problem, current, timeout_s, worker_count)
         click.echo(json.dumps({"at_s": change.at_s, "operator": change.operator, **retuning._asdict()}))
