@@ -18,12 +18,12 @@ AgentRunner.wait_until_durable = skip_sync
 Transaction.require_sync = lambda self: None
 """
 ANSWER_WITHOUT_READ_INDEX = """
-from chanmesh.agent.service import AgentService
+from chanmesh.agent.reads import establish_read
 
-async def skip_read_index(self, timeout_s):
-    return self._runner.get_core()
+async def skip_read_index(runner, timeout_s):
+    return runner.get_core()
 
-AgentService._establish_read = skip_read_index
+establish_read.__code__ = skip_read_index.__code__
 """
 DECIDE_WITHOUT_BALANCE = """
 from chanmesh.core.leader.tally import Tally
