@@ -28,7 +28,7 @@ from chanmesh.protocol.peer import (
     TraceRequest,
     UsedConstraint,
 )
-from chanmesh.search.derivation import Derivation, compute_nogood_id
+from chanmesh.search.derivation import Derivation
 from chanmesh.search.messages import Nogood
 
 if TYPE_CHECKING:
@@ -75,7 +75,7 @@ class Trace:
     def open_root(self, nogood_id: bytes) -> None:
         self._open_steps([nogood_id], 1)
         nogood = self._nogoods.get(nogood_id)
-        self._is_failed = self._is_failed or nogood is None or bool(nogood.terms or nogood.offline)
+        self._is_failed = self._is_failed or nogood is None or not nogood.is_empty or bool(nogood.offline)
 
     def receive_request(self, sender: str, request: TraceRequest) -> None:
         if request.token not in self._served:
@@ -152,8 +152,9 @@ class Trace:
 
     def _has_own_id(self, derivation: Derivation, nogood_id: bytes) -> bool:
         """The id is a hash over the content and the premises' ids, which rules out cycles and edits."""
-        return nogood_id == compute_nogood_id(
-            self._attempt.tag, self._context.operator, derivation.nogood.terms, derivation.premises
+        return (
+            derivation.nogood.author == self._context.operator
+            and derivation.compute_id(self._attempt.tag) == nogood_id
         )
 
     def _send_request(
