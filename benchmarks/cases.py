@@ -95,7 +95,7 @@ async def measure_hub_kill(parameters: Parameters) -> Report:
         async def restart_hub() -> tuple[int, float, bool]:
             await has_started.wait()
             await asyncio.sleep(undisturbed["solve_s"] / 2)
-            is_open = (await driver.get_leader_status()).attempt is not None
+            is_open = bool((await driver.get_leader_status()).attempts)
             # The hub's counters restart at zero.
             counters = sum_counters(await driver.read_metrics([cluster.processes[hub_process]]))
             killed_at = time.monotonic()

@@ -58,14 +58,22 @@ def history():
         "b1": build_read("b", 1, 1, 1, {"x": 1}),
         "lost_reply": build_write("a", 2, "first", ONLY_ONE, None),
         "retry": build_write("a", 3, "first", ONLY_ONE, 2),
-        "pending": build_read("a", 4, 1, 1, status="pending", saved_revision=2),
+        "pending": build_read(
+            "a",
+            4,
+            1,
+            1,
+            status="pending",
+            saved_revision=2,
+            in_force={"revision": 1, "assignment": {"x": 2, "y": 3}},
+        ),
         "a2": build_read("a", 5, 2, 2, {"x": 1, "y": 3}),
         "concurrent": build_read("b", 5.2, 1, 1, {"x": 1}),
         "b2": build_read("b", 6, 2, 1, {"x": 2}),
         "document": DocumentRead(**build_request("a", 6), revision=2, document=restricted),
         "contradiction": build_write("b", 7, "second", ONLY_ONE, 2),
-        "a3": build_read("a", 8, 3, 2),
-        "b3": build_read("b", 8, 3, 2),
+        "a3": build_read("a", 8, 3, 2, {"x": 1, "y": 3}, refuted_count=1),
+        "b3": build_read("b", 8, 3, 2, in_force={"revision": 1, "assignment": {"x": 2}}, refuted_count=1),
         "retraction": build_write("b", 9, "third", BOTH, 3),
         "b4": build_read("b", 10, 4, 3, {"x": 2}),
         "by_number": build_read("a", 11, 1, 1, {"x": 2, "y": 3}, is_by_number=True),
@@ -90,7 +98,7 @@ def test_correct_history_is_accepted(history):
     report = check_history(history.values())
     assert report.violations == []
     assert report.counts["confirmed_refutation_count"] == 1
-    assert report.counts["fully_read_epoch_count"] == 3
+    assert report.counts["fully_read_epoch_count"] == 4
     assert report.convergence_s == 1.5
 
 
@@ -110,12 +118,14 @@ def test_correct_history_is_accepted(history):
         ("by_number", {"epoch": 2}, "P2", "for epoch 1 returned"),
         (
             "a3",
-            {"status": "solved", "assignment": {"x": 1, "y": 3}},
+            {"refuted_count": 0},
             "P2",
             "1 of 2 results are unsatisfiable",
         ),
         ("pending", {"assignment": {"x": 2, "y": 3}}, "P2", "has an assignment"),
-        ("b3", {"revision": 1}, "P3", "a central solver found a solution"),
+        ("b3", {"in_force": None}, "P8", "has no in_force"),
+        ("a2", {"status": "incomplete", "unverified": ["b"]}, "P1", "neither lost its disk"),
+        ("a3", {"revision": 1}, "P3", "a central solver found a solution"),
         ("pending", {"saved_revision": 1}, "P4", "revision 2 was acknowledged before"),
         ("a2", {"revision": 1}, "P4", "revision 2 was acknowledged before"),
         ("b5", {"revision": 1}, "P4", "epoch 4 covered revision 3"),
@@ -167,7 +177,7 @@ def test_unbound_constraint_must_be_listed(history):
 
 
 def test_refutation_with_an_unobserved_revision_is_undecided_or_false(history):
-    del history["b3"]
+    del history["a2"], history["a3"]
     report = check_history(history.values())
     assert (report.violations, report.counts["undecided_refutation_count"]) == ([], 1)
     history["contradiction"].body = {"cells": {"x": {"channels": [2]}}}
@@ -191,7 +201,7 @@ def test_check_command_sets_the_exit_code(history, tmp_path):
     assert run_check().exit_code == 0
     malformed = run_check(b'{"type": "write"}\n')
     assert malformed.exit_code == 2 and f"{path}:{len(history) + 1}" in malformed.output
-    del history["b3"]
+    del history["a2"], history["a3"]
     assert run_check().exit_code == 4
-    history["b2"].result["assignment"] = {"x": 1}
+    history["b2"].result["assignment"] = {"x": 3}
     assert run_check().exit_code == 1

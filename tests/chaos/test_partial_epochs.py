@@ -66,6 +66,11 @@ def test_correct_partial_epochs_are_accepted(history):
     assert verify_third_epoch(history)[:3] == ("accepted", [], "partial")
 
 
+def test_wildcard_stands_for_the_excluded_constraints_of_a_neighbour(history):
+    history["b3"].result["excluded"] = ["a/*"]
+    assert check_history(history.values()).violations == verify_third_epoch(history).violations == []
+
+
 @pytest.mark.parametrize("names", ["abc", "a", "c"])
 def test_launcher_verdict_is_partial_at_any_subset_of_agents(history, names):
     results = msgspec.convert([history[f"{name}3"].result for name in names], list[Result])
@@ -83,6 +88,7 @@ def test_launcher_verdict_is_partial_at_any_subset_of_agents(history, names):
         ("b3", {"status": "solved"}, "P1", "status is 'solved'"),
         ("b3", {"excluded": ["a/new", "a/k"]}, "P1", "excluded"),
         ("c3", {"status": "incomplete", "excluded": ["a/new"]}, "P1", "excluded"),
+        ("c3", {"status": "incomplete", "excluded": ["a/*"]}, "P1", "excluded"),
         ("c3", {"refuted_count": 0}, "P2", "c: refuted_count is 0"),
         ("c3", {"in_force": build_in_force(2)}, "P2", "has in_force"),
     ],

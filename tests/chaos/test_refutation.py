@@ -48,7 +48,7 @@ def test_refutation_completes_and_audits_while_its_participants_restart(tmp_path
     verification = verify_results(
         *msgspec.to_builtins((workload.documents, results, changes)), timeout_s=None
     )
-    assert (verification.outcome, verification.verdict) == ("accepted", "unsatisfiable")
+    assert (verification.outcome, verification.verdict) == ("accepted", "partial")
     assert (audit.state, audit.epoch) == ("verified", results[0].epoch)
     assert any(status.verdict == "solved" for status in statuses), "no kill preceded the refutation"
     assert any(status.audit and status.audit.state == "running" for status in statuses[5:])

@@ -1,15 +1,13 @@
 """What the answers for one epoch must say while it leaves out refuted revisions."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 from chanmesh.checkers.problem import JsonObject, Problem, get_neighbour, get_terms
 
 
 def get_in_force(result: JsonObject) -> JsonObject | None:
     """Return the `operator`, `revision` and `assignment` that `result` puts in force, or None."""
-    if result["status"] == "unsatisfiable" and not result.get("refuted_count"):
-        return None
     if result["status"] not in ("pending", "unsatisfiable"):
         in_force = result
     elif not (in_force := result.get("in_force") or {}):
@@ -36,6 +34,15 @@ def find_excluded(in_force: Problem, saved: Problem) -> dict[str, set[str]]:
     return excluded
 
 
+def expand_wildcards(reported: Iterable[str], expected: Collection[str]) -> set[str]:
+    """Replace each "operator/*" in `reported` by that operator's names in `expected`, if there are any."""
+    names: set[str] = set()
+    for name in reported:
+        matches = [other for other in expected if name.endswith("/*") and other.startswith(name[:-1])]
+        names.update(matches or [name])
+    return names
+
+
 def check_fields(result: JsonObject) -> Iterator[str]:
     """Describe each field that the status of `result` does not allow."""
     status, in_force = result["status"], result.get("in_force")
@@ -44,11 +51,7 @@ def check_fields(result: JsonObject) -> Iterator[str]:
             yield f"has an assignment with status {status!r}"
     elif in_force is not None:
         yield f"has in_force with status {status!r}"
-    if (
-        status == "unsatisfiable"
-        and (in_force := get_in_force(result))
-        and not 1 <= in_force["revision"] < result["revision"]
-    ):
+    if status == "unsatisfiable" and in_force and not 1 <= in_force["revision"] < result["revision"]:
         yield f"has revision {in_force['revision']} in force, and revision {result['revision']} refuted"
 
 

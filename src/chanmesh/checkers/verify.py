@@ -10,7 +10,13 @@ from typing import Literal, NamedTuple
 
 from chanmesh.checkers.central_sat import solve_with_cadical
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, is_satisfied, merge_patch
-from chanmesh.checkers.refuted import check_fields, check_refuted_counts, find_excluded, get_in_force
+from chanmesh.checkers.refuted import (
+    check_fields,
+    check_refuted_counts,
+    expand_wildcards,
+    find_excluded,
+    get_in_force,
+)
 
 DEFAULT_TIMEOUT_S = 600.0
 
@@ -129,11 +135,13 @@ def _check_statuses(
         operator = result["operator"]
         unbound, names = sorted(problem.unbound.get(operator, ())), excluded.get(operator, set())
         expected = "incomplete" if unbound or names else "solved"
-        if result["status"] != expected:
+        if unverified := result.get("unverified"):
+            yield f"{operator}: the links to {sorted(unverified)} are unverified"
+        elif result["status"] != expected:
             yield f"{operator}: status is {result['status']!r}; expected {expected!r}"
         if (reported := sorted(result.get("unbound", ()))) not in (unbound, sorted(set(unbound) - names)):
             yield f"{operator}: unbound is {reported}; expected {unbound}"
-        if (reported := sorted(result.get("excluded", ()))) != sorted(names):
+        if (reported := sorted(expand_wildcards(result.get("excluded", ()), names))) != sorted(names):
             yield f"{operator}: excluded is {reported}; expected {sorted(names)}"
 
 

@@ -47,6 +47,7 @@ def check_history(events: Iterable[Event], solver_timeout_s: float = DEFAULT_TIM
         *checker.check_real_time_order(),
         *checker.collect_reports(),
         *checker.check_covered_revisions(),
+        *checker.check_retained_channels(),
         *checker.check_epochs(),
         *checker.check_liveness(),
         *checker.check_quiet_nightly(),
@@ -126,7 +127,6 @@ class _Checker:
 
     def collect_reports(self) -> Iterator[Violation]:
         """Index the results. An agent's result for an epoch never changes, and names a written revision."""
-        refuted_epochs = {result["epoch"] for _, result in self._reads if is_global_refutation([result])}
         for read, result in self._reads:
             operator, epoch = read.operator, result["epoch"]
             prefix = f"{operator}: the read at {read.invoked_at:.3f} s"
@@ -136,7 +136,7 @@ class _Checker:
                 yield Violation("P2", f"{prefix} {messages[0]}")
             else:
                 self.counts["pending_count"] += result["status"] == "pending"
-                if result["status"] != "pending" or (get_in_force(result) and epoch not in refuted_epochs):
+                if result["status"] != "pending" or get_in_force(result):
                     yield from self._add_report(read, result, prefix)
 
     def _add_report(self, read: AssignmentRead, result: JsonObject, prefix: str) -> Iterator[Violation]:
@@ -175,6 +175,29 @@ class _Checker:
                         f"{operator}: epoch {later_epoch} covers revision {later.revision}, but epoch "
                         f"{epoch} covered revision {earlier.revision}",
                     )
+
+    def check_retained_channels(self) -> Iterator[Violation]:
+        """`in_force` vanishes only with a disk or the registry, and `unverified` needs a lost disk."""
+        first_epochs = {
+            operator: min((epoch for epoch, report in reports.items() if report.in_force), default=math.inf)
+            for operator, reports in self._by_operator.items()
+        }
+        for read, result in self._reads:
+            operator, until = read.operator, read.completed_at
+            if self._logs[operator].has_lost_disk(-math.inf, until):
+                continue
+            prefix = f"{operator}: the read at {read.invoked_at:.3f} s"
+            if (
+                not get_in_force(result)
+                and result["epoch"] >= first_epochs.get(operator, math.inf)
+                and not any(at <= until for at in self._registry_loss_times)
+            ):
+                yield Violation(
+                    "P8", f"{prefix} has no in_force, but epoch {first_epochs[operator]} was solved"
+                )
+            for neighbour in result.get("unverified", ()):
+                if neighbour not in self._logs or not self._logs[neighbour].has_lost_disk(-math.inf, until):
+                    yield Violation("P1", f"{prefix} has {neighbour!r} unverified, but neither lost its disk")
 
     def _has_lost_both(self, operator: str, since: float, until: float) -> bool:
         """Only the operator's store and the registry know which revision was covered."""

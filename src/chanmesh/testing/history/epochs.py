@@ -10,7 +10,7 @@ from typing import Literal, NamedTuple
 
 from chanmesh.checkers.central_sat import solve_with_cadical
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_domain, get_neighbour
-from chanmesh.checkers.refuted import find_excluded, get_in_force
+from chanmesh.checkers.refuted import expand_wildcards, find_excluded, get_in_force
 from chanmesh.checkers.verify import check_assignments
 from chanmesh.testing.history.documents import DocumentLog, Version
 
@@ -44,8 +44,12 @@ def check_solution(problem: Problem, reports: Mapping[str, Report]) -> Iterator[
         if reports[operator].refuted:
             continue
         result, constraints = reports[operator].result, document.get("constraints", {})
-        unbound, excluded = set(result.get("unbound", ())), set(result.get("excluded", ()))
-        if (result["status"] == "incomplete") != bool(unbound or excluded):
+        unbound, excluded = (
+            set(result.get("unbound", ())),
+            expand_wildcards(result.get("excluded", ()), exclusions.get(operator, ())),
+        )
+        unverified = result.get("unverified", ())
+        if (result["status"] == "incomplete") != bool(unbound or excluded or unverified):
             yield (
                 f"{operator}: status is {result['status']!r} with unbound {sorted(unbound)} "
                 f"and excluded {sorted(excluded)}"
@@ -55,7 +59,7 @@ def check_solution(problem: Problem, reports: Mapping[str, Report]) -> Iterator[
         ):
             if name not in constraints:
                 yield f"{operator}: unbound names {name!r}, which is not one of its constraints"
-            elif get_neighbour(constraints[name]) in reports:
+            elif (neighbour := get_neighbour(constraints[name])) in reports and neighbour not in unverified:
                 state = (
                     "binds, but is reported as unbound" if name in unbound else "is unbound, but not listed"
                 )

@@ -79,7 +79,7 @@ Event = Initial | Write | DocumentRead | AssignmentRead | Fault | Healed | Quiet
 
 
 class Violation(Struct, frozen=True):
-    promise: Literal["P1", "P2", "P3", "P4", "P6", "P9"]
+    promise: Literal["P1", "P2", "P3", "P4", "P6", "P8", "P9"]
     message: str
 
 

@@ -161,8 +161,8 @@ class ClusterDriver:
         """Before the first epoch: wait until every agent has asked the leader for one."""
         while True:
             status = await self.get_leader_status()
-            self._on_progress("Registering", status.waiting_count, len(self.urls))
-            if status.waiting_count >= len(self.urls) or status.epoch or status.attempt:
+            self._on_progress("Registering", len(status.changes), len(self.urls))
+            if len(status.changes) >= len(self.urls) or status.epoch or status.attempts:
                 return
             await asyncio.sleep(RETRY_INTERVAL_S)
 
@@ -212,8 +212,8 @@ class ClusterDriver:
                 if summaries := [item for item in status.history if receipt.is_answered_by(item, kind)]:
                     solve_epoch = summaries[0].epoch
                     return
-                if attempt := status.attempt:
-                    vote_count = attempt.initiator_count - attempt.missing_initiator_count
+                if status.attempts:
+                    vote_count = max(attempt.voter_count for attempt in status.attempts)
                     self._on_progress("Solving: votes", vote_count, len(polls))
                 if polling.done():
                     await asyncio.sleep(RETRY_INTERVAL_S)

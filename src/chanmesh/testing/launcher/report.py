@@ -37,9 +37,7 @@ def sum_counters(metrics: Mapping[str, Mapping[str, float]]) -> Counter[str]:
 def get_verdict(results: Sequence[Result]) -> tuple[str, ExitCode]:
     """Return the cooperative's verdict on the epoch of `results`, with its exit code."""
     statuses = {result.status for result in results}
-    if statuses == {"unsatisfiable"} and not any(
-        result.in_force and result.refuted_count for result in results
-    ):
+    if statuses == {"unsatisfiable"} and not any(result.in_force for result in results):
         return "unsatisfiable", ExitCode.UNSATISFIABLE
     if "unsatisfiable" in statuses or any(result.refuted_count for result in results):
         return "partial", ExitCode.UNSATISFIABLE
