@@ -107,7 +107,7 @@ class AgentRunner:
         return bool(self._sync_waiters or self._committing_waiters)
 
     def get_core(self) -> Agent:
-        """A core whose steps keep failing is rebuilt on demand, so that its document can still be corrected."""
+        """A core whose steps keep failing is rebuilt on demand, so that its document can be corrected."""
         is_restartable = self._failure_count and not (self._is_closed or self._is_committing)
         if self.core is None and is_restartable:
             try:

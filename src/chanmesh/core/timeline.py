@@ -11,7 +11,7 @@ MAX_CHANGE_COUNT = 2_000
 
 
 class VerdictTimeline:
-    """A verdict is the number of refuted revisions that the epoch leaves out, `UNSATISFIABLE` or `UNKNOWN`."""
+    """A verdict is the number of revisions that the epoch refutes, `UNSATISFIABLE` or `UNKNOWN`."""
 
     __slots__ = ("changes",)
 

@@ -155,7 +155,7 @@ class Vote(Struct, frozen=True, array_like=True, tag=1, gc=False):
     is_rejoining: bool
     links: dict[str, LinkVote]
     digest_sum: Digest = b""
-    """In a global attempt: the cancelling digests of the links that need their other end. They are unlisted."""
+    """In a global attempt: the cancelling digests of the unlisted links, which need their other end."""
     fingerprint: Digest = b""
     """With `is_locking`: a keyed hash of the revision's declarations, for the sender after a lost disk."""
 

@@ -328,7 +328,7 @@ class Agent:
         self._reporter.on_update(update, now)
         if update.nightly_number:
             self._answer_nightly_run(update.nightly_number, now, output)
-        for closure in update.closures:
+        for closure in (*update.closures, *attempts.list_committed()):
             if (state := attempts.leave_attempt(closure.attempt)) is not None:
                 proof = self._auditor.proofs.get(closure.attempt)
                 self._change.on_attempt_closed(state, closure, now)

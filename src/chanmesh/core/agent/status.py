@@ -73,8 +73,9 @@ class OperatorView:
         )
 
     def describe_loss(self) -> str:
+        context = self._context
         return (
-            f"the store of {self._context.operator!r} lacks revision {self._context.committed.header.lost_revision}, "
+            f"the store of {context.operator!r} lacks revision {context.committed.header.lost_revision}, "
             "which the registry names: restore a newer backup, or replace the whole document"
         )
 

@@ -17,7 +17,7 @@ from chanmesh.protocol.peer import AttemptKind
 MAX_OPEN_COUNT = 2
 MAX_WINDOW_COUNT = 30
 WINDOW_S = 600.0
-"""Each answer tells the operator something about its neighbours, so it gets `MAX_WINDOW_COUNT` in this time."""
+"""Each answer says something about the neighbours, so an operator gets `MAX_WINDOW_COUNT` in this time."""
 
 
 @dataclass(slots=True)
@@ -54,7 +54,7 @@ class WhatIfTable:
         context, committed = self._context, self._context.committed
         for what_if in self.what_ifs.values():
             if what_if.result is None and what_if.attempt is None and not self._take_token(now):
-                reason = f"the limit of {MAX_WINDOW_COUNT} what-ifs that ask neighbours in {WINDOW_S:g} s is reached"
+                reason = f"the limit of {MAX_WINDOW_COUNT} what-ifs in {WINDOW_S:g} s is reached"
                 what_if.result = WhatIfResult("undecided", reason=reason)
                 self.finished_count += 1
             is_open = what_if.attempt is not None and what_if.attempt.id.number in self._attempts.open

@@ -135,7 +135,7 @@ class AttemptDecider:
                 self.close_attempt(attempt, Outcome.ABORTED)
 
     def commit_attempts(self, now: float) -> float:
-        """Commit every attempt that is ready, oldest first. Return when a reservation that delays one ends."""
+        """Commit every ready attempt, oldest first. Return when a reservation that delays one ends."""
         undecided, self._undecided = self._undecided, {}
         wake_at = inf
         for attempt in sorted(undecided, key=lambda each: each.opened_at):

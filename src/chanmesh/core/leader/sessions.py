@@ -23,7 +23,7 @@ class SessionTable:
         self.sessions: dict[str, MemberSession] = {}
         self.followers: dict[str, None] = {}
         self._unseen = dict.fromkeys(registry.records)
-        """Members that this leader has not heard from yet. They count as online until `reconnect_deadline`."""
+        """Members that this leader has not heard from. They count as online until `reconnect_deadline`."""
         self._disconnected = set(self._unseen)
         self._unavailable: dict[str, None] = {}
         self._unpublished = dict(self._unseen)

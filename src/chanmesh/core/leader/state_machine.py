@@ -44,7 +44,7 @@ class Leader:
         minimum_epoch: int = 0,
         wall_clock: Callable[[], float] = lambda: 0.0,
     ) -> None:
-        """`minimum_epoch` exceeds every epoch of an earlier term, also of a history that the registry lost."""
+        """`minimum_epoch` exceeds every epoch of an earlier term, also in a lost history."""
         self.counters: Counter[str] = Counter()
         self._options = options
         writes, removed = migrate_registry(stored)

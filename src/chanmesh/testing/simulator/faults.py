@@ -132,7 +132,7 @@ class FaultInjector:
     def _replace_disk(self, driver: AgentDriver, rows: dict[str, bytes], downtime_s: float) -> None:
         self._stop_agent(driver, downtime_s)
         driver.store = SimulatedStore(rows)
-        self._recorder.history.has_lost_disk = True
+        self._recorder.history.lost_disks.add(driver.operator)
         self._clients.forget_saves(driver.operator)
         for _ in range(2):
             self._call_later(

@@ -56,6 +56,7 @@ class Snapshot(NamedTuple):
     audit_state: str | None
     """None unless the last epoch refutes a revision."""
     unavailable: tuple[str, ...]
+    """The members that have lost their links, or whose revision in force the registry has lost."""
     waiting_for: dict[str, tuple[str, ...]]
 
 
@@ -85,4 +86,8 @@ class History:
     """Attempts that the leader retried for silence, although nothing was lost and nobody left."""
     unexplained_recovery_count: int = 0
     """Agents and registries that found their state behind, although no disk was replaced."""
-    has_lost_disk: bool = False
+    lost_disks: set[str] = field(default_factory=set)
+
+    @property
+    def has_lost_disk(self) -> bool:
+        return bool(self.lost_disks)

@@ -186,12 +186,17 @@ class SeedRun:
         saved = {driver.operator: get_saved_revision(driver) for driver in drivers}
         leader = self.cluster.leader
         status = leader.leader.get_status(leader.read_clock())
+        forgotten = [
+            d.operator
+            for d in drivers
+            if d.agent.in_force and d.operator not in self.history.epochs[-1].in_force
+        ]
         waiting_for = {driver.operator: driver.agent.get_status().waiting_for for driver in drivers}
         return Snapshot(
             dict(results),
             saved,
             status.audit.state if status.audit else None,
-            status.unavailable,
+            (*status.unavailable, *forgotten),
             waiting_for,
         )
 

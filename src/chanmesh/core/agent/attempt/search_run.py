@@ -11,7 +11,7 @@ from chanmesh.protocol.peer import AttemptId, AttemptKind
 from chanmesh.search.interface import AttemptContext, SearchOutput
 
 SYNC_INTERVAL_S = 1.0
-"""A crash loses the rows of this long. If the refutation needs one, its audit fails and the search restarts."""
+"""A crash loses the rows of this long. A refutation that needs one fails its audit, and is repeated."""
 
 
 class SearchRun:

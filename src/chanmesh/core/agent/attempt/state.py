@@ -279,7 +279,7 @@ class AttemptState:
             and self._run
             and self._run.held_values != overlay.collect_held_values()
         ):
-            self._request_abort()  # A neighbour had not applied the last epoch, so a kept channel may be wrong.
+            self._request_abort()  # A neighbour was behind, so a kept channel may be wrong.
         elif builder.is_revised and (self._is_initiator or builder.has_joint_link):
             self._vote_count, self.voted_values = self._vote_count + 1, overlay.values
             self.vote = builder.cast_vote(self.revision, self._take_vote_number())

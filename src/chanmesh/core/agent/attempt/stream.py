@@ -120,7 +120,7 @@ class ReliableStream(Struct, eq=False, gc=False):
         return delivered
 
     def take_frame(self, now: float) -> tuple[int, int, Payload] | None:
-        """Return (base, sequence, payload) of the frame to send now, if any. It must acknowledge `received`."""
+        """Return (base, sequence, payload) of the frame to send now. It must acknowledge `received`."""
         base = self._sequence
         payload: Payload = {}
         if not self._unacknowledged:

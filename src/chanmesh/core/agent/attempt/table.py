@@ -10,7 +10,7 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.io import AgentOutput
 from chanmesh.errors import PeerProtocolError
 from chanmesh.model.what_if import NeighbourWhatIf
-from chanmesh.protocol.control import Revision
+from chanmesh.protocol.control import Closure, Outcome, Revision
 from chanmesh.protocol.peer import AttemptId, AttemptKind, Frame
 
 MAX_CLOSED_COUNT = 1_024
@@ -36,6 +36,15 @@ class AttemptTable:
 
     def list_revisions(self) -> list[Revision]:
         return [*(each.revision for each in self.open.values()), *(each for _, each in self.dormant.values())]
+
+    def list_committed(self) -> list[Closure]:
+        """Return a closure for each attempt whose vote the log has committed, so that it is never resent."""
+        candidates = self._context.committed.candidates
+        return [
+            Closure(number, Outcome.SOLVED)
+            for number, each in self.open.items()
+            if each.vote and each.vote.vote_id not in candidates and each.id.kind is not AttemptKind.WHAT_IF
+        ]
 
     def start_attempt(
         self,

@@ -173,7 +173,7 @@ class Auditor:
         in_force = committed.header.in_force
         if committed.header.lost_revision:
             return ProofRole.VOID
-        if not (committed.is_in_force and self._is_contained(number, in_force)):
+        if not (committed.header.state_epoch and in_force.number and self._is_contained(number, in_force)):
             return ProofRole.OWNER if self._is_contained(number, saved) else ProofRole.VOID
         candidates = [candidate.revision for candidate in committed.candidates.values()]
         later = [

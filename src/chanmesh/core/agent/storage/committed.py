@@ -95,7 +95,7 @@ class CommittedState:
         excluded = []
         for peer, refuted in self.exclusions.items():
             own, link = self.index.get_declaration(peer), self._find_link_in_force(peer)
-            if refuted is None:
+            if refuted is None or (link is not None and link.state is LinkState.LOST):
                 excluded += [f"{peer}/*"] if own.cells else []
                 continue
             bound = bind_constraints(own, link.peer.declaration) if link else ()

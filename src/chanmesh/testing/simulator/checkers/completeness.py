@@ -22,6 +22,10 @@ def check_coverage(snapshot: Snapshot) -> Iterator[str]:
     """
     refuted = {name for name, result in snapshot.results.items() if result.status == "unsatisfiable"}
     unusable = refuted.intersection(snapshot.unavailable)
+    for _ in snapshot.unavailable:
+        unusable |= {
+            name for name in snapshot.unavailable if unusable.intersection(snapshot.waiting_for.get(name, ()))
+        }
     for operator, saved in snapshot.saved.items():
         result = snapshot.results.get(operator)
         if result is None:

@@ -11,7 +11,8 @@ def check_refutations(history: History) -> Iterator[str]:
     for epoch in history.epochs:
         if epoch.refuted and _is_satisfiable_with(epoch, tuple(epoch.refuted)):
             yield f"epoch {epoch.number} refutes {sorted(epoch.refuted)}, whose revisions are satisfiable"
-        for owner in epoch.refuted if epoch.in_force else ():
+        # A member that lost its document cannot tell that its revision in force has the same entries.
+        for owner in sorted(epoch.refuted.keys() - history.lost_disks) if epoch.in_force else ():
             if not _causes_contradiction(epoch, owner):
                 yield f"epoch {epoch.number} refutes {owner}, whose revision takes part in no contradiction"
 
@@ -22,7 +23,7 @@ def _is_satisfiable_with(epoch: Epoch, owners: tuple[str, ...]) -> bool:
 
 
 def _causes_contradiction(epoch: Epoch, owner: str) -> bool:
-    """Return whether the refuted revision of `owner` makes some satisfiable set of the others unsatisfiable."""
+    """Return whether the refuted revision of `owner` makes a satisfiable set of others unsatisfiable."""
     others = [name for name in epoch.refuted if name != owner]
     return any(
         not _is_satisfiable_with(epoch, (owner, *subset)) and _is_satisfiable_with(epoch, subset)

@@ -1,4 +1,4 @@
-"""P1: the channels in force satisfy the revisions in force, and each status says what the epoch leaves out."""
+"""P1: the channels in force satisfy the revisions in force, and each status says what is left out."""
 
 from collections.abc import Hashable, Iterator, Mapping
 
