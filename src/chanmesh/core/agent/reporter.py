@@ -46,7 +46,7 @@ class StateReporter:
                 is_blocked,
                 self._change.waiting_for,
                 reports,
-                (header.refuted, header.in_force) if reports else None,
+                (header.refuted, header.state_epoch) if reports else None,
             ),
         )
         initiated = {each.number for each in self._attempts.list_ids() if context.operator in each.initiators}

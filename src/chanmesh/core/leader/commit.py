@@ -68,8 +68,9 @@ class CommitRule:
     def is_admissible(self, operator: str, vote: Vote) -> bool:
         """Return whether the revision and the skipped links of `vote` agree with the registry."""
         registry = self._registry
-        in_force = registry.get_record(operator).in_force
-        if vote.is_locking and vote.revision != in_force and vote.revision.number <= in_force.number:
+        record = registry.get_record(operator)
+        lowest = max(record.in_force.number + 1, record.refuted.number if record.state_epoch else 0)
+        if vote.is_locking and vote.revision != record.in_force and vote.revision.number < lowest:
             return False
         return not any(
             link.skip_reason is SkipReason.ABSENT and registry.is_in_force(peer)

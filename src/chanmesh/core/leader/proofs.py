@@ -144,7 +144,12 @@ class ProofTable:
         for owner in _list_members(proof, ProofRole.OWNER):
             sync = self._sessions.find_sync(owner)
             is_announced = self._registry.refuted.get(owner) == proof.members[owner][1]
-            if not is_announced and (sync is None or sync.exclusions is None):
+            if is_announced:
+                continue
+            if sync is None or sync.exclusions is None:
+                return False
+            # They are a difference from the revision that the owner believes to be in force.
+            if sync.state_epoch != self._registry.get_record(owner).state_epoch:
                 return False
         return True
 

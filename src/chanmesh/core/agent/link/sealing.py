@@ -52,7 +52,7 @@ def seal_link_update(base: Link, end: LinkEnd, sender: str, recovery_key: bytes,
 
 
 def open_link_update(base: Link, sealed: bytes, sender: str, receiver: str, old_epoch: int | None) -> Link:
-    """Return `base` with the new end of `sender`. `old_epoch` is the epoch of an update that format 1 stored."""
+    """Return `base` with the new end of `sender`. `old_epoch` is that of an update of format 1."""
     context = sender if old_epoch is None else (old_epoch, sender)
     update = _open_content(_derive_update_key(base), context, sealed, _EndUpdate)
     if update.declaration is not None:

@@ -29,7 +29,7 @@ def _check_epoch(epoch: Epoch, results: Mapping[str, Result], rejoined: set[str]
         if (result.channels or {}).keys() != epoch.in_force[operator].document["cells"].keys():
             yield f"{operator} reports {result.channels}, which are not the cells of its revision in force"
         if any(rejoined.isdisjoint((operator, peer)) for peer in result.unverified):
-            yield f"{operator} has not verified its links to {result.unverified}, but neither end lost its disk"
+            yield f"{operator} has unverified links to {result.unverified}, but neither end lost its disk"
         if operator not in epoch.refuted:
             yield from _check_status(epoch, result, problem, whole)
     channels = [
