@@ -66,12 +66,24 @@ def test_every_commit_is_synced_in_wal_mode(tmp_path):
         assert store._connection.execute(query).fetchone() == ("wal", 2)
 
 
-def test_full_disk_refuses_the_whole_transaction(tmp_path):
+def test_commit_of_many_statements_deletes_prefixes_first(tmp_path):
+    with open_store(tmp_path) as store:
+        for keys in (range(1000), range(500, 1500)):
+            rows = {f"k{index}/": b"1" for index in keys}
+            store.stage([f"k{index}/" for index in range(1000)], rows)
+            store.commit()
+    with open_store(tmp_path) as store:
+        assert store.scan("") == sorted(rows.items())
+
+
+@pytest.mark.parametrize("deletion_count", [0, 1000])
+def test_full_disk_refuses_the_whole_transaction(tmp_path, deletion_count):
     with open_store(tmp_path) as store:
         store.stage([], {"kept": b"1"})
         store.commit()
         store._connection.execute("PRAGMA max_page_count = 8")
-        store.stage(["kept"], {"small": b"2", "large": bytes(1 << 20)})
+        deletions = dict.fromkeys(map(str, range(deletion_count)))
+        store.stage(["kept"], {"small": b"2", **deletions, "large": bytes(1 << 20)})
         with pytest.raises(StorageError, match="full"):
             store.commit()
         assert store.scan("") == [("kept", b"1")]

@@ -10,8 +10,17 @@ import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
+
 from chanmesh.agent.directory import OperatorDirectory
-from chanmesh.agent.store import StorageError, lock_directory, read_store_owner, remove_wal_files
+from chanmesh.agent.store import (
+    DatabaseReader,
+    StorageError,
+    lock_directory,
+    read_store_owner,
+    remove_wal_files,
+)
+from chanmesh.core.agent import Agent
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.net import pki
 
@@ -44,41 +53,65 @@ def _publish_file(temporary_path: Path, path: Path) -> None:
     pki.sync_path(path.parent)
 
 
-def _check_replaceable(path: Path, operator: str) -> None:
-    """A new backup may replace only an empty file or an earlier backup of `operator`."""
-    with contextlib.suppress(sqlite3.Error, StorageError, OSError):
+def _load_agent(connection: sqlite3.Connection, path: Path) -> Agent:
+    """Return the state that a store or backup holds. The agent is never stepped, so it writes nothing."""
+    return Agent(read_store_owner(connection, path), DatabaseReader(connection))
+
+
+def _load_earlier_backup(path: Path, operator: str) -> Agent | None:
+    """Return None if `path` is absent or empty. Raise `InputError` unless it is a backup of `operator`."""
+    with contextlib.suppress(sqlite3.Error, StorageError, OSError, msgspec.DecodeError):
         if not path.exists() or not path.stat().st_size:
-            return
+            return None
         with _open_existing(path, "ro") as backup:
             if (
-                read_store_owner(backup, path) == operator
-                and backup.execute("SELECT 1 FROM files").fetchall()
+                backup.execute("SELECT 1 FROM files").fetchall()
+                and (agent := _load_agent(backup, path)).operator == operator
             ):
-                return
+                return agent
     raise InputError(f"{path} exists and is not a backup of {operator!r}; delete it or choose another path")
 
 
-def create_backup(directory: OperatorDirectory, backup_path: Path) -> str:
-    """Write a backup, also while the agent runs, and return the operator's name."""
+def _check_snapshot(snapshot: Agent, earlier: Agent | None, backup_path: Path) -> None:
+    """Raise `ConflictError` if `snapshot` lacks a revision that the registry or the `earlier` backup has."""
+    if lost := snapshot.get_status().lost_revisions:
+        raise ConflictError(
+            f"the store lacks revision {lost[1]}, so no backup was written; run `chanmesh restore`, or apply "
+            "the whole document"
+        )
+    if earlier is None or earlier.saved_revision < snapshot.saved_revision:
+        return
+    if (earlier.saved_revision, earlier.document) != (snapshot.saved_revision, snapshot.document):
+        raise ConflictError(
+            f"{backup_path} holds a revision {earlier.saved_revision} that the store lacks, so it was kept; "
+            "restore it, or choose another path"
+        )
+
+
+def create_backup(directory: OperatorDirectory, backup_path: Path) -> tuple[str, int]:
+    """Write a backup, also while the agent runs, and return the operator's name and the saved revision."""
     operator = directory.read_operator()
     if not directory.store_path.exists():
         raise InputError(f"{directory.store_path} does not exist, so there is no document to back up")
     if backup_path.resolve().parent == directory.path.resolve():
         raise InputError(f"{backup_path} is inside the data directory; choose a path on another disk")
-    _check_replaceable(backup_path, operator)
+    earlier = _load_earlier_backup(backup_path, operator)
     try:
-        with _open_existing(directory.store_path, "rw") as store:
-            read_store_owner(store, directory.store_path)
-            with _copy_database(store, backup_path) as (copy, temporary_path):
-                _check_integrity(copy, directory.store_path)
-                copy.execute("CREATE TABLE files (name TEXT PRIMARY KEY, content BLOB NOT NULL)")
-                files = [(name, (directory.path / name).read_bytes()) for name in _FILE_NAMES]
-                copy.executemany("INSERT INTO files VALUES (?, ?)", files)
-                copy.close()
-                _publish_file(temporary_path, backup_path)
-    except (sqlite3.Error, OSError) as error:
+        with (
+            _open_existing(directory.store_path, "rw") as store,
+            _copy_database(store, backup_path) as (copy, temporary_path),
+        ):
+            _check_integrity(copy, directory.store_path)
+            snapshot = _load_agent(copy, directory.store_path)
+            _check_snapshot(snapshot, earlier, backup_path)
+            copy.execute("CREATE TABLE files (name TEXT PRIMARY KEY, content BLOB NOT NULL)")
+            files = [(name, (directory.path / name).read_bytes()) for name in _FILE_NAMES]
+            copy.executemany("INSERT INTO files VALUES (?, ?)", files)
+            copy.close()
+            _publish_file(temporary_path, backup_path)
+    except (sqlite3.Error, OSError, msgspec.DecodeError) as error:
         raise StorageError(f"cannot back up {directory.path} to {backup_path}: {error}") from error
-    return operator
+    return operator, snapshot.saved_revision
 
 
 def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: bool = False) -> str:

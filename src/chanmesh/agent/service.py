@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from chanmesh.agent import consent
 from chanmesh.agent.api.backend import Edit, Idempotency
+from chanmesh.agent.memory import estimate_growth_bytes, require_memory, translate_memory_error
 from chanmesh.agent.reads import establish_read, read_result
 from chanmesh.agent.runner import AgentRunner
 from chanmesh.agent.what_if import add_retunings, answer_locally
@@ -153,7 +154,9 @@ class AgentService:
     def _check_edit(self, core: Agent, edit: Edit) -> tuple[Document, list[ConsentChange]]:
         """Return the valid document that `edit` makes, and its effects on consent."""
         saved = core.document
-        document = edit.apply(saved)
+        with translate_memory_error("the change"):
+            document = edit.apply(saved)
+        require_memory(estimate_growth_bytes(saved, document), "the change")
         if document.operator != self.operator:
             raise InputError(f"operator is {document.operator!r}; expected {self.operator!r}")
         check_document(self.get_band_plan(), document, saved)

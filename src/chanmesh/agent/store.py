@@ -17,10 +17,13 @@ from chanmesh.net.pki import sync_path
 APPLICATION_ID = 0x43484D41
 STORE_VERSION = 1
 
+MAX_STATEMENT_ROW_COUNT = 333
+"""A row has three parameters, and SQLite before 3.32 allows 999."""
+
 _PUT, _DELETE, _DELETE_PREFIX = 0, 1, 2
 
-# A transaction is a single INSERT into the view `changes`. `executescript` releases the GIL once for it, and
-# `execute` four times. Each time, the thread waits for a busy event loop to yield it (journal/storage.md).
+# Most commits are one INSERT into the view `changes`. `sqlite3` releases the GIL for each statement and each
+# row of `executemany`, and then waits for a busy event loop to yield it (journal/storage.md).
 _SCHEMA = f"""
 PRAGMA journal_mode = OFF;
 PRAGMA synchronous = OFF;
@@ -57,11 +60,6 @@ class StorageError(ChanmeshError):
 def _get_prefix_end(prefix: bytes) -> bytes:
     """No UTF-8 text holds the byte 0xff, so this sorts after every key with `prefix`."""
     return prefix + b"\xff"
-
-
-def _format_change(action: int, key: bytes, value: bytes) -> str:
-    """Hexadecimal literals cannot contain SQL."""
-    return f"({action},x'{key.hex()}',x'{value.hex()}')"
 
 
 def lock_directory(path: Path) -> int:
@@ -107,6 +105,25 @@ def _create_store(path: Path, operator: str) -> None:
     sync_path(path.parent)
 
 
+class DatabaseReader:
+    """Implements `core.io.StoreReader` on the committed rows of a store or a backup."""
+
+    def __init__(self, connection: sqlite3.Connection) -> None:
+        self._connection = connection
+
+    def get(self, key: str) -> bytes | None:
+        rows = self._connection.execute("SELECT value FROM entries WHERE key = ?", (key.encode(),)).fetchall()
+        return rows[0][0] if rows else None
+
+    def scan(self, prefix: str) -> list[tuple[str, bytes]]:
+        start = prefix.encode()
+        query = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key"
+        return [
+            (key.decode(), value)
+            for key, value in self._connection.execute(query, (start, _get_prefix_end(start)))
+        ]
+
+
 class Store:
     """Implements `core.io.StoreReader`. It holds the lock on the directory of `path` until `close`."""
 
@@ -123,9 +140,12 @@ class Store:
                 # SQLite gives the log and the shared-memory file the mode of the database.
                 path.chmod(0o600)
             has_log = Path(f"{path}-wal").exists()
-            self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+            self._connection = sqlite3.connect(
+                path, isolation_level=None, check_same_thread=False, cached_statements=0
+            )
             resources.callback(self._connection.close)
             self._connection.executescript(_SETTINGS)
+            self._committed = DatabaseReader(self._connection)
             owner = read_store_owner(self._connection, path)
             if owner != operator:
                 raise StorageError(f"{path} is the store of operator {owner!r}, expected {operator!r}")
@@ -147,17 +167,13 @@ class Store:
         if key.startswith(tuple(self._staged_prefixes)):
             return None
         with self._translate_errors():
-            query = "SELECT value FROM entries WHERE key = ?"
-            rows = self._connection.execute(query, (key.encode(),)).fetchall()
-        return rows[0][0] if rows else None
+            return self._committed.get(key)
 
     def scan(self, prefix: str) -> list[tuple[str, bytes]]:
-        start = prefix.encode()
         with self._translate_errors():
-            query = "SELECT key, value FROM entries WHERE key >= ? AND key < ?"
-            stored = self._connection.execute(query, (start, _get_prefix_end(start))).fetchall()
+            stored = self._committed.scan(prefix)
         deleted = tuple(self._staged_prefixes)
-        rows = {key: value for raw_key, value in stored if not (key := raw_key.decode()).startswith(deleted)}
+        rows: dict[str, bytes | None] = {key: value for key, value in stored if not key.startswith(deleted)}
         rows.update((key, value) for key, value in self._staged.items() if key.startswith(prefix))
         return sorted((key, value) for key, value in rows.items() if value is not None)
 
@@ -175,19 +191,25 @@ class Store:
     def commit(self) -> None:
         """Make the staged writes durable, all or none. They are no longer staged, also after a failure."""
         prefixes = [prefix.encode() for prefix in self._staged_prefixes]
-        rows = [_format_change(_DELETE_PREFIX, prefix, _get_prefix_end(prefix)) for prefix in prefixes]
+        rows = [(_DELETE_PREFIX, prefix, _get_prefix_end(prefix)) for prefix in prefixes]
         rows += [
-            _format_change(_DELETE if value is None else _PUT, key.encode(), value or b"")
+            (_DELETE if value is None else _PUT, key.encode(), value or b"")
             for key, value in self._staged.items()
         ]
         self.discard_staged_writes()
-        if not rows:
-            return
-        source = f"VALUES {','.join(rows)}"
-        if prefixes:
-            source = f"SELECT * FROM ({source}) ORDER BY 1 DESC"  # Prefix deletions must precede puts.
-        with self._translate_errors():
-            self._connection.executescript(f"INSERT INTO changes {source}")
+        with self._translate_errors(), self._connection:
+            if len(rows) > MAX_STATEMENT_ROW_COUNT:
+                self._connection.execute("BEGIN IMMEDIATE")
+            for start in range(0, len(rows), MAX_STATEMENT_ROW_COUNT):
+                batch = rows[start : start + MAX_STATEMENT_ROW_COUNT]
+                source = "VALUES " + ",".join(["(?,?,?)"] * len(batch))
+                if prefixes:
+                    source = (
+                        f"SELECT * FROM ({source}) ORDER BY 1 DESC"  # Prefix deletions must precede puts.
+                    )
+                self._connection.execute(
+                    f"INSERT INTO changes {source}", [item for row in batch for item in row]
+                )
 
     def close(self) -> None:
         self._resources.close()

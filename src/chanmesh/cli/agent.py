@@ -2,13 +2,13 @@
 
 import logging
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import click
 import uvloop
 
 from chanmesh.agent.backup import create_backup, restore_backup
 from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.agent.host import Host, HostSettings
 from chanmesh.agent.process import catch_stop_signals, tune_interpreter
 from chanmesh.cli.settings import (
     ADDRESS,
@@ -24,9 +24,6 @@ from chanmesh.collector import GarbageCollector
 from chanmesh.core.options import AgentOptions
 from chanmesh.net.conditions import NetworkConditions
 from chanmesh.net.descriptors import raise_open_file_limit
-
-if TYPE_CHECKING:
-    from chanmesh.agent.host import Host
 
 logger = logging.getLogger(__name__)
 
@@ -48,12 +45,7 @@ logger = logging.getLogger(__name__)
     multiple=True,
     help="A coordinator replica, in order of preference. Overrides the addresses saved at enrolment.",
 )
-@add_setting(
-    "--search",
-    type=click.Choice(list(SEARCH_PRESETS)),
-    default="default",
-    help="textbook is the slow benchmark baseline.",
-)
+@click.option("--search", type=click.Choice(list(SEARCH_PRESETS)), default="default", hidden=True)
 @add_logging_options
 @add_conditions_options
 def agent_command(
@@ -70,8 +62,6 @@ def agent_command(
     If the data directory is the parent of several operators' directories, one process runs them all.
     """
     tune_interpreter()
-    from chanmesh.agent.host import Host, HostSettings
-
     options = AgentOptions(search=SEARCH_PRESETS[search])
     settings = HostSettings(data_directory, listen, advertise, api_listen, coordinators, options)
     raise_open_file_limit()
@@ -83,7 +73,7 @@ def agent_command(
         uvloop.run(_run_host(Host(settings)))
 
 
-async def _run_host(host: "Host") -> None:
+async def _run_host(host: Host) -> None:
     with catch_stop_signals() as is_stopping:
         async with host:
             endpoints = host.endpoints
@@ -102,8 +92,9 @@ def backup_command(backup_path: Path, data_directory: Path) -> None:
 
     FILE holds the private key and the private document, and only its owner can read it.
     """
-    operator = create_backup(OperatorDirectory(data_directory), backup_path)
-    click.echo(f"Backed up {operator} to {backup_path}.")
+    operator, revision = create_backup(OperatorDirectory(data_directory), backup_path)
+    content = f"revision {revision}" if revision else "no document"
+    click.echo(f"Backed up {operator} to {backup_path}, with {content}.")
 
 
 @click.command("restore")

@@ -8,8 +8,10 @@ from aiohttp.typedefs import Handler
 
 from chanmesh import limits
 from chanmesh.agent.api.backend import Backend
+from chanmesh.agent.memory import InsufficientMemoryError
 from chanmesh.net.http_tokens import is_authorized
 from chanmesh.net.rate_limit import RateLimit
+from chanmesh.net.responses import create_error_response
 
 OperatorHandler = Callable[[web.Request, str, Backend], Awaitable[web.Response]]
 
@@ -64,6 +66,8 @@ class Admission:
             quota.acquire(time.monotonic())
             try:
                 return await handler(request, operator, service)
+            except InsufficientMemoryError as error:
+                return create_error_response(413, str(error))
             finally:
                 quota.release()
 

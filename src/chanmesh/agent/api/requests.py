@@ -11,6 +11,7 @@ from aiohttp import web
 
 from chanmesh import limits
 from chanmesh.agent.api.backend import Idempotency
+from chanmesh.agent.memory import estimate_decoded_bytes, require_memory, translate_memory_error
 from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value, suggest_name
 from chanmesh.model.parsing import decode_json, decode_toml
@@ -44,7 +45,9 @@ class WriteRequest:
         decode = decode_toml if self.is_toml else decode_json
         if len(self.body) <= THREADED_PARSE_BYTES:
             return parse(decode(self.body))
-        return await asyncio.to_thread(lambda: parse(decode(self.body)))
+        require_memory(estimate_decoded_bytes(self.body), "decoding the body")
+        with translate_memory_error("decoding the body"):
+            return await asyncio.to_thread(lambda: parse(decode(self.body)))
 
 
 def _parse_counter(name: str, text: str | None) -> int | None:
@@ -94,7 +97,8 @@ async def _read_body(request: web.Request) -> bytes:
         raise web.HTTPRequestEntityTooLarge(limits.MAX_DOCUMENT_BYTES, size)
     try:
         async with asyncio.timeout(limits.MAX_BODY_READ_TIMEOUT_S):
-            return await request.read()
+            with translate_memory_error("the body"):
+                return await request.read()
     except TimeoutError:
         raise web.HTTPRequestTimeout(
             text=f"the body did not arrive within {limits.MAX_BODY_READ_TIMEOUT_S} s"

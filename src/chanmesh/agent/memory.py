@@ -1,0 +1,103 @@
+"""Refuses a request that would exhaust the agent's memory, before anything is saved.
+
+The sizes below are measured peaks, rounded up. journal/operator-guards.md has the measurements.
+"""
+
+import contextlib
+import resource
+from collections.abc import Iterator
+from pathlib import Path
+
+from chanmesh.errors import InputError
+from chanmesh.model.document import Cell, Document, find_changed_names
+from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
+from chanmesh.model.rules import Allowed, Forbidden, Separation
+
+MIN_CHECKED_BYTES = 2**20
+"""A smaller need passes unchecked, because a check reads several files."""
+
+_CGROUP_ROOT = Path("/sys/fs/cgroup")
+_CGROUP_LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}
+"""By controller: version 2, then version 1."""
+_BYTES_PER_DELIMITER = {b",": 40, b"[": 90, b"{": 190, b'"': 30, b"=": 100}
+_CHANNEL_BYTES = 100
+_RULE_BYTES = 800
+_LINK_ENTRY_BYTES = 3_000
+
+
+class InsufficientMemoryError(InputError):
+    """The request needs more memory than the agent has. Nothing was changed."""
+
+
+def _list_cgroup_limits() -> Iterator[int]:
+    with contextlib.suppress(OSError):
+        for line in Path("/proc/self/cgroup").read_text().splitlines():
+            _, controller, name = line.split(":", 2)
+            group = Path(name.lstrip("/"))
+            for directory in (group, *group.parents) if controller in _CGROUP_LIMIT_FILES else ():
+                with contextlib.suppress(OSError, ValueError):
+                    yield int(
+                        (_CGROUP_ROOT / controller / directory / _CGROUP_LIMIT_FILES[controller]).read_text()
+                    )
+
+
+def get_available_bytes() -> int:
+    """Return how much more this process can allocate, under its resource limits and its cgroup's."""
+    import psutil  # Imported on demand: most agents never get a large request.
+
+    usage = psutil.Process().memory_info()
+    margins = [psutil.virtual_memory().available, *(limit - usage.rss for limit in _list_cgroup_limits())]
+    for name, used_bytes in ((resource.RLIMIT_AS, usage.vms), (resource.RLIMIT_DATA, usage.data)):
+        if (limit := resource.getrlimit(name)[0]) != resource.RLIM_INFINITY:
+            margins.append(limit - used_bytes)
+    return max(min(margins), 0)
+
+
+def estimate_decoded_bytes(body: bytes) -> int:
+    """Return the peak memory for decoding the JSON or TOML text `body`."""
+    return 2 * len(body) + sum(
+        size * body.count(delimiter) for delimiter, size in _BYTES_PER_DELIMITER.items()
+    )
+
+
+def _estimate_entry_bytes(section: str, entry: object) -> int:
+    if entry is None:
+        return 0
+    if isinstance(entry, Cell):
+        return _CHANNEL_BYTES * len(entry.channels) + _LINK_ENTRY_BYTES * len(entry.shared_with)
+    size = _RULE_BYTES if section == "rules" else _LINK_ENTRY_BYTES
+    if isinstance(entry, Allowed | Forbidden):
+        return size + _CHANNEL_BYTES * len(entry.tuples) * len(entry.cells)
+    if isinstance(entry, Separation):
+        return (
+            size * len(entry.cells) * (len(entry.cells) - 1) // 2
+        )  # The search holds one rule for each pair.
+    return size
+
+
+def estimate_growth_bytes(old: Document, new: Document) -> int:
+    """Return how much more memory the agent needs to store and solve `new` than `old`."""
+    growth_bytes = 0
+    for section in (*SECTIONS, *CONSENT_SECTIONS):
+        before, after = get_section(old, section), get_section(new, section)
+        for name in find_changed_names(before, after):
+            growth_bytes += _estimate_entry_bytes(section, after.get(name))
+            growth_bytes -= _estimate_entry_bytes(section, before.get(name))
+    return growth_bytes
+
+
+def require_memory(needed_bytes: int, subject: str) -> None:
+    if needed_bytes >= MIN_CHECKED_BYTES and needed_bytes > (available_bytes := get_available_bytes()):
+        raise InsufficientMemoryError(
+            f"{subject} needs about {needed_bytes >> 20} MiB of memory, and the agent has "
+            f"{available_bytes >> 20} MiB left; make it smaller, or give the agent more memory"
+        )
+
+
+@contextlib.contextmanager
+def translate_memory_error(subject: str) -> Iterator[None]:
+    """For code that changes no state."""
+    try:
+        yield
+    except MemoryError:
+        raise InsufficientMemoryError(f"{subject} needs more memory than the agent has") from None
