@@ -269,7 +269,7 @@ def solve_document(
         return Contradiction(tuple(empty), ())
     assignment: dict[str, int] = {}
     budget = _Budget()
-    for group in _group_cells(document):
+    for group in sorted(_group_cells(document), key=len):
         try:
             outcome = _solve_group(document, group, domains, values, budget)
         except _BudgetExhaustedError:

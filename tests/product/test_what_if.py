@@ -1,0 +1,103 @@
+"""What-ifs and retuning control, between real agents."""
+
+import json
+
+import pytest
+
+from chanmesh.errors import InputError
+from tests.product.live import poll_until
+
+CONTRADICTION = {
+    "cells": {"p": {"channels": [1, 2], "locked": 1}, "q": {"channels": [1]}},
+    "rules": {"apart": {"type": "separation", "cells": ["p", "q"], "distance": 1}},
+}
+
+
+@pytest.fixture
+def operators(live):
+    """alder/x = 1 and birch/x = 2 must differ. Each could also use the other's channel, or 3."""
+    birch = live.add_operator(
+        "birch", cells={"x": {"channels": [1, 2, 3], "current": 2, "shared_with": ["alder"]}}
+    )
+    constraint = {"type": "separation", "cells": ["x", "birch/x"], "distance": 1}
+    alder = live.add_operator(
+        "alder", cells={"x": {"channels": [1, 2, 3], "current": 1}}, constraints={"k": constraint}
+    )
+    return alder, birch
+
+
+def read_versions(operators):
+    return [(operator.get_result(), operator.read_json("status")["saved_revision"]) for operator in operators]
+
+
+def test_local_answer_names_the_own_moves_sends_nothing_and_matches_the_save(operators, monkeypatch):
+    alder, birch = operators
+    patch = {
+        "cells": {"y": {"channels": [1]}},
+        "rules": {"apart": {"type": "separation", "cells": ["x", "y"], "distance": 1}},
+        "constraints": {"new": {"type": "separation", "cells": ["y", "birch/private"], "distance": 1}},
+    }
+    versions, sent = read_versions(operators), []
+    with monkeypatch.context() as patches:
+        patches.setattr(alder.host, "send_peer", lambda *message: sent.append(message))
+        answer = alder.call_client(lambda client: client.run_what_if(patch=patch))
+        output = alder.run_command("patch - --dry-run", stdin=json.dumps(patch))
+    assert (answer.status, answer.retuned, answer.unbound, answer.is_local) == (
+        "fits",
+        {"x": (1, 3)},
+        ("new",),
+        True,
+    )
+    assert "Fits as things are. 1 of your cells would be retuned." in output
+    assert (sent, read_versions(operators)) == ([], versions)
+    alder.run_command("patch - --wait", 5, json.dumps(patch))
+    assert (alder.get_result().assignment, birch.get_result().assignment) == (answer.assignment, {"x": 2})
+
+
+def test_local_answer_is_undecided_if_a_neighbour_must_move_or_may_have_moved(live, operators):
+    alder, _ = operators
+    assert "does not fit" in alder.run_command("set x --locked 2 --dry-run --local", exit_code=4)
+    alder.stop_agent()
+    live.run_coroutine(live.cooperative.stop_replica())
+    alder.start_agent(is_connected=False)
+    assert "not up to date" in alder.run_command("set x --locked 3 --dry-run --local", exit_code=4)
+    assert "Undecided" in alder.run_command("set x --locked 3 --dry-run --timeout 0.2", exit_code=4)
+
+
+def test_document_that_contradicts_itself_is_saved_only_on_request(operators, monkeypatch):
+    alder, _ = operators
+    text = json.dumps(CONTRADICTION)
+    expected = "no channels of p (locked to 1), q satisfy rule apart"
+    assert expected in alder.run_command("validate -", 3, json.dumps({"operator": "alder", **CONTRADICTION}))
+    assert "Locks that take part: p" in alder.run_command("patch - --dry-run", 3, text)
+    assert expected in alder.run_command("patch -", 3, text)
+    monkeypatch.setattr("chanmesh.cli.operator.changes.is_interactive", lambda: True)
+    line = "add rule never x --type forbidden --tuples '1;2;3'"
+    assert "Save it?" in alder.run_command(line, 3, "n\n")
+    assert "Saved revision 2" in alder.run_command(line, 0, "y\n")
+
+
+def test_lock_holds_the_channel_in_force_and_appears_in_the_explanation(operators):
+    alder, birch = operators
+    birch.run_command("lock x --wait")
+    alder.run_command("set x --locked 2 --wait", exit_code=3)
+    poll_until(lambda: "Locks that take part: x" in birch.run_command("explain", exit_code=None))
+    birch.run_command("set x --preferred 3")
+    birch.run_command("unlock x")
+    poll_until(lambda: alder.get_result().assignment == {"x": 2})
+    assert birch.read_json("get --wait")["assignment"] == {"x": 3}
+    birch.run_command("set x --preferred none --current none")
+    assert birch.read_json("get cells") == {"x": {"channels": [1, 2, 3], "shared_with": ["alder"]}}
+
+
+def test_invalid_retuning_control_or_what_if_is_refused(operators):
+    alder, _ = operators
+    for options, expected in [
+        ("--locked 9", "locked is 9, which channels does not list"),
+        ("--preferred 2,9", "preferred lists 9"),
+        ("--retune-cost 0", "retune_cost is 0"),
+        ("--current 2147483648", "2147483648"),
+    ]:
+        assert expected in alder.run_command(f"set x {options}", exit_code=2)
+    with pytest.raises(InputError, match="exactly one"):
+        alder.call_client(lambda client: client.run_what_if())
