@@ -73,7 +73,18 @@ back from a busy event loop. Median ms for a commit of ten rows, beside a thread
 
 The statement inserts into a view whose trigger applies puts, deletes and prefix deletes. At first its parameters were one
 blob and a JSON list of offsets. But `execute` also releases the GIL to count parameters, to count columns and to reset, so the
-rows are now hexadecimal literals in one `executescript`. The agent sets the interval to 1 ms.
+rows became hexadecimal literals in one `executescript`. The agent sets the interval to 1 ms.
+
+Remeasured with one store in the process, that gain does not exist. Median ms of two rounds, beside a thread that computes:
+
+| Commit | 10 rows | 3,000 rows | one row of 10 MiB |
+| --- | --- | --- | --- |
+| hexadecimal literals into the view | 2.5, 2.3 | 46, 34 | 181, 178 |
+| **bound parameters into the view** | 1.9, 2.3 | 34, 36 | 59, 70 |
+| `BEGIN`, a multi-row `INSERT` and a `DELETE` on the table, `COMMIT` | 4.2, 4.7 | 25, 25 | 63, 72 |
+| `BEGIN`, `executemany`, `COMMIT` | 10.6, 10.6 | 952, 957 | 71, 62 |
+
+So parameters are bound, in statements of up to 333 rows. The view stays, because it halves the time of the usual commit.
 
 ## Locking
 
