@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from math import inf
 
 from chanmesh.protocol.control import Presence
-from chanmesh.protocol.peer import AttemptId, AttemptKind
+from chanmesh.protocol.peer import AttemptId
 
 UNRESPONSIVE_DURATION_S = 30.0
 
@@ -66,12 +66,7 @@ class PeerDirectory:
         return [peer for peer, expires_at in self._unresponsive.items() if now >= expires_at]
 
     def is_reachable(self, peer: str, attempt: AttemptId) -> bool:
-        if peer not in self.unreachable or peer in attempt.initiators:
-            return True
-        admits_joining = attempt.kind is AttemptKind.FIRST or attempt.kind is AttemptKind.REBUILD
-        return (
-            admits_joining and self.presence.get(peer) is Presence.JOINING and peer not in self._unresponsive
-        )
+        return peer not in self.unreachable or peer in attempt.initiators
 
     def is_absent(self, peer: str) -> bool:
         """Return whether `peer` has no revision in force."""

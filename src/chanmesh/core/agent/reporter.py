@@ -41,7 +41,7 @@ class StateReporter:
         reports = auditor.list_reports() if auditor.proofs else ()
         is_blocked = self._change.state is ChangeState.BLOCKED
         state = (
-            (header.cluster_id, header.is_rejoining, context.revisions.saved, is_available),
+            (header.is_rejoining, context.revisions.saved, is_available),
             (
                 is_blocked,
                 self._change.waiting_for,

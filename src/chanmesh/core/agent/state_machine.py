@@ -335,6 +335,7 @@ class Agent:
                 self._what_ifs.on_attempt_closed(state, closure, proof.core if proof else None)
         is_base_lost = self._replayer.take_base_loss()
         if is_base_lost:
+            self._session.request_sync()
             attempts.leave_all_attempts()
         self._auditor.apply_notices(() if is_base_lost else update.proofs)
         self._change.update_state(self._auditor.list_owned_notices())

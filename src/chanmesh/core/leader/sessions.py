@@ -96,6 +96,8 @@ class SessionTable:
             sync = session.sync
             number = sync.in_force if self._registry.header.hold == "rebuild" else sync.saved.number
             is_connected = sync.is_available and number > 0
+            if is_connected and self._registry.header.hold:
+                return Presence.ONLINE  # It takes part in the global attempt.
         presence = Presence.ONLINE if record.state_epoch else Presence.JOINING
         return presence if is_connected else presence.disconnect()
 

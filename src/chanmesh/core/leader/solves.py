@@ -123,8 +123,7 @@ class SolveScheduler:
 
     def is_participant(self, operator: str) -> bool:
         """Return whether a global attempt needs the vote of `operator`."""
-        expected = Presence.JOINING if self._registry.header.hold else Presence.ONLINE
-        return self._sessions.get_presence(operator) is expected
+        return self._sessions.get_presence(operator) is Presence.ONLINE
 
     def open_joint_attempts(self, now: float) -> None:
         dependencies = self._proofs.list_dependencies()

@@ -55,6 +55,8 @@ class VoteBuilder:
 
     def list_blockers(self) -> tuple[str, ...]:
         """Return the operators in force whose links need their votes, and that cannot take part."""
+        if self._attempt.kind in (AttemptKind.FIRST, AttemptKind.REBUILD):
+            return ()
         return tuple([peer for peer in self._absent_peers if not self._context.peers.is_absent(peer)])
 
     def check_candidate(self, values: Mapping[str, int]) -> bool:
