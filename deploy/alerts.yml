@@ -20,17 +20,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The leader keeps changing. Check the registry's disks and the replicas' logs.
-      - alert: ChanmeshUnsatisfiable
+      - alert: ChanmeshPartialEpoch
         expr: max(chanmesh_coordinator_is_unsatisfiable) == 1
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: The latest epoch is unsatisfiable. `chanmesh cooperative status` names the operators.
+          summary: Epochs leave out refuted revisions. `chanmesh cooperative changes --state refuted` names the owners.
       - alert: ChanmeshSlowAttempt
         expr: max(chanmesh_coordinator_attempt_age_seconds) > 600
         labels: {severity: warning}
         annotations:
-          summary: An attempt has been open for more than ten minutes.
+          summary: An attempt has been open for more than ten minutes. Run `chanmesh cooperative attempts`.
       - alert: ChanmeshNightlyMissed
         expr: >-
           time() - max(chanmesh_coordinator_last_nightly_timestamp_seconds) > 26 * 3600
@@ -47,11 +47,16 @@ groups:
         annotations:
           summary: A nightly run is scheduled, but this registry has never decided one.
       - alert: ChanmeshChangesHeld
-        expr: max(chanmesh_coordinator_blocked_changes + chanmesh_coordinator_deferred_changes) > 0
+        expr: max by (state) (chanmesh_coordinator_change_age_seconds{state!="refuted"}) > 1800
+        labels: {severity: warning}
+        annotations:
+          summary: "A revision that was saved over 30 minutes ago is {{ $labels.state }}. Run `chanmesh cooperative changes`."
+      - alert: ChanmeshMemberUnavailable
+        expr: max(chanmesh_coordinator_unavailable_members) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: Changes are waiting for an offline operator, or were deferred as hard.
+          summary: A connected agent cannot write, or has lost its data. `chanmesh cooperative status` names it.
       - alert: ChanmeshManyOffline
         expr: max(chanmesh_coordinator_offline_members / chanmesh_coordinator_members) > 0.05
         for: 10m

@@ -26,7 +26,13 @@ from tests.coordinator.helpers import Cooperative, wait_until
 from tests.net.helpers import run_async
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
-RECOVERY_METRICS = ("core_error_count", "storage_error_count", "rejoin_count", "bad_message_count")
+RECOVERY_METRICS = (
+    "core_error_count",
+    "storage_error_count",
+    "rejoin_count",
+    "bad_message_count",
+    "bad_link_update_count",
+)
 
 
 def parametrize_fixtures(*names):
@@ -42,7 +48,7 @@ def parametrize_fixtures(*names):
 
 def get_verdict(name):
     """Return the verdict on the latest saved revisions of the fixture `name`."""
-    return "unsatisfiable" if name in ("refuted", "unapplied-refutation") else "solved"
+    return "partial" if name in ("refuted", "unapplied-refutation") else "solved"
 
 
 class StoredCooperative(Cooperative):
@@ -54,6 +60,7 @@ class StoredCooperative(Cooperative):
                 (path / member.name).parent.mkdir(parents=True, exist_ok=True)
                 (path / member.name).write_bytes(archive.extractfile(member).read())
         super().__init__(path)
+        self.has_open_attempt = name.startswith("open-")
         self.expected = json.loads((path / "expected.json").read_text())
         self.documents, self.revisions = self.expected["documents"], self.expected["revisions"]
         self.stored_epoch = self.expected["history"][-1]["epoch"]
@@ -70,8 +77,13 @@ class StoredCooperative(Cooperative):
 
     async def check_stored_data(self):
         for operator, service in self.services.items():
-            revision = self.revisions[operator]
-            assert await service.get_document() == (revision, parse_document(self.documents[operator]))
+            stored = self.documents[operator]
+            # Where a crash left a link in an unapplied vote, the upgrade records standing consent.
+            neighbours = [*stored["cells"]["x"]["shared_with"], stored["constraints"]["k"]["cells"][1][0]]
+            upgraded = merge_patch(stored, {"cells": {"x": {"shared_with": neighbours}}})
+            revision, document = await service.get_document()
+            assert revision == self.revisions[operator]
+            assert document in map(parse_document, (stored, upgraded) if self.has_open_attempt else (stored,))
             for result in msgspec.convert(self.expected["results"][operator], list[Result]):
                 answer = await service.read_assignment(epoch=result.epoch)
                 assert msgspec.to_builtins(result).items() <= msgspec.to_builtins(answer).items()
@@ -97,10 +109,24 @@ class StoredCooperative(Cooperative):
 
         results = await wait_until(read_results)
         assert {result.operator: result.revision for result in results} == self.revisions
-        first_revisions = [{**msgspec.to_builtins(result), "revision": 1} for result in results]
-        verification = verify_results(self.documents.values(), first_revisions)
-        assert (verification.outcome, verification.verdict) == ("accepted", expected_verdict), verification
+        documents, lines = self.documents, [msgspec.to_builtins(result) for result in results]
+        if expected_verdict == "partial":
+            # Only a has refuted revisions. Its revision in force gives x the domain [4].
+            assert [line["refuted_count"] for line in lines] == [1] * len(lines)
+            assert lines[0]["status"] == "unsatisfiable"
+            lines[0] |= {**lines[0].pop("in_force"), "status": "solved"}
+            documents = merge_patch(documents, {"a": {"cells": {"x": {"channels": [4]}}}})
+        verification = verify_results(
+            documents.values(), [{**line, "revision": 1, "refuted_count": 0} for line in lines]
+        )
+        assert (verification.outcome, verification.verdict) == ("accepted", "solved"), verification
         return verification.epoch
+
+    async def check_unchanged_channels(self):
+        await self.verify_epoch(self.stored_epoch)
+        for operator, service in self.services.items():
+            stored = self.expected["results"][operator][-1]
+            assert (await service.read_assignment()).assignment == stored["assignment"]
 
     async def solve_change(self, operator, channels):
         epoch = (await self.client.get_status()).epoch
@@ -111,10 +137,11 @@ class StoredCooperative(Cooperative):
         return await self.verify_epoch(epoch)
 
     async def check_new_epochs(self):
-        """Solve a change and a nightly run, in the stored lineage and without any agent's recovery."""
+        """Solve a change and a nightly run, in the stored history and without any agent's recovery."""
         epoch = await self.solve_change("a", [7])
         await self.client.request_solve("nightly")
-        assert await self.verify_epoch(epoch) < 100
+        await self.verify_epoch(epoch)
+        assert not self.replicas[0].leadership.get_core_counters()["new_history_count"]
         metrics = self.host.get_metrics()
         assert not {name: metrics[name] for name in RECOVERY_METRICS if metrics.get(name)}
         assert not self.replicas[0].counters["leader_failures"]
@@ -157,7 +184,7 @@ class StoredCooperative(Cooperative):
 async def test_solved_epochs_are_served(tmp_path, release, name):
     async with StoredCooperative(tmp_path, release, name) as cooperative:
         await cooperative.check_stored_data()
-        assert await cooperative.verify_epoch(0) == cooperative.stored_epoch
+        await cooperative.check_unchanged_channels()
         await cooperative.check_new_epochs()
 
 
@@ -166,11 +193,14 @@ async def test_solved_epochs_are_served(tmp_path, release, name):
 async def test_stored_refutation_is_explained_and_audited(tmp_path, release, name):
     async with StoredCooperative(tmp_path, release, name) as cooperative:
         await cooperative.check_stored_data()
-        assert await cooperative.verify_epoch(0, "unsatisfiable") == cooperative.stored_epoch
-        expected = msgspec.convert(cooperative.expected["explanations"], dict[str, Explanation])
+        epoch = await cooperative.verify_epoch(0, "partial")
+        expected = {
+            operator: msgspec.convert({**stored, "epoch": epoch}, Explanation)
+            for operator, stored in cooperative.expected["explanations"].items()
+        }
         assert await cooperative.read_explanations() == expected
         audit = await cooperative.client.audit_refutation()
-        assert (audit.state, audit.round, audit.depth > 1) == ("verified", 2, True)
+        assert audit.state == "verified" and audit.depth > 1
         assert await cooperative.read_explanations() == expected
         await cooperative.check_new_epochs()
 
@@ -180,8 +210,8 @@ async def test_stored_refutation_is_explained_and_audited(tmp_path, release, nam
 async def test_offline_operator_opens_its_stored_mail(tmp_path, release, name):
     async with StoredCooperative(tmp_path, release, name) as cooperative:
         await cooperative.check_stored_data()
-        assert await cooperative.verify_epoch(0) == cooperative.stored_epoch
-        assert cooperative.services["e"].counters["mail_count"] == 1
+        await cooperative.check_unchanged_channels()
+        assert cooperative.services["e"].counters["link_update_count"] >= 1
         # Only the mail says that a/x has moved to channel 5.
         await cooperative.solve_change("e", [5, 6])
         await cooperative.check_new_epochs()
@@ -192,9 +222,14 @@ async def test_offline_operator_opens_its_stored_mail(tmp_path, release, name):
 async def test_open_attempt_is_solved(tmp_path, release, name):
     kind = "change" if name == "open-change" else "cold"
     async with StoredCooperative(tmp_path, release, name) as cooperative:
-        assert await cooperative.verify_epoch(cooperative.stored_epoch) == cooperative.stored_epoch + 1
-        assert (await cooperative.client.get_status()).history[-1].kind == kind
-        assert cooperative.host.get_metrics()["resume_count"] > 0
+
+        async def is_decided():
+            return kind in [
+                item.kind for item in await cooperative.client.list_epochs(cooperative.stored_epoch)
+            ]
+
+        await wait_until(is_decided)
+        await cooperative.verify_epoch(cooperative.stored_epoch)
         await cooperative.check_stored_data()
         await cooperative.check_new_epochs()
 
@@ -203,8 +238,7 @@ async def test_open_attempt_is_solved(tmp_path, release, name):
 @run_async
 async def test_open_attempt_is_refuted_and_audited(tmp_path, release, name):
     async with StoredCooperative(tmp_path, release, name) as cooperative:
-        await cooperative.verify_epoch(cooperative.stored_epoch, "unsatisfiable")
-        assert cooperative.host.get_metrics()["resume_count"] > 0
+        await cooperative.verify_epoch(cooperative.stored_epoch, "partial")
         assert (await cooperative.client.audit_refutation()).state == "verified"
         for explanation in (await cooperative.read_explanations()).values():
             assert explanation.is_complete and "x" in explanation.cells and "k" in explanation.constraints
@@ -216,7 +250,11 @@ async def test_open_attempt_is_refuted_and_audited(tmp_path, release, name):
 @run_async
 async def test_decided_epoch_is_applied(tmp_path, release, name):
     async with StoredCooperative(tmp_path, release, name) as cooperative:
-        assert await cooperative.verify_epoch(0, get_verdict(name)) == cooperative.stored_epoch
+        await cooperative.verify_epoch(0, get_verdict(name))
+        for operator, service in cooperative.services.items():
+            result = await service.read_assignment(epoch=cooperative.stored_epoch)
+            expected_status = cooperative.expected["history"][-1]["verdict"]
+            assert (result.status, result.revision) == (expected_status, cooperative.revisions[operator])
         await cooperative.check_stored_data()
         await cooperative.check_new_epochs()
 
@@ -255,11 +293,8 @@ async def test_registry_backup_is_restored(tmp_path, release, name):
     cooperative = StoredCooperative(tmp_path, release, name)
     await cooperative.restore_registry_backup()
     async with cooperative:
-        assert await cooperative.verify_epoch(cooperative.stored_epoch) > 1_000_000
+        await cooperative.check_unchanged_channels()
         await cooperative.check_stored_data()
-        for operator, service in cooperative.services.items():
-            stored = cooperative.expected["results"][operator][-1]
-            assert (await service.read_assignment()).assignment == stored["assignment"]
         await cooperative.solve_change("a", [7])
 
 

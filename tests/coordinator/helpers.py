@@ -20,10 +20,10 @@ from chanmesh.errors import UndecidedError
 from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
 from chanmesh.net.connection import connect
-from chanmesh.protocol.control import Sync
+from chanmesh.protocol.control import Revision, Sync
 from chanmesh.testing.launcher.etcd import reserve_loopback_port
 
-LEADER_OPTIONS = LeaderOptions(startup_quiet_s=0.2)
+LEADER_OPTIONS = LeaderOptions(reconnect_timeout_s=2)
 
 
 async def wait_until(condition, timeout_s=60):
@@ -42,7 +42,7 @@ def reserve_address(stack):
 
 
 def create_sync(sequence=1):
-    return Sync(1, sequence, 0, 0, 0, 0, None, True)
+    return Sync(1, sequence, saved=Revision(1, b"revision"))
 
 
 def create_document(operator, neighbour):
@@ -163,11 +163,15 @@ class Cooperative(contextlib.AsyncExitStack):
 
     async def start_agent(self, operator, neighbour, coordinators=()):
         """Return the service of a real agent that has saved its document."""
-        settings = HostSettings(self.provision(operator).directory, coordinators=tuple(coordinators))
-        stack = self._stacks[operator] = await self.enter_async_context(contextlib.AsyncExitStack())
-        service = (await stack.enter_async_context(Host(settings))).services[operator]
+        self.provision(operator)
+        service = await self.restart_agent(operator, coordinators)
         await service.replace_document(create_document(operator, neighbour), None, None)
         return service
+
+    async def restart_agent(self, operator, coordinators=()):
+        settings = HostSettings(self.path / operator, coordinators=tuple(coordinators))
+        stack = self._stacks[operator] = await self.enter_async_context(contextlib.AsyncExitStack())
+        return (await stack.enter_async_context(Host(settings))).services[operator]
 
     async def stop_agent(self, operator):
         await self._stacks.pop(operator).aclose()

@@ -10,10 +10,12 @@ import aiohttp
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from chanmesh.agent.host import Host
 from chanmesh.coordinator import router
 from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
-from tests.coordinator.helpers import Cooperative, wait_for_solution
+from chanmesh.protocol.control import Vote
+from tests.coordinator.helpers import Cooperative, wait_for_solution, wait_until
 from tests.net.helpers import run_async
 from tests.product.test_page import start_browser, wait_for_text
 
@@ -22,6 +24,7 @@ PROTECTED_ROUTES = [
     ("GET", "/v1/epochs"),
     ("POST", "/v1/solve"),
     ("POST", "/v1/audit"),
+    ("DELETE", "/v1/attempts/1"),
     ("GET", "/v1/members"),
     ("DELETE", "/v1/members/alder"),
     ("POST", "/v1/invitations"),
@@ -66,6 +69,7 @@ async def test_bad_requests_name_the_cause_and_change_nothing(tmp_path):
         ("PUT", "/v1/feature-level", '{"level": 2}', 409, "cannot be lowered"),
         ("PUT", "/v1/feature-level", '{"level": 1e30}', 400, "level"),
         ("POST", "/v1/authority/rotation", '{"action": "undo"}', 400, "undo"),
+        ("DELETE", "/v1/attempts/12ab", None, 409, "no attempt '12ab'"),
         ("GET", "/v1/epochs?after=last", None, 400, "last"),
         ("DELETE", "/v1/members/alder", None, 400, "not a member"),
     ]
@@ -138,3 +142,26 @@ async def test_page_shows_epochs_and_offline_members(tmp_path):
             revision = await service.patch_document({"cells": {"north": {"channels": [1]}}}, None, None)
             await service.read_assignment(revision=revision, timeout_s=60)
         await asyncio.to_thread(check_page, cooperative.client.url, cooperative.client.token)
+
+
+@run_async
+async def test_attempt_that_waits_for_a_stuck_member_is_listed_and_cancelled(tmp_path, monkeypatch, shell):
+    def drop_votes(host, operator, message):
+        if not (operator == "birch" and isinstance(message, Vote)):
+            send_control(host, operator, message)
+
+    async def run_command(*arguments):
+        return (await asyncio.to_thread(shell.run, "cooperative", *arguments, "--data-dir=replica0")).stdout
+
+    async def find_attempt_id():
+        return re.search(r"(\w+) +cold +all members.*\d +birch", await run_command("attempts"))
+
+    send_control = Host.send_control
+    async with Cooperative(tmp_path) as cooperative:
+        services = [await cooperative.start_agent(*pair) for pair in (("alder", "birch"), ("birch", "alder"))]
+        solution = await wait_for_solution(services)
+        monkeypatch.setattr(Host, "send_control", drop_votes)
+        await cooperative.client.request_solve("cold")
+        await run_command("cancel", (await wait_until(find_attempt_id))[1])
+        assert await run_command("attempts") == "No attempt is open.\n"
+        assert await wait_for_solution(services) == solution

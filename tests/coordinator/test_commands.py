@@ -75,3 +75,13 @@ def test_policy_commands_show_what_they_published(shell):
     assert "upgrade" in shell.run("cooperative", "feature-level", str(level + 1), exit_codes=(1,)).stderr
     assert "rotating to number 2" in shell.run("cooperative", "rotate-ca", "start").stdout
     shell.run("cooperative", "rotate-ca", "finish", exit_codes=(1,))
+
+
+def test_nightly_run_names_the_members_that_did_not_answer(shell):
+    shell.start_coordinator()
+    shell.enrol_operator("alder", "birch")
+    birch = shell.enrol_operator("birch", "alder")
+    shell.set_channels("birch", [1])
+    stop_process(birch)
+    assert "No answer from: birch." in shell.run("cooperative", "solve", "--wait").stdout
+    assert "no answer from birch" in shell.run("cooperative", "status").stdout

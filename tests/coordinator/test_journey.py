@@ -30,7 +30,11 @@ def test_single_coordinator(shell):
     assert "is not a backup" in result.stderr
 
     shell.set_channels("alder", [1], exit_code=3)
-    shell.run("cooperative", "solve", "--wait", exit_codes=(3,))
+    output = shell.run("cooperative", "solve", "--wait", exit_codes=(3,)).stdout
+    assert "partial (nightly" in output and "left out: alder" in output
+    (change,) = shell.read_json("cooperative", "changes")
+    assert (change["operator"], change["revision"], change["state"]) == ("alder", 2, "refuted")
+    assert "verified" in shell.run("audit").stdout
     status = shell.run("cooperative", "status").stdout
     assert "Refuted:   alder" in status and "2 of 2 online" in status and "north" not in status
     shell.set_channels("alder", [5])

@@ -9,7 +9,7 @@ from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.registry.threaded import ThreadedRegistry
 from chanmesh.coordinator.relay_queue import MAX_RELAY_MESSAGE_COUNT, MAX_UNACKNOWLEDGED_COUNT, RelayQueue
 from chanmesh.errors import InputError
-from chanmesh.protocol.control import Progress, Retry
+from chanmesh.protocol.control import Rechecked, Sync
 from tests.net.helpers import run_async
 
 
@@ -79,23 +79,23 @@ def test_messages_coalesce_only_while_the_window_is_full():
     relays = []
     queue = RelayQueue(relays.append)
     for attempt in range(MAX_UNACKNOWLEDGED_COUNT):
-        assert queue.push_messages([("alder", Retry(attempt))]) == 0
-    assert queue.push_messages([("alder", Retry(20)), ("birch", Retry(20))]) == 0
-    assert queue.push_messages([("alder", Progress(21, None)), ("alder", Retry(21))]) == 1
+        assert queue.push_messages([("alder", Rechecked(attempt))]) == 0
+    assert queue.push_messages([("alder", Rechecked(20)), ("birch", Rechecked(20))]) == 0
+    assert queue.push_messages([("alder", Sync(1, 21)), ("alder", Rechecked(21))]) == 1
     assert [relay.messages for relay in relays] == [
-        [("alder", Retry(attempt))] for attempt in range(MAX_UNACKNOWLEDGED_COUNT)
+        [("alder", Rechecked(attempt))] for attempt in range(MAX_UNACKNOWLEDGED_COUNT)
     ]
     relays.clear()
     queue.acknowledge_relays(1)
     assert [relay.messages for relay in relays] == [
-        [("alder", Retry(21)), ("birch", Retry(20)), ("alder", Progress(21, None))]
+        [("alder", Rechecked(21)), ("birch", Rechecked(20)), ("alder", Sync(1, 21))]
     ]
 
 
 def test_backlog_drains_in_order_at_the_rate_of_acknowledgements():
     relays = []
     queue = RelayQueue(relays.append)
-    messages = [(f"op{index}", Retry(1)) for index in range(20 * MAX_RELAY_MESSAGE_COUNT)]
+    messages = [(f"op{index}", Rechecked(1)) for index in range(20 * MAX_RELAY_MESSAGE_COUNT)]
     queue.push_messages(messages)
     for expected_count in range(MAX_UNACKNOWLEDGED_COUNT, 21):
         assert len(relays) == expected_count

@@ -11,7 +11,6 @@ from chanmesh.coordinator import client, leadership, wire
 from chanmesh.coordinator.backup import read_backup, restore_backup
 from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
-from chanmesh.core.leader.ledger import LINEAGE_EPOCH_GAP
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.net import pki
 from chanmesh.protocol.control import Presence
@@ -41,11 +40,11 @@ async def test_directory_follows_addresses_and_presence(tmp_path):
         assert await observer.wait_for_entry("alder") == wire.DirectoryEntry()
         alder = cooperative.provision("alder")
         host = await cooperative.connect_host(alder, address="127.0.0.1:5")
-        await observer.wait_for_entry("alder", address="127.0.0.1:5", presence=Presence.ONLINE)
+        await observer.wait_for_entry("alder", address="127.0.0.1:5", presence=Presence.JOINING)
         await host.client.close()
         await observer.wait_for_entry("alder", address="127.0.0.1:5", presence=Presence.ABSENT)
         await cooperative.connect_host(alder, address="0.0.0.0:6")
-        await observer.wait_for_entry("alder", address="127.0.0.1:6", presence=Presence.ONLINE)
+        await observer.wait_for_entry("alder", address="127.0.0.1:6", presence=Presence.JOINING)
 
 
 @run_async
@@ -272,8 +271,8 @@ async def test_registry_rollback_is_detected_before_any_member_connects(tmp_path
             path.write_bytes(older_content)
         elif fault == "lost_file":
             path.unlink()
-        expected_epoch = epoch if fault == "none" else epoch + LINEAGE_EPOCH_GAP
         for _ in range(2):
             await cooperative.start_replica()
-            assert (await cooperative.client.get_status()).epoch == expected_epoch
+            status = await cooperative.client.get_status()
+            assert status.epoch > epoch and status.verdict == ("solved" if fault == "none" else None)
             await cooperative.stop_replica()

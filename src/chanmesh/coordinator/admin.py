@@ -1,14 +1,15 @@
 """The cooperative's requests to the leader, and their replies. They hold nothing private."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args, get_type_hints
 
 from msgspec import Meta, Struct
 
 from chanmesh.coordinator.rotation import Phase
-from chanmesh.core.leader.status import EpochSummary, LeaderStatus
+from chanmesh.core.leader.status import ChangeStatus, EpochSummary, LeaderStatus
 from chanmesh.model.band_plan import BandPlan
 
 DEFAULT_INVITATION_LIFETIME_S = 7 * 86_400
+CHANGE_STATES: tuple[str, ...] = get_args(get_type_hints(ChangeStatus)["state"])
 
 Condition = Literal["expired", "outdated", "never_started", "expiring", "old_authority"]
 """What a member must fix, most urgent first. `member_health` defines each."""
@@ -51,6 +52,10 @@ class Revoke(Request, frozen=True):
 
 class Solve(Request, frozen=True):
     kind: Literal["nightly", "cold"]
+
+
+class CancelAttempt(Request, frozen=True):
+    id: str
 
 
 class Audit(Request, frozen=True):
@@ -101,6 +106,7 @@ AnyRequest = (
     | Invite
     | Revoke
     | Solve
+    | CancelAttempt
     | Audit
     | ChangeSettings
     | PublishBandPlan
@@ -146,6 +152,9 @@ class CooperativeStatus(LeaderStatus, frozen=True, kw_only=True):
     """The highest level that every connected replica and every member supports."""
     authority: AuthorityStatus
     band_plan: BandPlan | None
+
+    def find_last_run(self) -> EpochSummary | None:
+        return next((item for item in reversed(self.history) if item.kind in ("nightly", "cold")), None)
 
 
 class MemberStatus(Struct, frozen=True):

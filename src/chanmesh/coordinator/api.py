@@ -59,6 +59,7 @@ class CooperativeApi:
             ("GET", "/v1/status", self._get_status),
             ("GET", "/v1/epochs", self._list_epochs),
             ("POST", "/v1/solve", self._request_solve),
+            ("DELETE", "/v1/attempts/{id}", self._cancel_attempt),
             ("POST", "/v1/audit", self._request_audit),
             ("GET", "/v1/members", self._list_members),
             ("DELETE", "/v1/members/{operator}", self._revoke_member),
@@ -102,6 +103,12 @@ class CooperativeApi:
         receipt = await self._call_leader(solve, admin.SolveReceipt)
         logger.info("solve requested", extra={"kind": solve.kind})
         return create_json_response(receipt)
+
+    async def _cancel_attempt(self, request: web.Request) -> web.Response:
+        attempt_id = request.match_info["id"].lower()
+        await self._call_leader(admin.CancelAttempt(attempt_id), NoneType)
+        logger.info("attempt cancelled", extra={"attempt": attempt_id})
+        return create_json_response({"id": attempt_id})
 
     async def _request_audit(self, request: web.Request) -> web.Response:
         return create_json_response(await self._call_leader(admin.Audit(), admin.AuditReceipt))

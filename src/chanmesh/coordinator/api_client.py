@@ -73,15 +73,24 @@ class CooperativeClient:
         """Return once the request is durable."""
         return await self._call("POST", "solve", admin.SolveReceipt, {"kind": kind})
 
+    async def cancel_attempt(self, attempt_id: str) -> None:
+        if not (attempt_id.isascii() and attempt_id.isalnum()):
+            raise InputError(
+                f"attempt is {attempt_id!r}, expected an id from `chanmesh cooperative attempts`"
+            )
+        await self._send_request("DELETE", f"attempts/{attempt_id}", None)
+
     async def audit_refutation(self) -> AuditStatus:
-        """Have the latest refutation rechecked, and wait for the outcome through any loss of the leader."""
+        """Have the standing refutations rechecked, and wait for the outcome through any failover."""
         receipt = await self._call("POST", "audit", admin.AuditReceipt)
         while True:
             with suppress(UndecidedError, CoordinatorUnreachableError):
                 audit = (await self.get_status()).audit
                 if audit is None:
                     raise ConflictError(f"a solved epoch replaced epoch {receipt.epoch} during its audit")
-                if audit.state != "running":
+                if audit.round < receipt.round:  # A new leader does not know of the request.
+                    receipt = await self._call("POST", "audit", admin.AuditReceipt)
+                elif audit.state != "running":
                     return audit
             await asyncio.sleep(_POLL_INTERVAL_S)
 

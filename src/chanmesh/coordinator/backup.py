@@ -10,7 +10,7 @@ import msgspec
 
 from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Registry
 from chanmesh.coordinator.tables import CORE_PREFIX, INVITATION_TABLE, MEMBER_TABLE, REVOCATION_TABLE
-from chanmesh.core.leader.ledger import RESTORED_KEY
+from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.files import write_private_file
 from chanmesh.net.pki import Authority

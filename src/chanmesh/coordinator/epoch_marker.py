@@ -6,22 +6,12 @@ commit and never synced, so it can lag behind an intact registry but never excee
 
 import logging
 import os
-from collections.abc import Mapping
 from pathlib import Path
 
-from msgspec.msgpack import decode
-
-from chanmesh.coordinator.tables import CORE_PREFIX
-from chanmesh.core.leader.ledger import RESTORED_KEY, LedgerHeader
+from chanmesh.core.leader.migration import read_stored_epoch
+from chanmesh.core.leader.rows import RESTORED_KEY
 
 logger = logging.getLogger(__name__)
-
-_HEADER_KEY = CORE_PREFIX + "header"
-
-
-def _read_epoch(rows: Mapping[str, bytes | None]) -> int:
-    header = rows.get(_HEADER_KEY)
-    return decode(header, type=LedgerHeader).epoch if header else 0
 
 
 class EpochMarker:
@@ -33,15 +23,15 @@ class EpochMarker:
             self._epoch = self._saved_epoch = 0
 
     def mark_if_behind(self, stored: dict[str, bytes]) -> None:
-        """Mark the rows `stored` as restored if they lack an epoch that this replica committed."""
-        stored_epoch = _read_epoch(stored)
+        """Mark the core's rows `stored` as restored if they lack an epoch that this replica committed."""
+        stored_epoch = read_stored_epoch(stored)
         if stored_epoch < self._epoch:
             fields = {"registry_epoch": stored_epoch, "committed_epoch": self._epoch}
-            logger.warning("the registry is behind; starting a new lineage", extra=fields)
-            stored[CORE_PREFIX + RESTORED_KEY] = b"%d" % self._epoch
+            logger.warning("the registry is behind; starting a new history", extra=fields)
+            stored[RESTORED_KEY] = b"%d" % self._epoch
 
-    def record_commit(self, writes: Mapping[str, bytes | None]) -> None:
-        self._epoch = max(self._epoch, _read_epoch(writes))
+    def record_commit(self, epoch: int) -> None:
+        self._epoch = max(self._epoch, epoch)
 
     def save(self) -> None:
         if self._epoch == self._saved_epoch:

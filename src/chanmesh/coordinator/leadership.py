@@ -10,11 +10,13 @@ import time
 from collections import Counter, deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 import msgspec
 
 from chanmesh.coordinator import admin, uplink
 from chanmesh.coordinator.administration import Administration
+from chanmesh.coordinator.epoch_floor import MAX_EPOCHS_PER_S, EpochFloor
 from chanmesh.coordinator.epoch_marker import EpochMarker
 from chanmesh.coordinator.membership import MembershipChanges
 from chanmesh.coordinator.policy import Policy
@@ -24,6 +26,7 @@ from chanmesh.coordinator.tables import CORE_PREFIX
 from chanmesh.coordinator.wire import DirectoryEntry, Rejected
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import Leader
+from chanmesh.core.leader.migration import read_stored_epoch
 from chanmesh.core.leader.status import LeaderStatus
 from chanmesh.core.options import LeaderOptions
 from chanmesh.errors import ConflictError, InputError
@@ -74,7 +77,17 @@ class Leadership:
         core_rows = {
             key[len(CORE_PREFIX) :]: row for key, row in stored.items() if key.startswith(CORE_PREFIX)
         }
-        self._core = Leader(core_rows, time.monotonic(), options=options)
+        epoch_marker.mark_if_behind(core_rows)
+        self._epoch_floor = EpochFloor(stored, self._writes, authority.created_at)
+        self._minimum_epoch = self._epoch_floor.advance_past(read_stored_epoch(core_rows), time.time())
+        self._started_at = time.monotonic()
+        self._core = Leader(
+            core_rows,
+            self._started_at,
+            options=options,
+            minimum_epoch=self._minimum_epoch,
+            wall_clock=time.time,
+        )
         self._administration = administration = Administration(stored, self._writes, authority)
         self._membership, self._schedule = administration.membership, administration.schedule
         self._policy = administration.build_policy()
@@ -102,7 +115,12 @@ class Leadership:
         while True:
             self._is_step_due.clear()
             wake_at = await self._run_step()
-            if self._events:
+            if (
+                self._core.epoch
+                >= self._minimum_epoch + (time.monotonic() - self._started_at) * MAX_EPOCHS_PER_S
+            ):
+                await asyncio.sleep(2 / MAX_EPOCHS_PER_S)
+            if self._events or wake_at <= time.monotonic():
                 await asyncio.sleep(0)
                 continue
             # The event loop's timers have a resolution of one millisecond.
@@ -116,8 +134,11 @@ class Leadership:
         health = administration.health.summarize_members(administration.requirements, time.time())
         offline = tuple(sorted({*status.offline, *(name for name in self._detached if name in members)}))
         max_levels = [*health.max_levels, *(link.build.max_level for link in self._links)]
+        changes = tuple(sorted(status.changes, key=attrgetter("age_s"), reverse=True))
+        attempts = tuple(sorted(status.attempts, key=attrgetter("age_s"), reverse=True))
+        status = msgspec.structs.replace(status, offline=offline, changes=changes, attempts=attempts)
         return admin.CooperativeStatus(
-            **msgspec.structs.asdict(msgspec.structs.replace(status, offline=offline)),
+            **msgspec.structs.asdict(status),
             leader=self._address,
             replicas=tuple(
                 admin.ReplicaStatus(
@@ -163,7 +184,7 @@ class Leadership:
         stepped_at = time.monotonic()
         if writes:
             await self._lease.commit(writes)
-            self._epoch_marker.record_commit(writes)
+            self._epoch_marker.record_commit(self._core.epoch)
             self._counters["registry_commits"] += 1
         elif needs_fence:
             await self._lease.confirm()
@@ -187,6 +208,7 @@ class Leadership:
     def _run_maintenance(self, now: float) -> None:
         self._maintenance_at = now + _MAINTENANCE_INTERVAL_S
         self._epoch_marker.save()
+        self._epoch_floor.advance_past(self._core.epoch, time.time())
         for operator in [name for name, deadline in self._reattach_deadlines.items() if deadline <= now]:
             self._end_session(operator)
         if self._is_nightly_enabled and self._schedule.take_due_run(time.time()):
@@ -288,15 +310,16 @@ class Leadership:
 
     def _handle_call(self, link: ReplicaLink, call: uplink.Call) -> None:
         request = call.request
-        result: object
+        result: object = None
         try:
             match request:
                 case admin.Solve():
-                    result = admin.SolveReceipt(self._core.get_status(time.monotonic()).epoch)
+                    result = admin.SolveReceipt(self._core.epoch)
                     self._core.request_solve(is_cold=request.kind == "cold")
                 case admin.Audit():
-                    epoch = self._core.get_status(time.monotonic()).epoch
-                    result = admin.AuditReceipt(epoch, self._core.request_audit())
+                    result = admin.AuditReceipt(self._core.epoch, self._core.request_audit())
+                case admin.CancelAttempt():
+                    self._core.cancel_attempt(request.id)
                 case admin.GetStatus() | admin.ListMembers() | admin.ReadRows():
                     self._queries.append((link, call))
                     return

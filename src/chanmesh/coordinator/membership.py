@@ -2,7 +2,8 @@
 
 A certificate from the authority is accepted unless the registry contradicts it, so members reconnect to an
 old or empty registry without enrolling again. A revocation is the lowest generation that is still accepted
-for a name. It only grows, so copies of the revocations merge by taking the maximum.
+for a name. It only grows, so copies of the revocations merge by taking the maximum. It is odd if the member
+was removed and even if its key was replaced, so a registry that relearns it drops no live member's links.
 
 Documents give consent to a name, so a name never passes to another operator. Only a replacement, which is a
 new key for the same operator, reinstates a revoked name.
@@ -157,10 +158,10 @@ class Membership:
         if (member is not None or self._is_retired(operator)) and not invitation.is_replacement:
             raise ConflictError(f"{operator!r} is or was a member; ask the cooperative for a new token")
         generation = max(
-            invitation.generation or int(now * MICROSECONDS_PER_S), self._get_next_generation(operator, 0)
+            invitation.generation, self._get_next_generation(operator, 0 if invitation.generation else now)
         )
         # The certificate that is replaced may be unknown to a restored registry.
-        if invitation.is_replacement:
+        if invitation.is_replacement or operator in self.revocations:
             self._retire_key(operator, generation)
         self.members[operator] = Member(
             request.public_key,
@@ -206,10 +207,12 @@ class Membership:
                 self._unused_names.pop(operator, None)
                 if invitation is not None and invitation.generation <= generation:
                     self._delete_invitation(operator)
-                if member is not None and member.generation < generation:
+                if member is not None and member.generation >= generation:
+                    self.revocations[operator] = self.changes.revocations[operator] = generation
+                elif generation % 2:
                     self._remove_member(operator, generation)
                 else:
-                    self.revocations[operator] = self.changes.revocations[operator] = generation
+                    self._retire_key(operator, generation)
 
     def delete_expired_invitations(self, now: float) -> None:
         for operator in [name for name, row in self._invitations.items() if row.expires_at < now]:
@@ -241,10 +244,11 @@ class Membership:
         )
 
     def _get_next_generation(self, operator: str, now: float) -> int:
-        """Return a generation above every known one of `operator`, even if the clock went back."""
+        """Return an even generation above every known one of `operator`, even if the clock went back."""
         member = self.members.get(operator)
         lowest = max(self.revocations.get(operator, 0), member.generation + 1 if member else 0)
-        return max(int(now * MICROSECONDS_PER_S), lowest)
+        generation = max(int(now * MICROSECONDS_PER_S), lowest)
+        return generation + generation % 2
 
     def _retire_key(self, operator: str, generation: int) -> None:
         self.revocations[operator] = self.changes.revocations[operator] = generation
@@ -258,7 +262,7 @@ class Membership:
                 self.changes.directory[name] = None
 
     def _remove_member(self, operator: str, generation: int) -> None:
-        self._retire_key(operator, generation)
+        self._retire_key(operator, generation | 1)
         self.members.pop(operator, None)
         self._unused_names.pop(operator, None)
         self.changes.removed.append(operator)

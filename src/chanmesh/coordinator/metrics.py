@@ -7,7 +7,7 @@ from prometheus_client import PROCESS_COLLECTOR, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from chanmesh.coordinator.admin import Condition
+from chanmesh.coordinator.admin import CHANGE_STATES, Condition
 from chanmesh.coordinator.leadership import Leadership
 from chanmesh.coordinator.replica import Replica
 
@@ -71,21 +71,30 @@ class ReplicaCollector(Collector):
 
 def _collect_leader_metrics(leadership: Leadership) -> Iterator[Metric]:
     status = leadership.get_status()
+    last_run = status.find_last_run()
     gauges = (
         ("epoch", "The latest epoch.", status.epoch),
-        ("is_unsatisfiable", "1 if the latest epoch is unsatisfiable.", status.verdict == "unsatisfiable"),
+        ("is_unsatisfiable", "1 if the latest epoch is partial or unsatisfiable.", bool(status.refuted)),
         (
             "epoch_duration_seconds",
             "Of the latest epoch.",
             sum(item.duration_s for item in status.history[-1:]),
         ),
-        ("attempt_age_seconds", "Of the open attempt, or 0.", status.attempt.age_s if status.attempt else 0),
+        ("attempts", "Open attempts.", len(status.attempts)),
+        (
+            "attempt_age_seconds",
+            "Of the oldest open attempt, or 0.",
+            max((item.age_s for item in status.attempts), default=0),
+        ),
         ("members", "Enrolled operators.", status.member_count),
         ("online_members", "Operators with a session.", status.online_count),
         ("offline_members", "Members without a session.", len(status.offline)),
-        ("waiting_changes", "Changes that wait for an attempt.", status.waiting_count),
-        ("deferred_changes", "Changes deferred as hard.", status.deferred_count),
-        ("blocked_changes", "Changes that wait for an offline operator.", status.blocked_count),
+        ("unavailable_members", "Connected members that cannot take part.", len(status.unavailable)),
+        (
+            "unanswered_members",
+            "Members that missed the last nightly run.",
+            len(last_run.unanswered) if last_run else 0,
+        ),
         ("replicas", "Replicas connected to the leader, itself included.", len(status.replicas)),
         ("last_nightly_timestamp_seconds", "Last decided nightly or cold solve.", status.last_nightly_at),
         ("next_nightly_timestamp_seconds", "Next scheduled nightly run.", status.next_nightly_at),
@@ -101,6 +110,15 @@ def _collect_leader_metrics(leadership: Leadership) -> Iterator[Metric]:
     for name, description, value in gauges:
         if value is not None:
             yield GaugeMetricFamily(_PREFIX + name, description, value)
+    counts = GaugeMetricFamily(
+        _PREFIX + "changes", "Saved revisions that are not in force.", labels=["state"]
+    )
+    ages = GaugeMetricFamily(_PREFIX + "change_age_seconds", "Of the oldest such revision.", labels=["state"])
+    for state in CHANGE_STATES:
+        ages_s = [change.age_s for change in status.changes if change.state == state]
+        counts.add_metric([state], len(ages_s))
+        ages.add_metric([state], max(ages_s, default=0))
+    yield from (counts, ages)
     conditions = GaugeMetricFamily(
         _PREFIX + "member_conditions", "Members in each condition.", labels=["condition"]
     )

@@ -150,8 +150,7 @@ class Replica:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(lease.keep_alive())
                 stored = await lease.read_rows()
-                options, marker = self._options, self._epoch_marker
-                marker.mark_if_behind(stored)
+                options = self._options
                 self.leadership = leadership = Leadership(
                     lease,
                     stored,
@@ -159,7 +158,7 @@ class Replica:
                     options.leader,
                     options.is_nightly_enabled,
                     self.counters,
-                    marker,
+                    self._epoch_marker,
                     self.authority,
                 )
                 logger.info("leading", extra={"replica": self.address, "row_count": len(stored)})

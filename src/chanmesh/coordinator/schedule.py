@@ -102,7 +102,7 @@ class Schedule:
         recorded = [summary for key, summary in summaries.items() if key not in self._decision_times]
         for summary in recorded:
             self._decision_times[str(summary.epoch)] = now
-            if summary.kind != "change":
+            if summary.kind in ("nightly", "cold"):
                 self._times["decided_at"] = now
         return recorded
 

@@ -2,7 +2,7 @@
 
 import click
 
-from chanmesh.cli.cooperative import epochs, members, policy, setup
+from chanmesh.cli.cooperative import attempts, epochs, members, policy, setup
 
 cooperative_command = click.Group(
     "cooperative",
@@ -22,6 +22,9 @@ cooperative_command = click.Group(
         "members": members.members_command,
         "status": epochs.status_command,
         "epochs": epochs.epochs_command,
+        "changes": attempts.changes_command,
+        "attempts": attempts.attempts_command,
+        "cancel": attempts.cancel_command,
         "solve": epochs.solve_command,
         "nightly": epochs.nightly_command,
         "page": epochs.page_command,

@@ -16,7 +16,7 @@ from chanmesh.errors import ExitCode, UndecidedError
 @add_json_option
 @pass_client
 async def audit_command(client: CooperativeClient, timeout_s: float, is_json: bool) -> None:
-    """Have each involved agent recheck its own steps of the latest refutation.
+    """Have each involved agent recheck its own steps of the standing refutations.
 
     No secret leaves an agent. Exit code: 0 verified, 1 failed or no refutation, 4 timeout.
     """

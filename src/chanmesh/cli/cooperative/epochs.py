@@ -1,12 +1,14 @@
 """Commands that show, request and schedule epochs."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Sequence
 from typing import Literal
 
 import click
 import msgspec
 
+from chanmesh.cli.cooperative.attempts import print_attempts, print_changes
 from chanmesh.cli.cooperative.connection import confirm_action, format_time, pass_client
 from chanmesh.cli.cooperative.policy import describe_authority, describe_feature_level
 from chanmesh.cli.operator.output import format_count, format_names, print_json, print_line, print_table
@@ -17,6 +19,7 @@ from chanmesh.core.leader.status import EpochSummary
 from chanmesh.errors import ExitCode, UndecidedError
 
 _STATUS_EPOCH_COUNT = 5
+_STATUS_ROW_COUNT = 20
 
 
 def _describe_epoch(summary: EpochSummary) -> str:
@@ -35,15 +38,28 @@ def _describe_schedule(status: CooperativeStatus) -> str:
     return f"{settings.nightly_time} {settings.timezone}; next run: {next_run}"
 
 
-def _describe_attempt(status: CooperativeStatus) -> str:
-    attempt = status.attempt
-    if attempt is None:
-        return "none; the leader is waiting for members to reconnect" if status.is_starting else "none"
+def _describe_verdict(status: CooperativeStatus) -> str:
+    if status.verdict == "partial":
+        return (
+            f"{status.epoch}, partial: it leaves out {format_count(len(status.refuted), 'refuted revision')}"
+        )
+    return f"{status.epoch}, {status.verdict}" if status.verdict else "none decided yet"
+
+
+def _describe_changes(status: CooperativeStatus) -> str:
+    counts = Counter(change.state for change in status.changes)
     return (
-        f"{attempt.kind} for epoch {attempt.epoch}, open for {attempt.age_s:.1f} s; "
-        f"{attempt.initiator_count - attempt.missing_initiator_count} of {attempt.initiator_count} "
-        f"initiators have voted, {attempt.searching_count} agents are searching"
+        ", ".join(f"{count} {state}" for state, count in counts.items()) or "every saved revision is in force"
     )
+
+
+def _describe_last_run(status: CooperativeStatus) -> str:
+    if status.nightly_waiting_for is not None:
+        return f"running; waiting for {format_names(status.nightly_waiting_for)}"
+    if (summary := status.find_last_run()) is None:
+        return ""
+    unanswered = f"; no answer from {format_names(summary.unanswered)}" if summary.unanswered else ""
+    return f"{summary.verdict} at {format_time(status.last_nightly_at)}{unanswered}"
 
 
 def _print_epochs(status: CooperativeStatus, summaries: Sequence[EpochSummary]) -> None:
@@ -68,22 +84,20 @@ def _print_epochs(status: CooperativeStatus, summaries: Sequence[EpochSummary]) 
 @add_json_option
 @pass_client
 async def status_command(client: CooperativeClient, is_json: bool) -> None:
-    """Show the latest epochs, the open attempt, the replicas and the offline members."""
+    """Show the latest epochs, the changes that are not in force, the replicas and the members' health."""
     status = await client.get_status()
     if is_json:
         print_json(status)
         return
     lines = {
-        "Epoch": f"{status.epoch}, {status.verdict}" if status.verdict else "none decided yet",
+        "Epoch": _describe_verdict(status),
         "Refuted": format_names(status.refuted),
         "Audit": status.audit.state if status.audit else "",
-        "Attempt": _describe_attempt(status),
-        "Changes": (
-            f"{status.waiting_count} waiting, {status.deferred_count} deferred, "
-            f"{status.blocked_count} blocked"
-        ),
+        "Changes": _describe_changes(status),
+        "Attempts": f"{len(status.attempts)} open",
         "Members": f"{status.online_count} of {status.member_count} online",
         "Offline": format_names(status.offline),
+        "Unavailable": format_names(status.unavailable),
         **{
             condition.replace("_", " ").capitalize(): format_names(names)
             for condition, names in status.conditions.items()
@@ -93,17 +107,27 @@ async def status_command(client: CooperativeClient, is_json: bool) -> None:
         "Authority": "" if status.authority.phase == "finished" else describe_authority(status),
         "Band plan": status.band_plan.describe_bands() if status.band_plan else "",
         "Nightly": _describe_schedule(status),
+        "Last run": _describe_last_run(status),
     }
     for label, text in lines.items():
         if text:
             print_line(f"{label + ':':<10} {text}")
+    if status.changes:
+        print_line("")
+        print_changes(status.changes[:_STATUS_ROW_COUNT])
+    if status.attempts:
+        print_line("")
+        print_attempts(status.attempts[:_STATUS_ROW_COUNT])
+    if max(len(status.changes), len(status.attempts)) > _STATUS_ROW_COUNT:
+        print_line("These are the oldest. `cooperative changes` and `cooperative attempts` list all.")
     print_line("")
     print_table(
-        ("replica", "role", "operators"),
+        ("replica", "role", "version", "operators"),
         (
             (
                 replica.address,
                 "leader" if replica.address == status.leader else "follower",
+                replica.version,
                 replica.operator_count,
             )
             for replica in status.replicas
@@ -148,7 +172,7 @@ async def solve_command(
 ) -> None:
     """Start a nightly run now: recheck everything and keep what is valid.
 
-    Exit code with --wait: 0 solved, 3 unsatisfiable, 4 timeout.
+    Exit code with --wait: 0 solved, 3 partial or unsatisfiable, 4 timeout.
     """
     kind: Literal["cold", "nightly"] = "cold" if is_cold else "nightly"
     if is_cold and not is_confirmed and (status := await client.get_status()).epoch:
@@ -170,7 +194,11 @@ async def solve_command(
             f"no verdict within {timeout_s:g} s; see `chanmesh cooperative status`"
         ) from None
     click.echo(msgspec.json.encode(summary) if is_json else _describe_epoch(summary))
-    if summary.verdict == "unsatisfiable":
+    if summary.unanswered and not is_json:
+        print_line(f"No answer from: {format_names(summary.unanswered)}. They keep their channels.")
+    if summary.verdict != "solved":
+        if not is_json and (refuted := (await client.get_status()).refuted):
+            print_line(f"Refuted revisions that are left out: {format_names(refuted)}.")
         raise click.exceptions.Exit(ExitCode.UNSATISFIABLE)
 
 

@@ -1,0 +1,71 @@
+"""A coordinator that returns with an old disk or an old registry."""
+
+import pytest
+
+from chanmesh.coordinator.backup import read_backup, restore_backup
+from chanmesh.coordinator.enrolment import join_cooperative
+from chanmesh.coordinator.epoch_floor import MAX_EPOCHS_PER_S, EpochFloor
+from chanmesh.errors import EpochUnavailableError
+from chanmesh.net.pki import DAY_S
+from tests.coordinator.helpers import Cooperative, create_token, wait_for_solution, wait_until
+from tests.net.helpers import run_async
+
+PAIRS = (("alder", "birch"), ("birch", "alder"))
+
+
+async def solve_channels(service, cell, channels):
+    revision = await service.patch_document({"cells": {cell: {"channels": channels}}})
+    return await wait_until(lambda: service.read_assignment(revision=revision))
+
+
+@pytest.mark.parametrize("has_epoch", [False, True])
+@run_async
+async def test_old_disk_gives_no_epoch_number_two_meanings(tmp_path, has_epoch):
+    async with Cooperative(tmp_path) as cooperative:
+        await cooperative.client.get_status()
+        if has_epoch:
+            await solve_channels(await cooperative.start_agent("birch", "alder"), "south", [1])
+            await cooperative.stop_agent("birch")
+        await cooperative.copy_disk()
+        alder = await cooperative.start_agent("alder", "birch")
+        lost_epochs = [(await solve_channels(alder, "south", [channel])).epoch for channel in range(3)]
+        await cooperative.stop_agent("alder")
+        await cooperative.restore_disk()
+
+        birch = await (
+            cooperative.restart_agent("birch") if has_epoch else cooperative.start_agent(*PAIRS[1])
+        )
+        epoch = (await solve_channels(birch, "south", [2])).epoch
+        assert epoch > max(lost_epochs)
+        for lost_epoch in lost_epochs:
+            with pytest.raises(EpochUnavailableError):
+                await birch.read_assignment(epoch=lost_epoch)
+        alder = await cooperative.restart_agent("alder")
+        _, channels = await wait_for_solution([alder, birch], after=epoch)
+        assert channels[0] != channels[1] and (await alder.read_assignment()).assignment["south"] == 2
+
+
+@run_async
+async def test_restore_keeps_an_offline_member_whose_key_was_replaced_since(tmp_path):
+    async with Cooperative(tmp_path) as cooperative:
+        await wait_for_solution([await cooperative.start_agent(*pair) for pair in PAIRS])
+        (tmp_path / "backup").write_bytes(await cooperative.client.download_backup())
+        await cooperative.stop_agent("alder")
+        await join_cooperative(
+            await create_token(cooperative, "alder", is_replacement=True), tmp_path / "alder"
+        )
+        await cooperative.stop_replica()
+        registry = cooperative.open_registry()
+        await restore_backup(read_backup(tmp_path / "backup", cooperative.authority), registry)
+        await registry.close()
+        await cooperative.start_replica()
+        assert (await cooperative.get_member_states())["alder"] == "offline"
+
+
+def test_floor_keeps_advancing_after_a_clock_was_ahead():
+    stored = {}
+    floor = EpochFloor({}, stored, created_at=0)
+    epoch = floor.advance_past(5, now=30 * DAY_S)
+    assert floor.advance_past(epoch, now=100) > epoch
+    lost_epoch = EpochFloor(stored, {}, 0).advance_past(epoch, now=200) + 60 * MAX_EPOCHS_PER_S
+    assert EpochFloor(stored, {}, 0).advance_past(epoch, now=261) > lost_epoch
