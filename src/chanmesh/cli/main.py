@@ -1,5 +1,6 @@
 """The `chanmesh` command group. Subcommands load on demand, which keeps an agent's memory small."""
 
+import os
 from importlib import import_module
 
 import click
@@ -91,3 +92,5 @@ class LazyGroup(click.Group):
 @click.version_option(package_name="chanmesh")
 def main() -> None:
     """Assign radio channels across operators that keep their cells and rules secret."""
+    # Importing NumPy would start a BLAS thread for each core, and the local search uses none.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")

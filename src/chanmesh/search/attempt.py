@@ -23,7 +23,7 @@ class AttemptSearch:
         self._scope = scope
         self._backtracking = Backtracking(scope)
         self._learner: Learner | None = None
-        self._portfolio: Portfolio | None = None
+        self._portfolio = Portfolio(scope)
 
     @property
     def priority(self) -> Priority:
@@ -39,27 +39,22 @@ class AttemptSearch:
             self._learner = Learner(self._scope)
         return self._learner
 
-    def _get_portfolio(self) -> Portfolio:
-        if self._portfolio is None:
-            self._portfolio = Portfolio(self._scope)
-        return self._portfolio
-
     def update_link(self, peer: Peer) -> None:
         self._scope.learn_priority(peer.name, ())
         if self._scope.keyring.update_link(peer):
             self._backtracking.invalidate_masks()
         if self._learner is not None:
             self._learner.update_link(peer)
-        if self._portfolio is not None:
-            self._portfolio.update_link(peer)
+        self._portfolio.update_link(peer)
 
     def rebase(self, committed: Mapping[str, int], has_new_cells: bool) -> None:
         """`has_new_cells` says that cells, domains or rules changed."""
         if has_new_cells:
             self._scope.update_cells()
             self._backtracking.invalidate_masks()
-            self._learner = self._portfolio = None
+            self._learner = None
         self._backtracking.follow_committed(committed)
+        self._portfolio.rebase()
 
     def reset_peer(self, name: str) -> None:
         peer = self._scope.learn_priority(name, ())
@@ -75,20 +70,20 @@ class AttemptSearch:
             if isinstance(item, BacktrackingItem):
                 self._backtracking.receive_item(peer, item)
             elif isinstance(item, HeuristicItem):
-                self._get_portfolio().receive_item(peer, item)
+                self._portfolio.receive_item(peer, item)
             else:
                 self._get_learner().receive_item(peer, item)
 
     def step(self, now: float) -> SearchOutput:
         backtracking = self._backtracking
-        if self._portfolio is None or self._scope.is_refuted:
-            backtracking.step(now, {}, now)
-        else:
-            backtracking.step(now, self._portfolio.step(now), self._portfolio.resume_at)
+        suggestion = {} if self._scope.is_refuted else self._portfolio.step(now)
+        backtracking.step(now, suggestion, self._portfolio.resume_at)
         if not self._scope.is_refuted:
             for dead_end in backtracking.new_dead_ends:
                 self._get_learner().record_dead_end(list(dead_end.exclusions), now)
-                self._get_portfolio().record_dead_end(list(dead_end.exclusions), now)
+            moved_cells = [cell for cell in backtracking.moved_cells if cell not in suggestion]
+            failed_cells = [cell for dead_end in backtracking.new_dead_ends for cell in dead_end.exclusions]
+            self._portfolio.record_activity(moved_cells, failed_cells, now)
             if self._learner is not None:
                 self._learner.step(now)
         return self._scope.outbox.take_output()

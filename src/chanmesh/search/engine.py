@@ -12,14 +12,17 @@ from chanmesh.search.problem import LocalProblem
 from chanmesh.search.scope import AttemptScope
 
 _COUNTER_NAMES = (
+    "adoption_count",
     "counting_nogood_count",
     "counting_request_count",
     "dead_end_count",
     "evicted_nogood_count",
     "forwarded_nogood_count",
     "inherited_nogood_count",
+    "lane_join_count",
     "move_count",
     "nogood_count",
+    "population_join_count",
     "promotion_count",
     "solver_call_count",
     "solver_count",

@@ -1,6 +1,43 @@
 """Search options. The defaults serve every workload; the switches exist for benchmarks and tests."""
 
 from dataclasses import dataclass
+from math import inf
+
+
+@dataclass(frozen=True, slots=True)
+class LocalSearchOptions:
+    """Each figure is from journal/search-population.md."""
+
+    start_activity: float = 4.0
+    min_weight: int = 10
+    pause_s: float = 4.0
+    tick_s: float = 0.05
+    move_probability: float = 0.8
+    wait_ticks: int = 2
+    temperature: float = 0.38
+    weight_increment: float = 0.08
+    weight_decay: float = 0.015
+    shared_weight_increment: float = 0.55
+    shared_weight_decay: float = 0.001
+    retuning_cost: float = 0.3
+    retuning_ticks: float = 2.0
+    boundary_cost: float = 0.1
+    conflict_memory_s: float = 5.0
+    population_ticks: int = 20
+    population_neighbour_count: int = 3
+    max_population_size: int = 5_000
+    oversized_backoff_s: float = 30.0
+    wave_s: float = 0.4
+    wave_timeout_s: float = 3.0
+    replaced_fraction: float = 0.25
+    lane_growth_factor: int = 8
+    max_lane_count: int = 1_024
+    max_tick_work: int = 2**25
+    min_cell_work: int = 2**17
+    adoption_delay_s: float = 0.6
+    adoption_backoff_factor: float = 1.4
+    adoption_pause_s: float = 0.4
+    max_adoption_count: int = 64
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,6 +68,7 @@ class SearchOptions:
     """The nodes of one branch and bound for an overfull clique, which bound the step's time."""
     max_unpinned_nogoods: int = 2_000
     """Above this, half of the nogoods that completeness does not need are evicted."""
+    local_search: LocalSearchOptions = LocalSearchOptions()
 
     @classmethod
     def textbook(cls) -> "SearchOptions":
@@ -42,4 +80,5 @@ class SearchOptions:
             has_value_sets=False,
             max_nogoods_per_dead_end=1,
             has_counting=False,
+            local_search=LocalSearchOptions(start_activity=inf),
         )

@@ -1,10 +1,92 @@
-"""The search items of the local searches. Their tags are 20 to 39."""
+"""The search items of the local search. Their tags are 20 to 39.
 
-from msgspec import Struct
+Each is the latest state of one of the sender's cells, and goes only to operators with a constraint on it.
+"""
+
+from enum import IntEnum
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from chanmesh.errors import PeerProtocolError
+from chanmesh.search.wire_types import CellName, Channel, Counter
+
+MAX_LANE_COUNT = 2**14
+MAX_LANE_CHANNEL_COUNT = 256
+"""The distinct channels of one cell in one item, so that an index is one byte."""
+MAX_GENERATION = MAX_POPULATION_SIZE = 2**31
+_BYTE_VALUES = bytes(range(256))
 
 
 class LaneValues(Struct, frozen=True, array_like=True, tag=20, gc=False):
-    """The values of the sender's local searches."""
+    """`cell` has `channels[indices[i]]` in lane i. Without `channels`, it has left the local search."""
+
+    cell: CellName
+    channels: Annotated[tuple[Channel, ...], Meta(max_length=MAX_LANE_CHANNEL_COUNT)]
+    indices: Annotated[bytes, Meta(max_length=MAX_LANE_COUNT)] = b""
+    """Empty if all lanes have the first channel."""
+    wave: Counter = 0
+    """The wave that numbers the lanes."""
+
+    def validate(self) -> None:
+        if invalid := self.indices.translate(None, _BYTE_VALUES[: len(self.channels)]):
+            raise PeerProtocolError(f"a lane's index is {invalid[0]}; expected below {len(self.channels)}")
 
 
-HeuristicItem = LaneValues
+class Status(IntEnum):
+    """Of a population. Each one except `RUNNING` ends it."""
+
+    RUNNING = 0
+    SOLVED = 1
+    OVERSIZED = 2
+    OBSOLETE = 3
+    """Backtracking has solved its cells."""
+
+
+class Probe(Struct, frozen=True, array_like=True, tag=21, gc=False):
+    """`cell` has entered a wave of its population. The greatest (`generation`, `wave`) prevails."""
+
+    cell: CellName
+    generation: Annotated[int, Meta(ge=0, le=MAX_GENERATION)]
+    wave: Counter = 0
+    """Random. 0 announces a cell that has joined and is in no wave yet."""
+    sources: Annotated[bytes, Meta(max_length=2 * MAX_LANE_COUNT)] = b""
+    """For each lane, the lane of the previous wave that it copies, as "<u2". Empty keeps all lanes."""
+    status: Status = Status.RUNNING
+    parent: CellName | None = None
+    """The receiver's cell that will get the echo, if any."""
+
+    def validate(self) -> None:
+        if len(self.sources) % 2:
+            raise PeerProtocolError(f"sources has {len(self.sources)} bytes; expected 2 for each lane")
+
+
+class Echo(Struct, frozen=True, array_like=True, tag=22, gc=False):
+    """Totals over the subtree of `cell` in the spanning tree of `wave`, since the previous echo."""
+
+    cell: CellName
+    wave: Counter
+    conflicts: Annotated[bytes, Meta(min_length=2, max_length=2 * MAX_LANE_COUNT)]
+    """For each lane, the ticks that cells spent in conflict, as "<u2"."""
+    retunings: Annotated[bytes, Meta(min_length=2, max_length=2 * MAX_LANE_COUNT)]
+    """For each lane, the retuned cells, as "<u2"."""
+    cell_count: Annotated[int, Meta(ge=1, le=MAX_POPULATION_SIZE)]
+    max_lane_count: Annotated[int, Meta(ge=1, le=MAX_LANE_COUNT)]
+    is_contested: bool
+    """Whether backtracking is still working on any of the cells."""
+
+    def validate(self) -> None:
+        if len(self.conflicts) % 2 or len(self.retunings) != len(self.conflicts):
+            raise PeerProtocolError(
+                f"conflicts and retunings have {len(self.conflicts)} and {len(self.retunings)} bytes; "
+                "expected 2 for each lane in both"
+            )
+
+
+class Adoption(Struct, frozen=True, array_like=True, tag=23, gc=False):
+    """`cell` has made its lane value its candidate value, and asks its neighbours to do the same."""
+
+    cell: CellName
+
+
+HeuristicItem = LaneValues | Probe | Echo | Adoption

@@ -1,0 +1,274 @@
+"""One cell in the local search. It is in the single lane, which spans the network, or in a population.
+
+A cell joins a population when its conflicts persist, or when enough of its neighbours have joined. A
+population solves the constraints among its own cells, and treats the others as costs, so that it stays as
+small as the hard region. Its winning lane returns to the single lane, where the cells around it must yield.
+If they cannot, their conflicts persist, and a larger population starts from that solution.
+"""
+
+from itertools import islice, repeat
+from math import exp, inf
+from random import Random
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chanmesh.search.heuristics.lanes import Lanes
+from chanmesh.search.heuristics.messages import Echo, LaneValues, Status
+from chanmesh.search.heuristics.neighbours import CellId, Neighbours, list_edges
+from chanmesh.search.heuristics.population import Membership
+from chanmesh.search.heuristics.selection import decode_integers, encode_integers
+from chanmesh.search.heuristics.shown_channels import ShownChannels
+from chanmesh.search.problem import Cell, iterate_bits
+from chanmesh.search.scope import AttemptScope
+
+_MAX_CACHED_MASK_COUNT = 4_096
+_JOINT_RULE_WORK = 512
+"""The array elements that take as long as Python takes for one lane of a rule over 3 or more cells."""
+
+
+class AgentState(NamedTuple):
+    """What the searches of one agent's cells share."""
+
+    scope: AttemptScope
+    neighbours: Neighbours
+    random: Random
+    array_random: np.random.Generator
+
+
+class CellSearch:
+    def __init__(self, agent: AgentState, cell: Cell, now: float) -> None:
+        """Start from the initial channel of `cell`, or without one from its candidate value."""
+        scope = agent.scope
+        self._agent = agent
+        self._options = options = scope.options.local_search
+        self.cell = cell
+        self._edges = list_edges(scope.operator, cell)
+        self._inputs = (cell.channels, cell.initial_value)
+        self._edge_indices: dict[CellId, list[int]] = {}
+        for index, edge in enumerate(self._edges):
+            for neighbour in edge.neighbours:
+                self._edge_indices.setdefault(neighbour, []).append(index)
+        self.operators = dict.fromkeys(operator for operator, _ in self._edge_indices)
+        self.lane_work = len(self._edges) * (len(cell.channels) + 8)
+        """The array elements that a step handles for each lane, at most."""
+        self.lane_work += _JOINT_RULE_WORK * sum(len(edge.neighbours) > 1 for edge in self._edges)
+        self._initial = cell.initial_value.bit_length() - 1 if cell.initial_value else None
+        first_index = (cell.initial_value or cell.value).bit_length() - 1
+        self.lanes = Lanes(len(cell.channels), len(self._edges), first_index, options, agent.array_random)
+        self._shown = ShownChannels(scope, cell, first_index)
+        self._mask_cache: dict[tuple[int | None, ...], bytes] = {}
+        self._candidate_channels: dict[CellId, int | None] = {}
+        """The values of the neighbours outside the local search, as they were last read."""
+        self._boundary_masks: dict[int, int] = {}
+        """In a population: the masks of the edges that leave it, by edge index."""
+        self._channel_costs: NDArray[np.float32] | None = None
+        self.membership: Membership | None = None
+        self._population_neighbours: set[CellId] = set()
+        """In the single lane: the neighbours in a population that this cell has not left."""
+        self._ended_generation = 0
+        self._has_won = False
+        """Whether its value comes from a population's winning lane."""
+        self._may_join_at = now
+        self._conflict_ticks = 0.0
+        self.conflict_at = now
+        """When the cell last had a conflict in a lane."""
+        self._refresh_edges(dict.fromkeys(self._edge_indices))
+        self.send_state()
+
+    @property
+    def value(self) -> int:
+        """The mask of its channel in the first lane."""
+        return 1 << int(self.lanes.values[0])
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether it is in the single lane with all its neighbours, and has no conflict there."""
+        return self.membership is None and not (self.lanes.has_work or self._population_neighbours)
+
+    def is_outdated(self) -> bool:
+        """Return whether the cell's domain, initial channel, rules or constraints changed."""
+        scope, cell = self._agent.scope, self.cell
+        return (
+            scope.problem.cells.get(cell.name) is not cell
+            or self._inputs != (cell.channels, cell.initial_value)
+            or self._edges != list_edges(scope.operator, cell)
+        )
+
+    def send_state(self) -> None:
+        if self.membership is not None:
+            self.membership.send_probe(self.operators)
+        self._send_values(self.operators)
+
+    def close(self) -> None:
+        self._agent.neighbours.send_item(self.cell, LaneValues(self.cell.name, ()), self.operators)
+
+    def _send_values(self, operators: dict[str, None]) -> None:
+        wave = 0 if self.membership is None else self.membership.probe.wave
+        self._agent.neighbours.send_item(
+            self.cell, self._shown.build_item(self.lanes.values, wave), operators
+        )
+
+    def list_moved_candidates(self) -> list[CellId]:
+        """Return the neighbours outside the local search whose value changed since it was last read."""
+        get_channel = self._agent.neighbours.get_channel
+        return [each for each, channel in self._candidate_channels.items() if get_channel(each) != channel]
+
+    def step(self, changes: dict[CellId, None], is_contested: bool, max_lane_count: int, now: float) -> float:
+        """Run one tick, after the neighbours in `changes` changed. Return when to step again regardless.
+
+        `is_contested` and `max_lane_count` are for the cell's echo.
+        """
+        if self.membership is None and self._should_join(changes, now):
+            self._join_population(now)
+            changes = dict.fromkeys(self._edge_indices)
+        must_send = False
+        if (membership := self.membership) is not None:
+            must_send = membership.update_members(changes)
+            has_advanced = membership.advance_wave(changes, now)
+            if not has_advanced and (echoes := membership.collect_echoes(now)) is not None:
+                echo = self._take_echo(membership.probe.wave, is_contested, max_lane_count)
+                has_advanced = membership.send_echo(echo, echoes, now)
+            if has_advanced and membership.probe.sources:
+                self.lanes.resample(decode_integers(membership.probe.sources))
+            must_send |= has_advanced
+            if membership.probe.status is not Status.RUNNING:
+                self._leave_population(membership, now)
+                changes = dict.fromkeys(self._edge_indices)
+            elif must_send:
+                membership.send_probe(membership.operators)
+        self._refresh_edges(changes)
+        if (self.lanes.has_work and self._move_lanes(now)) or must_send:
+            self._send_values((self.membership or self).operators)
+        if self.lanes.has_work:
+            return now
+        return inf if self.membership is None else self.membership.wake_at
+
+    def _move_lanes(self, now: float) -> bool:
+        """Return whether a value changed."""
+        if self._channel_costs is None:
+            self._channel_costs = self._compute_channel_costs()
+        has_conflict, has_moved = self.lanes.step(
+            self._channel_costs,
+            self._initial,
+            self._has_won and self.membership is None,
+            self._shown.filter_moves,
+        )
+        if has_conflict:
+            self._conflict_ticks, self.conflict_at = self._get_conflict_ticks(now) + 1, now
+        return has_moved
+
+    def _compute_channel_costs(self) -> NDArray[np.float32]:
+        cell, options = self.cell, self._options
+        costs = [0.0] * len(cell.channels)
+        for value, rank in cell.preferred_indices.items():
+            costs[value.bit_length() - 1] = -options.retuning_cost / (1 + rank)
+        if self._initial is not None:
+            costs[self._initial] = -options.retuning_cost * (2 - 1 / max(cell.retune_cost, 1))
+        for mask in self._boundary_masks.values():
+            for index in iterate_bits(mask):
+                costs[index] += options.boundary_cost
+        return np.array(costs, np.float32)
+
+    def _get_conflict_ticks(self, now: float) -> float:
+        return self._conflict_ticks * exp((self.conflict_at - now) / self._options.conflict_memory_s)
+
+    def _should_join(self, changes: dict[CellId, None], now: float) -> bool:
+        neighbours, members, options = self._agent.neighbours, self._population_neighbours, self._options
+        for each in changes:
+            if (
+                neighbours.is_in_population(each)
+                and neighbours.probes[each].generation > self._ended_generation
+            ):
+                members.add(each)
+            else:
+                members.discard(each)
+        score = len(members) / (1 if self._has_won else options.population_neighbour_count)
+        return (
+            now >= self._may_join_at and score + self._get_conflict_ticks(now) / options.population_ticks >= 1
+        )
+
+    def _join_population(self, now: float) -> None:
+        scope, neighbours, random, _ = self._agent
+        probes = [neighbours.probes[each] for each in self._edge_indices if each in neighbours.probes]
+        ended = [probe.generation for probe in probes if probe.status is not Status.RUNNING]
+        generation = max([self._ended_generation, *ended]) + 1
+        self.membership = Membership(self.cell, generation, neighbours, self._options, random, now)
+        self.lanes.conflict_counts += 1  # No lane wins before an echo that covers the start of its wave.
+        scope.counters["population_join_count"] += 1
+        self.send_state()
+
+    def _leave_population(self, membership: Membership, now: float) -> None:
+        status = membership.probe.status
+        membership.send_probe(self.operators)
+        self.membership, self._ended_generation = None, membership.probe.generation
+        self._population_neighbours.clear()
+        self._conflict_ticks, self._has_won = 0.0, status is Status.SOLVED
+        self.lanes.resample(np.zeros(1, np.intp))
+        if status is Status.OVERSIZED:
+            self._may_join_at = now + self._options.oversized_backoff_s
+        elif status is Status.OBSOLETE and self.cell.value:
+            self.lanes.values[0] = self.cell.value.bit_length() - 1
+
+    def _take_echo(self, wave: int, is_contested: bool, max_lane_count: int) -> Echo:
+        lanes = self.lanes
+        conflicts = encode_integers(lanes.conflict_counts)
+        lanes.conflict_counts[:] = 0
+        is_retuned = lanes.values != (lanes.values if self._initial is None else self._initial)
+        retunings = encode_integers(is_retuned.astype(np.intp))
+        return Echo(self.cell.name, wave, conflicts, retunings, 1, max_lane_count, is_contested)
+
+    def _refresh_edges(self, changes: dict[CellId, None]) -> None:
+        neighbours, edge_indices = self._agent.neighbours, self._edge_indices
+        indices: dict[int, None] = {}
+        for neighbour in changes:
+            if neighbour in neighbours.values:
+                self._candidate_channels.pop(neighbour, None)
+            elif neighbour in edge_indices:
+                self._candidate_channels[neighbour] = neighbours.get_channel(neighbour)
+            for index in edge_indices.get(neighbour, ()):
+                indices[index] = None
+        for index in indices:
+            self._refresh_edge(index)
+
+    def _refresh_edge(self, index: int) -> None:
+        """An edge between the single lane and a population is a cost in the latter, and no conflict."""
+        neighbours, edge, membership = self._agent.neighbours, self._edges[index], self.membership
+        member_count = sum(map(neighbours.is_in_population, edge.neighbours))
+        boundary_mask = 0
+        if membership is not None and member_count == len(edge.neighbours):
+            items = [neighbours.values[neighbour] for neighbour in edge.neighbours]
+            if all(item.wave == membership.probe.wave for item in items if item.indices):
+                self._set_lane_masks(index, items)
+        else:
+            mask = self._get_mask((index, *map(neighbours.get_channel, edge.neighbours)))
+            if membership is not None and not edge.is_offline:
+                boundary_mask, mask = int.from_bytes(mask, "little"), bytes(len(mask))
+            elif member_count:
+                mask = bytes(len(mask))
+            self.lanes.set_masks(index, [mask])
+        if boundary_mask != self._boundary_masks.get(index, 0):
+            self._boundary_masks[index], self._channel_costs = boundary_mask, None
+
+    def _set_lane_masks(self, index: int, items: list[LaneValues]) -> None:
+        if len(items) == 1:
+            masks = [self._get_mask((index, channel)) for channel in items[0].channels]
+            self.lanes.set_masks(index, masks, items[0].indices)
+            return
+        columns = [
+            map(item.channels.__getitem__, item.indices) if item.indices else repeat(item.channels[0])
+            for item in items
+        ]
+        keys = islice(zip(repeat(index), *columns), len(self.lanes))
+        self.lanes.set_masks(index, list(map(self._get_mask, keys)))
+
+    def _get_mask(self, key: tuple[int, *tuple[int | None, ...]]) -> bytes:
+        """Return the channels that violate an edge. `key` is its index and its neighbours' channels."""
+        mask = self._mask_cache.get(key)
+        if mask is None:
+            if len(self._mask_cache) >= _MAX_CACHED_MASK_COUNT:
+                self._mask_cache.clear()
+            mask = self.lanes.encode_mask(self._edges[key[0]].compute_mask(self.cell, key[1:]))
+            self._mask_cache[key] = mask
+        return mask

@@ -1,0 +1,58 @@
+"""What a wave measures in each lane, and how its root selects the lanes of the next wave."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from chanmesh.search.heuristics.lanes import Indices
+from chanmesh.search.heuristics.messages import MAX_POPULATION_SIZE, Echo, Status
+from chanmesh.search.options import LocalSearchOptions
+
+
+def encode_integers(integers: Indices) -> bytes:
+    """Return `integers` as "<u2", saturated."""
+    return np.minimum(integers, 2**16 - 1).astype("<u2").tobytes()
+
+
+def decode_integers(data: bytes) -> Indices:
+    return np.frombuffer(data, "<u2").astype(np.intp)
+
+
+def _sum_integers(rows: Sequence[bytes]) -> bytes:
+    """A shorter row is repeated, as the lanes of its subtree will be by the next resampling."""
+    length = max(map(len, rows)) // 2
+    return encode_integers(np.add.reduce([np.resize(decode_integers(row), length) for row in rows]))
+
+
+def merge_echoes(own: Echo, children: Sequence[Echo]) -> Echo:
+    if not children:
+        return own
+    echoes = (own, *children)
+    return Echo(
+        own.cell,
+        own.wave,
+        _sum_integers([echo.conflicts for echo in echoes]),
+        _sum_integers([echo.retunings for echo in echoes]),
+        min(sum(echo.cell_count for echo in echoes), MAX_POPULATION_SIZE),
+        min(echo.max_lane_count for echo in echoes),
+        any(echo.is_contested for echo in echoes),
+    )
+
+
+def select_lanes(total: Echo, options: LocalSearchOptions) -> tuple[Status, bytes]:
+    """Return the status and the sources of the wave that follows one with the echo `total`.
+
+    The lane without a conflict that retunes least wins. Until there is one, copies of the best lanes replace
+    the worst, and the lane count grows.
+    """
+    conflicts, retunings = decode_integers(total.conflicts), decode_integers(total.retunings)
+    if not total.is_contested:
+        return Status.OBSOLETE, b""
+    if not conflicts.all():
+        return Status.SOLVED, encode_integers(np.lexsort((retunings, conflicts))[:1])
+    order = np.argsort(conflicts + options.retuning_ticks * retunings, kind="stable")
+    if total.cell_count > options.max_population_size:
+        return Status.OVERSIZED, encode_integers(order[:1])
+    survivors = order[: len(order) - int(len(order) * options.replaced_fraction)]
+    lane_count = min(len(order) * options.lane_growth_factor, total.max_lane_count)
+    return Status.RUNNING, encode_integers(np.resize(survivors, lane_count))
