@@ -18,6 +18,8 @@ import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
+from random import Random
+from typing import TextIO
 
 import click
 import psutil
@@ -25,9 +27,8 @@ import uvloop
 
 from chanmesh.coordinator.admin import CooperativeStatus
 from chanmesh.coordinator.api_client import CooperativeClient
-from chanmesh.coordinator.client import ControlClient
+from chanmesh.coordinator.client import ControlClient, ControlListener
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
-from chanmesh.coordinator.wire import DirectoryEntry
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.parsing import parse_document
@@ -43,17 +44,23 @@ WATCH_COUNT = 15
 IDLE_DURATION_S = 5.0
 
 
-class SingleAgentHost:
-    def __init__(self, credentials: pki.Credentials, watched: list[str]) -> None:
+class SingleAgentHost(ControlListener):
+    def __init__(self, credentials: pki.Credentials, watched: list[str], change_log: TextIO) -> None:
+        self._change_log = change_log
+        self._open_changes: dict[int, float] = {}
         self._operator = credentials.operator
         self._store = SimulatedStore()
         self._agent = Agent(self._operator, self._store)
         self._timer: asyncio.TimerHandle | None = None
         self.client = ControlClient([credentials], self)
         self.client.watch(watched)
-        document = {"operator": self._operator, "cells": {"north": {"channels": [1, 2]}}}
-        self._agent.save_document(parse_document(document))
-        self._step_agent()
+        self._save_channels([1, 2])
+
+    def submit_change(self) -> None:
+        """Log the time now, and again with the latency when an epoch covers the change."""
+        now = time.monotonic()
+        print(now, file=self._change_log, flush=True)
+        self._open_changes[self._save_channels([1, 2, 2 + self._agent.saved_revision])] = now
 
     def on_session_opened(self, operator: str) -> None:
         self._agent.on_control_connected()
@@ -66,11 +73,11 @@ class SingleAgentHost:
         self._agent.receive_control(message)
         self._step_agent()
 
-    def on_directory_changed(self, changes: dict[str, DirectoryEntry]) -> None:
-        """The agent has no neighbours. The watches only load the replicas."""
-
-    def on_identity_changed(self) -> None:
-        """No certificate is revoked here."""
+    def _save_channels(self, channels: list[int]) -> int:
+        document = {"operator": self._operator, "cells": {"north": {"channels": channels}}}
+        revision = self._agent.save_document(parse_document(document))
+        self._step_agent()
+        return revision
 
     def _step_agent(self) -> None:
         now = time.monotonic()
@@ -79,6 +86,9 @@ class SingleAgentHost:
         self._store.sync()
         for message in (*output.control_messages, *output.synced_control_messages):
             self.client.send(self._operator, message)
+        for revision in list(self._open_changes):
+            if revision <= self._agent.get_status().solved_revision:
+                print(self._open_changes.pop(revision), now, file=self._change_log, flush=True)
         if self._timer is not None:
             self._timer.cancel()
         if output.wake_at is not None:
@@ -87,30 +97,37 @@ class SingleAgentHost:
             )
 
 
-def run_worker(directory: Path, indexes: range, operator_count: int) -> None:
-    async def run_agents() -> None:
+def run_worker(directory: Path, indexes: range, operator_count: int, change_rate: float) -> None:
+    async def run_agents(change_log: TextIO) -> None:
         cooperative = CooperativeDirectory(directory / "replica0")
         authority, addresses = cooperative.load_authority(), cooperative.read_addresses()
         hosts = [
             SingleAgentHost(
                 pki.provision_operator(authority, f"op{index}", directory / f"op{index}", addresses),
                 [f"op{(index + 7 * step) % operator_count}" for step in range(1, WATCH_COUNT + 1)],
+                change_log,
             )
             for index in indexes
         ]
-        gc.freeze()
+        gc.disable()  # A pause would stop thousands of agents at once.
         for host in hosts:
             host.client.start("127.0.0.1:1")
             await asyncio.sleep(0)
+        generator = Random(indexes.start)
+        while change_rate:
+            await asyncio.sleep(generator.expovariate(change_rate))
+            generator.choice(hosts).submit_change()
         await asyncio.Event().wait()
 
     logging.disable(logging.WARNING)
     raise_open_file_limit()
-    uvloop.run(run_agents())
+    with (directory / f"changes-{indexes.start}.log").open("w") as change_log:
+        uvloop.run(run_agents(change_log))
 
 
 class ControlPlane:
     def __init__(self, directory: Path, replica_count: int, stack: contextlib.ExitStack) -> None:
+        self._directory, self._stack = directory, stack
         self.etcd = LocalEtcdCluster(directory)
         stack.callback(self.etcd.stop)
         self.etcd.start()
@@ -120,14 +137,41 @@ class ControlPlane:
         copies = [first.copy_to(directory / f"replica{index}") for index in range(1, replica_count)]
         self.directories = dict(zip(addresses, [first, *copies], strict=True))
         self.replicas: dict[str, subprocess.Popen[bytes]] = {}
-        for address, replica in self.directories.items():
-            command = [sys.executable, "-m", "chanmesh", "coordinator", "--hold", "--no-nightly"]
-            command += [f"--data-dir={replica.path}", f"--listen={address}", "--api-listen=127.0.0.1:0"]
-            command += [f"--etcd-tls-dir={self.etcd.tls_directory}", "--log-level=error"]
-            process = subprocess.Popen([*command, *(f"--etcd={url}" for url in self.etcd.urls)])
-            stack.callback(process.wait)
-            stack.callback(process.kill)
-            self.replicas[address] = process
+        for address in addresses:
+            self.start_replica(address, "--hold")
+
+    def start_replica(self, address: str, *arguments: str) -> None:
+        command = [sys.executable, "-m", "chanmesh", "coordinator", "--no-nightly", *arguments]
+        command += [f"--data-dir={self.directories[address].path}", f"--listen={address}"]
+        command += [
+            "--api-listen=127.0.0.1:0",
+            f"--etcd-tls-dir={self.etcd.tls_directory}",
+            "--log-level=error",
+        ]
+        process = subprocess.Popen([*command, *(f"--etcd={url}" for url in self.etcd.urls)])
+        self._stack.callback(process.wait)
+        self._stack.callback(process.kill)
+        self.replicas[address] = process
+
+    def start_agents(self, operator_count: int, worker_count: int, change_rate: float = 0) -> None:
+        ready = self.wait_for_status(lambda status: len(status.replicas) == len(self.replicas))
+        uvloop.run(asyncio.wait_for(ready, 60))
+        for index in range(worker_count):
+            indexes = range(index, operator_count, worker_count)
+            arguments = (self._directory, indexes, operator_count, change_rate / worker_count)
+            worker = multiprocessing.get_context("spawn").Process(target=run_worker, args=arguments)
+            worker.start()
+            self._stack.callback(worker.join)
+            self._stack.callback(worker.kill)
+
+    def read_changes(self) -> dict[float, float | None]:
+        """Return the time at which an epoch covered each change, by the time of its submission."""
+        changes: dict[float, float | None] = {}
+        for path in self._directory.glob("changes-*.log"):
+            for line in path.read_text().split("\n")[:-1]:
+                submitted_at, _, covered_at = line.partition(" ")
+                changes[float(submitted_at)] = float(covered_at) if covered_at else None
+        return changes
 
     def create_client(self) -> CooperativeClient:
         directory = self.directories[next(iter(self.replicas))]
@@ -208,14 +252,7 @@ def main(operator_count: int, replica_count: int, worker_count: int) -> None:
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="chanmesh-benchmark-")))
         plane = ControlPlane(directory, replica_count, stack)
-        ready = plane.wait_for_status(lambda status: len(status.replicas) == replica_count)
-        uvloop.run(asyncio.wait_for(ready, 60))
-        for index in range(worker_count):
-            arguments = (directory, range(index, operator_count, worker_count), operator_count)
-            worker = multiprocessing.get_context("spawn").Process(target=run_worker, args=arguments)
-            worker.start()
-            stack.callback(worker.join)
-            stack.callback(worker.kill)
+        plane.start_agents(operator_count, worker_count)
         uvloop.run(asyncio.wait_for(measure_control_plane(plane, operator_count), 150))
 
 
