@@ -6,7 +6,6 @@ import logging
 import random
 import time
 from collections.abc import Iterable, Sequence
-from dataclasses import replace
 from typing import Protocol
 
 from chanmesh import limits
@@ -16,11 +15,12 @@ from chanmesh.coordinator.load_report import LoadMeter
 from chanmesh.coordinator.member_files import MemberFiles
 from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.refusals import reject_build, reject_expired
+from chanmesh.coordinator.replica_dialler import ReplicaDialler
 from chanmesh.coordinator.wire import DirectoryEntry
 from chanmesh.errors import InputError
 from chanmesh.model.connectivity import CoordinatorState
 from chanmesh.net import pki
-from chanmesh.net.connection import Connection, ConnectionOptions, connect, describe_error
+from chanmesh.net.connection import Connection, describe_error
 from chanmesh.net.preface import VersionMismatchError
 from chanmesh.net.relay.client import Relay
 from chanmesh.protocol.control import AgentMessage, LeaderMessage
@@ -28,15 +28,11 @@ from chanmesh.versions import Build, get_build
 
 logger = logging.getLogger(__name__)
 
-_FAILOVER_OPTIONS = ConnectionOptions(heartbeat_interval_s=2, heartbeat_timeout_s=2, handshake_timeout_s=4)
-_SINGLE_REPLICA_OPTIONS = ConnectionOptions(heartbeat_interval_s=2, heartbeat_timeout_s=8)
-_ROUND_BACKOFF = Backoff(0.1, 3.0)
-"""Between two rounds over all replicas."""
-_NEXT_REPLICA_DELAY_S = 0.05
-_INCOMPATIBLE_BACKOFF = Backoff(1.0, 30.0)
-_MAX_HANDSHAKE_TIMEOUT_S = 60
 _LEADERLESS_TIMEOUT_S = 8.0
 """A replica that opens no session for one to two times this long may be partitioned, so another is tried."""
+_MAX_LEADERLESS_TIMEOUT_S = 32.0
+"""The timeout doubles with each such replica, since there may be no leader at all."""
+_STABLE_CONNECTION_S = 2.0
 _REGISTER_RETRY_DELAY_S = 2.0
 _RENEWAL_CHECK_INTERVAL_S = 3_600.0
 
@@ -105,6 +101,9 @@ class ControlClient:
         self._listener = listener
         self._loop = asyncio.get_running_loop()
         self._generator = random.Random()
+        self._dialler = ReplicaDialler(self.files, self._generator)
+        self._is_leaving = asyncio.Event()
+        self._leaderless_count = 0
         self._task: asyncio.Task[None] | None = None
         self._connection: Connection | None = None
         self._connection_error = ""
@@ -179,64 +178,52 @@ class ControlClient:
         return ("unreachable" if self._connection_error else "connecting"), self._connection_error
 
     async def _maintain_connection(self) -> None:
-        failure_count = 0
-        address = None
-        candidates: list[str] = []
         while len(self.rejections) < len(self.files.credentials):
-            if not candidates:
-                candidates = list(self.files.coordinators)
-                if not self.files.is_overridden:
-                    self._generator.shuffle(candidates)
-                candidates.sort(key=lambda candidate: candidate == address)
-            address = candidates.pop(0)
             self._update_primary()
-            connected_at = self._loop.time()
+            connected_at = None
             try:
-                await self._serve_connection(address, failure_count)
+                connection = await self._dialler.connect_next_replica()
+                connected_at = self._loop.time()
+                while True:
+                    connection = await self._serve_connection(connection)
             except OSError as error:
-                self._record_failure(address, error, is_logged=failure_count % 20 == 0)
-            was_stable = self.replica_address is not None and self._loop.time() - connected_at > 2
+                self._record_failure(self.replica_address or self._dialler.address, error)
             self.replica_address = None
-            failure_count = 0 if was_stable else failure_count + 1
-            backoff = _ROUND_BACKOFF if self._required_build is None else _INCOMPATIBLE_BACKOFF
-            round_count = 1 + failure_count // len(self.files.coordinators)
-            if candidates:
-                await asyncio.sleep(_NEXT_REPLICA_DELAY_S * self._generator.uniform(0.5, 1))
-            else:
-                await asyncio.sleep(backoff.get_delay_s(round_count, self._generator))
+            was_stable = connected_at is not None and self._loop.time() - connected_at > _STABLE_CONNECTION_S
+            await self._dialler.wait_before_retry(was_stable, self._required_build is not None)
 
-    async def _serve_connection(self, address: str, failure_count: int) -> None:
-        """Raise OSError when the connection has ended."""
-        options = _FAILOVER_OPTIONS if len(self.files.coordinators) > 1 else _SINGLE_REPLICA_OPTIONS
-        # The replicas may be overloaded by handshakes, which a constant timeout would keep repeating.
-        timeout_s = Backoff(options.handshake_timeout_s, _MAX_HANDSHAKE_TIMEOUT_S).get_delay_s(
-            failure_count + 1
-        )
-        options = replace(options, handshake_timeout_s=int(timeout_s))
-        connection = await connect(address, self.identity.context, options, pki.COORDINATOR_SERVER_NAME)
-        is_closed = asyncio.Event()
-        self._connection, self.replica_address, self._challenge = connection, address, b""
-        self._extra_timeout_s = 0
+    async def _serve_connection(self, connection: Connection) -> Connection:
+        """Raise OSError when `connection` ends. After a `wire.Move`, return one to another replica."""
+        self._connection, self.replica_address, self._challenge = connection, self._dialler.address, b""
+        self._is_leaving, self._extra_timeout_s = asyncio.Event(), 0
         self._reset_failover_timeout()
         try:
-            connection.start(self._handle_frame, is_closed.set)
+            connection.start(self._handle_frame, self._is_leaving.set)
             connection.on_tick = self._check_timers
             self._load_meter.restart_ticks(self._loop.time())
             self._check_timers()
-            await is_closed.wait()
+            while await self._is_leaving.wait() and not connection.is_closed:
+                self._is_leaving.clear()
+                with contextlib.suppress(OSError):
+                    return await self._dialler.connect_next_replica()
+            raise ConnectionError(connection.close_reason)
         finally:
             connection.close()
             self._connection = None
             self._end_sessions()
-        raise ConnectionError(connection.close_reason)
 
-    def _record_failure(self, address: str, error: OSError, is_logged: bool) -> None:
+    def _record_failure(self, address: str, error: OSError) -> None:
         if isinstance(error, VersionMismatchError):
             self._required_build = error.peer_build
-        self._connection_error = f"no connection to the coordinator at {address}: {describe_error(error)}"
-        if is_logged:
-            fields = {"replica": address, "error": describe_error(error)}
-            logger.warning("no connection to the coordinator", extra=fields)
+        cause = describe_error(error)
+        if "certificate verify failed" in cause or "unknown ca" in cause:
+            cause += (
+                "; if this machine's clock is right, the cooperative may have replaced its certificate "
+                "authority: ask it for a new token (`invite --replace`) and run `chanmesh join`"
+            )
+        self._connection_error = f"no connection to the coordinator at {address}: {cause}"
+        if self._dialler.failure_count % 20 == 0:
+            logger.warning("no connection to the coordinator", extra={"replica": address, "error": cause})
 
     def _update_primary(self) -> None:
         """Present another operator's certificate in TLS if the present one is refused or has expired."""
@@ -246,7 +233,9 @@ class ControlClient:
             self._listener.on_identity_changed()
 
     def _reset_failover_timeout(self) -> None:
-        self._failover_at = self._loop.time() + _LEADERLESS_TIMEOUT_S * self._generator.uniform(1, 2)
+        backoff = Backoff(_LEADERLESS_TIMEOUT_S, _MAX_LEADERLESS_TIMEOUT_S)
+        timeout_s = backoff.get_delay_s(self._leaderless_count + 1)
+        self._failover_at = self._loop.time() + timeout_s * self._generator.uniform(1, 2)
 
     def _check_timers(self) -> None:
         """Report the event loop's lag, leave a replica without a leader, and renew certificates."""
@@ -258,6 +247,7 @@ class ControlClient:
             self._send_frame(wire.Load(extra_timeout_s))
         expects_session = not self._sessions and self._required_build is None
         if expects_session and now > self._failover_at and len(self.files.coordinators) > 1:
+            self._leaderless_count += 1
             self._connection.close("the replica has no leader")
         if self._sessions and now > self._renewal_check_at:
             self._renewal_check_at = now + _RENEWAL_CHECK_INTERVAL_S
@@ -286,6 +276,9 @@ class ControlClient:
                 self.watch([peer])
                 self._update_entries({peer: entry})
                 self._listener.on_connection_requested(peer)
+            case wire.Move():
+                if not self.files.is_overridden and len(self.files.coordinators) > 1:
+                    self._is_leaving.set()
             case wire.Rejected() as rejection:
                 self._handle_rejection(rejection)
             case wire.Renewed(operator, certificate):
@@ -324,6 +317,7 @@ class ControlClient:
         # A renewal registers its operator again, which must not cause another renewal.
         self._renew_certificates(set(operators) - self._sessions)
         self._sessions.update(operators)
+        self._leaderless_count = 0
         for operator in operators:
             self._last_rejections.pop(operator, None)
             self._listener.on_session_opened(operator)

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import msgspec
 
-from chanmesh.coordinator import admin, uplink, wire
+from chanmesh.coordinator import admin, balancing, uplink, wire
 from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.refusals import reject_build, reject_duplicate, reject_revoked
 from chanmesh.coordinator.relay_queue import RelayQueue
@@ -26,6 +26,8 @@ Result = TypeVar("Result")
 CALL_TIMEOUT_S = 10.0
 
 _MESSAGES_PER_FRAME = 256
+_MOVE_TIMEOUT_S = 3.0
+"""How long the operators of a host that was asked to move stay online after it has left."""
 _UNKNOWN_ENTRY = wire.DirectoryEntry()
 
 
@@ -41,6 +43,7 @@ class Host:
     is_member: bool = False
     """Whether a leader has accepted one of its operators. Until then the directory is withheld."""
     has_stale_revocations: bool = False
+    is_asked_to_move: bool = False
     policy: Policy | None = None
     """The last one that the host was sent."""
 
@@ -115,6 +118,8 @@ class Router:
         self._deliver_messages(publication.messages)
         for request in publication.connection_requests:
             self._deliver_connection_request(request)
+        if publication.surplus_count:
+            self._move_hosts(publication.surplus_count)
         for reply in publication.replies:
             future = self._calls.get(reply.call_id)
             if future is not None and not future.done():
@@ -204,7 +209,10 @@ class Router:
         self.hosts.discard(host)
         for operator in host.claims:
             del self.routes[operator]
-            self._relay_event(uplink.Detach(operator))
+        if host.is_asked_to_move:
+            asyncio.get_running_loop().call_later(_MOVE_TIMEOUT_S, self._detach_operators, list(host.claims))
+        else:
+            self._detach_operators(host.claims)
         host.claims.clear()
         host.sessions.clear()
         for name in host.watched if host.is_member else ():
@@ -215,6 +223,20 @@ class Router:
     def _relay_event(self, event: uplink.Event) -> None:
         if self._send_event is not None and self.has_leader.is_set():
             self._send_event(event)
+
+    def _detach_operators(self, operators: Iterable[str]) -> None:
+        """The leader ignores this for an operator that has attached at another replica."""
+        for operator in operators:
+            if operator not in self.routes:
+                self._relay_event(uplink.Detach(operator))
+
+    def _move_hosts(self, operator_count: int) -> None:
+        candidates = [host for host in self.hosts if host.sessions and not host.is_asked_to_move]
+        for host in candidates[balancing.MIN_HOST_COUNT :]:
+            if len(host.sessions) <= operator_count:
+                operator_count -= len(host.sessions)
+                host.is_asked_to_move = True
+                host.send(wire.Move())
 
     def _forward_claim(self, host: Host, claim: uplink.Attach) -> None:
         """A host whose build does not support the feature level stays connected, and gets no session."""
@@ -238,6 +260,7 @@ class Router:
                 was_supported = supports_level(host.policy.feature_level)
                 self._send_policy(host)
                 if was_supported != supports_level(policy.feature_level):
+                    host.is_asked_to_move = False
                     host.connection.close(f"the feature level is now {policy.feature_level}")
 
     def _deliver_connection_request(self, request: uplink.ConnectionRequest) -> bool:

@@ -110,6 +110,8 @@ class Publication(Struct, array_like=True):
     rejected: list[tuple[int, Rejected]] = []
     messages: list[tuple[str, LeaderMessage]] = []
     connection_requests: list[ConnectionRequest] = []
+    surplus_count: int = 0
+    """How many operators this replica should ask to move. Sent at most once a second."""
     replies: list[Reply] = []
 
 

@@ -158,6 +158,10 @@ class ConnectionRequested(Struct, array_like=True, tag=10):
     entry: DirectoryEntry
 
 
+class Move(Struct, array_like=True, tag=11):
+    """The replica has more than its share of hosts, and asks this one to use another replica."""
+
+
 class Answer(Struct, array_like=True, tag=8):
     """The reply to `Leave`, `FetchAuthority` or `Enrol`."""
 
@@ -178,6 +182,7 @@ ReplicaFrame = (
     | Answer
     | Revocations
     | ConnectionRequested
+    | Move
 )
 
 encode_frame = msgspec.msgpack.Encoder().encode

@@ -121,7 +121,7 @@ class Connection(asyncio.Protocol):
         self._is_server = is_server
         self._check_certificate = check_certificate
         self._is_handshaking = True
-        self._has_started_handshake = not is_server or options.is_handshake_urgent
+        self._has_started_handshake = not is_server
         self._decoder = FrameDecoder(options.max_frame_bytes)
         self._unread: deque[bytes] | None = deque()
         self._waiter: asyncio.Future[None] | None = None
@@ -253,12 +253,13 @@ class Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._tls.feed_ciphertext(data)
-        if self._is_handshaking:
+        if self._is_input_queued:
             self._transport.pause_reading()
-            self._monitor.queue_handshake(self, self._has_started_handshake)
-            self._has_started_handshake = True
-        elif self._is_input_queued:
-            self._transport.pause_reading()
+        elif self._is_handshaking:
+            self._is_input_queued = True
+            self._monitor.queue_handshake(
+                self, self._has_started_handshake or self._options.is_handshake_urgent
+            )
         elif self._options.is_deferrable and self._monitor.defer_read(self):
             self._is_input_queued = True
         else:
@@ -294,7 +295,8 @@ class Connection(asyncio.Protocol):
             self._handle_error(error)
 
     def eof_received(self) -> None:
-        if self._is_input_queued:
+        """A client that has given up waiting costs no key exchange."""
+        if self._is_input_queued and self._has_started_handshake:
             self.resume_input()
 
     def pause_writing(self) -> None:
@@ -315,6 +317,7 @@ class Connection(asyncio.Protocol):
             callback(self)
 
     def _continue_handshake(self) -> bool:
+        self._has_started_handshake = True
         if not self._tls.continue_handshake():
             self._write_ciphertext()
             return False

@@ -2,6 +2,7 @@
 
 Thousands of handshakes after a hub's restart, or of reads and writes after its broadcast, would stall the
 event loop, so they run in time slices. Handshakes that have begun finish before new ones start.
+Of the new ones the latest goes first, because its client is the furthest from its timeout.
 """
 
 import asyncio
@@ -49,6 +50,7 @@ class ConnectionMonitor:
         self.connections: set[Monitored] = set()
         self._flushes: deque[Monitored] = deque()
         self._handshakes: deque[Monitored] = deque()
+        self._new_handshakes: deque[Monitored] = deque()
         self._reads: deque[Monitored] = deque()
         self._immediate_read_count = 0
         self._is_slice_scheduled = False
@@ -85,8 +87,8 @@ class ConnectionMonitor:
         self._reads.append(connection)
         return True
 
-    def queue_handshake(self, connection: Monitored, is_started: bool) -> None:
-        (self._handshakes.appendleft if is_started else self._handshakes.append)(connection)
+    def queue_handshake(self, connection: Monitored, is_urgent: bool) -> None:
+        (self._handshakes.append if is_urgent else self._new_handshakes.appendleft)(connection)
         self._schedule_slice()
 
     def _schedule_slice(self) -> None:
@@ -95,18 +97,21 @@ class ConnectionMonitor:
             self._loop.call_soon(self._run_slice)
 
     def _run_slice(self) -> None:
-        for queue, method, slice_s in (
-            (self._flushes, _flush, _FLUSH_SLICE_S),
-            (self._reads, _resume_input, _READ_SLICE_S),
-            (self._handshakes, _resume_input, _HANDSHAKE_SLICE_S),
-        ):
-            deadline = time.monotonic() + slice_s
-            while queue and time.monotonic() < deadline:
-                self._run_guarded(queue.popleft(), method)
+        self._run_queue(self._flushes, _flush, time.monotonic() + _FLUSH_SLICE_S)
+        self._run_queue(self._reads, _resume_input, time.monotonic() + _READ_SLICE_S)
+        deadline = time.monotonic() + _HANDSHAKE_SLICE_S
+        self._run_queue(self._handshakes, _resume_input, deadline)
+        self._run_queue(self._new_handshakes, _resume_input, deadline)
         self._is_slice_scheduled = False
         self._immediate_read_count = 0
-        if self._flushes or self._reads or self._handshakes:
+        if self._flushes or self._reads or self._handshakes or self._new_handshakes:
             self._schedule_slice()
+
+    def _run_queue(
+        self, queue: deque[Monitored], method: Callable[[Monitored], None], deadline: float
+    ) -> None:
+        while queue and time.monotonic() < deadline:
+            self._run_guarded(queue.popleft(), method)
 
     def _check_connections(self, next_interval_s: float = 1) -> None:
         for connection in list(self.connections):
