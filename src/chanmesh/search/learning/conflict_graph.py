@@ -19,7 +19,7 @@ from chanmesh.model.channel_sets import (
     list_intervals,
     unite_sets,
 )
-from chanmesh.model.rules import Allowed, BaseRule, Forbidden, MaxDistinct, Offset
+from chanmesh.model.rules import Allowed, BaseRule, Forbidden, MaxDistinct, Offset, Separation
 from chanmesh.search.learning.footprints import compute_overlaps
 from chanmesh.search.problem import Cell, LocalProblem
 from chanmesh.search.wire_types import Footprint
@@ -36,15 +36,21 @@ class Vertex:
         self.rules: list[tuple[BaseRule, int, Vertex]] = []
         """(rule, index of this vertex in it, the other vertex) for each rule over two cells."""
 
+    @property
+    def is_private(self) -> bool:
+        return not any(cell.arcs for cell in self.cells)
+
     @cached_property
     def edges(self) -> "dict[Vertex, Edge]":
-        """The edge to each neighbour: its rules, and those that reach it through linked vertices."""
+        """The edge to each neighbour: its rules, and those that reach it through linked private vertices."""
         edges: dict[Vertex, Edge] = {}
-        for source in self.linked:
+        for source in (each for each in self.linked if each is self or each.is_private):
             for rule, index, target in source.rules:
                 if source is self and target is not self:
                     edges.setdefault(target, Edge(self.channels)).add_rule(rule, index)
-                for neighbour in target.linked if target.linked is not self.linked else ():
+                if target.linked is self.linked:
+                    continue
+                for neighbour in target.linked if target.is_private else (target,):
                     if source is not self or neighbour is not target:
                         relation = partial(_map_conflicts, rule, index, (self, source, target, neighbour))
                         edges.setdefault(neighbour, Edge(self.channels)).add_relation(relation)
@@ -59,13 +65,16 @@ class Edge:
         """The vertex's channels in the tables among the relations, which need not be in `channels`."""
         self._channels = channels
         self._relations: list[Callable[[int], ChannelSet]] = []
+        self._separations: list[int] = []
         self._conflicts: dict[int, ChannelSet] = {}
         self._exclusions: dict[tuple[Footprint, Footprint], bool] = {}
 
     def add_rule(self, rule: BaseRule, index: int) -> None:
         """Add a relation in which the vertex is cell `index` and the neighbour is the other."""
         self.add_relation(lambda channel: rule.get_conflicts(1 - index, (channel, channel)))
-        if isinstance(rule, Allowed | Forbidden):
+        if isinstance(rule, Separation):
+            self._separations.append(rule.distance)
+        elif isinstance(rule, Allowed | Forbidden):
             self.table_channels.update(row[index] for row in rule.tuples)
 
     def add_relation(self, get_conflicts: Callable[[int], ChannelSet]) -> None:
@@ -80,6 +89,8 @@ class Edge:
     @cached_property
     def distance(self) -> int:
         """The least difference between the two channels that the relations allow."""
+        if len(self._separations) == len(self._relations):
+            return max(self._separations)
         distance = MAX_CHANNEL
         for channel in self._channels:
             conflicts = self.get_conflicts(channel)

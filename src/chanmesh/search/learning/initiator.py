@@ -5,7 +5,7 @@ cliques that it may be in demand no more than its own channels or the vertex's c
 named among the candidates that survive this.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from chanmesh.search.derivation import Certificate, CountedCell
@@ -72,6 +72,7 @@ class CliqueCount:
         graph: AliasGraph,
         scheduler: RequestScheduler,
         vertex: Vertex,
+        seen_values: Iterable[tuple[Arc, int]],
         timeout_s: float,
     ) -> None:
         self._scope = scope
@@ -79,6 +80,9 @@ class CliqueCount:
         self._scheduler = scheduler
         self._vertex = vertex
         self._timeout_s = timeout_s
+        self._seen_values: dict[Arc, list[int]] = {}
+        for arc, channel in seen_values:
+            self._seen_values.setdefault(arc, []).append(channel)
         self._links = {each: graph.get_links(each) for each in (vertex, *vertex.edges)}
         self._own = {next(iter(aliases)): each for each, (aliases, _) in self._links.items() if aliases}
         self._members = [_Member(alias, each) for alias, each in self._own.items()]
@@ -111,15 +115,18 @@ class CliqueCount:
         self, footprints: Sequence[Footprint], answers: Statements, adjacency: list[int], relay_count: int
     ) -> Task[bool]:
         """Return whether the empty nogood follows from the `footprints`, starting from the topology."""
-        bounds: dict[int, int] = {}
-        while bounds != (bounds := self._bound_cliques(footprints, answers, adjacency)):
+        previous_bounds = None
+        while True:
+            bounds = self._bound_cliques(footprints, answers, adjacency)
             conjectures = _build_conjectures(footprints, answers, bounds)
-            if not self._find_clique(self._add_channels(conjectures, has_values=True), adjacency):
+            if not bounds or not self._find_clique(
+                self._add_channels(conjectures, has_values=True), adjacency
+            ):
                 return False
+            if bounds == previous_bounds:
+                break
             answers = yield from self._ask_owners(conjectures, Stage.EXCLUSIONS, relay_count)
-            adjacency = _build_adjacency(answers, len(footprints))
-        if not self._find_clique(self._add_channels(answers, has_values=True), adjacency) or not bounds:
-            return False
+            previous_bounds, adjacency = bounds, _build_adjacency(answers, len(footprints))
         for stage in (Stage.CHANNELS, Stage.PROOF):
             conjectures = self._add_channels(_build_conjectures(footprints, answers, bounds))
             answers = yield from self._ask_owners(conjectures, stage, relay_count)
@@ -151,7 +158,7 @@ class CliqueCount:
     def _add_channels(self, statements: Statements, has_values: bool = False) -> Statements:
         """Give the vertex's channels to the candidates with its footprint, and with `has_values` their own.
 
-        A clique that is not overfull even with only its cells' current values needs no further question.
+        A clique that is not overfull even with only its cells' known values needs no further question.
         """
         result = {}
         for index, statement in statements.items():
@@ -160,7 +167,7 @@ class CliqueCount:
             if isinstance(source, Vertex):
                 channels += source.channels
             elif has_values and source.peer_channel is not None:
-                channels += (source.peer_channel,)
+                channels += (source.peer_channel, *self._seen_values.get(source, ()))
             result[index] = statement._replace(channels=tuple(sorted(set(channels))))
         return result
 

@@ -5,6 +5,7 @@ depend on it, and any of its state may be lost. See docs/counting.md for the pro
 """
 
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 from math import inf
 
 from chanmesh.search.learning.aliases import AliasGraph
@@ -13,8 +14,18 @@ from chanmesh.search.learning.initiator import CliqueCount
 from chanmesh.search.learning.messages import MAX_TIMEOUT_S, CountingReply, LearningItem
 from chanmesh.search.learning.requests import RequestScheduler, Task, validate_claim
 from chanmesh.search.learning.responder import answer_request
-from chanmesh.search.problem import Cell, Peer
+from chanmesh.search.problem import Arc, Cell, Peer
 from chanmesh.search.scope import AttemptScope
+
+
+@dataclass(slots=True)
+class _DeadEndHistory:
+    first_at: float
+    checked_at: float
+    last_at: float = 0.0
+    last_view: dict[Arc, int] = field(default_factory=dict)
+    seen_values: set[tuple[Arc, int]] = field(default_factory=set)
+    """The neighbours' values at the dead ends since the cell last started the protocol."""
 
 
 class Learner:
@@ -24,7 +35,9 @@ class Learner:
         self._scope = scope
         self._graph = AliasGraph(scope)
         self._scheduler = RequestScheduler(scope)
-        self._first_dead_end_at: dict[Cell, float] = {}
+        self._histories: dict[Cell, _DeadEndHistory] = {}
+        self._pending: dict[Cell, _DeadEndHistory] = {}
+        """The `_histories` with a dead end that `step` has yet to act on."""
         self._next_run_at: dict[Vertex, float] = {}
 
     def receive_item(self, sender: Peer, item: LearningItem) -> None:
@@ -39,22 +52,39 @@ class Learner:
         self._graph.update_link(peer)
 
     def record_dead_end(self, cells: Iterable[Cell], now: float) -> None:
-        """Start the protocol for each of the own `cells` whose dead ends have persisted."""
-        options = self._scope.options
-        for cell in cells if options.has_counting else ():
-            first_at = self._first_dead_end_at.setdefault(cell, now)
-            if now >= first_at + options.counting_delay_s:
-                vertex = self._graph.vertices[cell]
-                if now >= self._next_run_at.get(vertex, now):
-                    self._next_run_at[vertex] = inf
-                    self._scheduler.add_task(self._count_clique(vertex, first_at))
-
-    def _count_clique(self, vertex: Vertex, first_at: float) -> Task[None]:
-        """Run the protocol once. Its timeout grows with the time since `first_at`, for overloaded peers."""
-        options, scheduler = self._scope.options, self._scheduler
-        timeout_s = min(options.counting_timeout_s + scheduler.now - first_at, MAX_TIMEOUT_S)
-        yield from CliqueCount(self._scope, self._graph, scheduler, vertex, timeout_s).refute_clique()
-        self._next_run_at[vertex] = first_at + (scheduler.now - first_at) * options.counting_backoff_factor
+        """Note that backtracking found no values for the own `cells`."""
+        for cell in cells if self._scope.options.has_counting else ():
+            history = self._pending[cell] = self._histories.setdefault(cell, _DeadEndHistory(now, now))
+            history.last_at = now
+            history.last_view = {arc: arc.peer_channel for arc in cell.arcs if arc.peer_channel is not None}
+            history.seen_values.update(history.last_view.items())
 
     def step(self, now: float) -> None:
+        """Start the protocol for at most one cell. No timer does, so a finished search stays idle."""
+        for cell, history in self._pending.items():
+            if now >= history.checked_at + self._scope.options.counting_delay_s:
+                history.checked_at = now
+                if self._is_contested(history):
+                    del self._pending[cell]
+                    if now >= self._next_run_at.get(vertex := self._graph.vertices[cell], now):
+                        self._scheduler.add_task(self._count_clique(vertex, history))
+                    break
         self._scheduler.run_tasks(now)
+
+    def _is_contested(self, history: _DeadEndHistory) -> bool:
+        """Return whether a cell's dead ends persist, or a clique's worth of neighbours moved since the last."""
+        options = self._scope.options
+        if history.last_at >= history.first_at + options.counting_delay_s:
+            return True
+        moved_count = sum([arc.peer_channel != channel for arc, channel in history.last_view.items()])
+        return moved_count + 1 >= options.min_clique_size
+
+    def _count_clique(self, vertex: Vertex, history: _DeadEndHistory) -> Task[None]:
+        """Run the protocol once. Its timeout grows with the age of `history`, for overloaded peers."""
+        options, scheduler, first_at = self._scope.options, self._scheduler, history.first_at
+        self._next_run_at[vertex] = inf
+        timeout_s = min(options.counting_timeout_s + scheduler.now - first_at, MAX_TIMEOUT_S)
+        count = CliqueCount(self._scope, self._graph, scheduler, vertex, history.seen_values, timeout_s)
+        history.seen_values = set()  # A neighbour may withdraw a channel during the attempt.
+        yield from count.refute_clique()
+        self._next_run_at[vertex] = first_at + (scheduler.now - first_at) * options.counting_backoff_factor
