@@ -6,6 +6,7 @@ This module restates footprints on purpose, and searches for nothing: it shares 
 
 from bisect import bisect_right
 from collections.abc import Hashable, Iterable, Mapping, Sequence
+from itertools import product
 from typing import NamedTuple
 
 from chanmesh.checkers.derivation_step import CHANNEL_LIMIT, Membership, Terms
@@ -71,7 +72,7 @@ def _expand_equalities(cell: str, copies: Sequence[str], channels: Iterable[int]
 
 
 class CountingReduction:
-    """The step is valid if every `add_` method returns true, and `goals` follow with `list_premises`."""
+    """What its `add_` methods accept or return holds if `goals` follow, given `list_premises`."""
 
     def __init__(
         self, domains: Mapping[str, Sequence[int]], entries: Iterable[Entry], premises: Sequence[CellFacts]
@@ -111,40 +112,44 @@ class CountingReduction:
             return False
         self.goals += _expand_equalities(occupant.cell, copies, domain)
         self._add_exclusions(occupant, copies, excluded, domain)
-        if channels is not None:
-            self._add_range(occupant.cell, channels, [])
+        if channels is not None and (outside := self._list_outside(occupant.cell, channels)):
+            self.goals.append([outside])
         return True
 
     def add_certificate(
-        self,
-        members: Sequence[tuple[Occupant, Sequence[int]]],
-        weights: Sequence[tuple[int, int]],
-        conclusion: Terms,
-    ) -> bool:
-        """Return whether `members`, each on one of its channels, need more than the (unit, weight) pairs.
+        self, members: Sequence[tuple[Occupant, Sequence[int]]], weights: Sequence[tuple[int, int]]
+    ) -> list[list[Membership]]:
+        """Return the clauses that follow from counting the (unit, weight) pairs that `members` occupy.
 
-        Cells that do not overlap use no unit twice. So it remains to show that no two `members` overlap, and
-        that the terms of `conclusion` confine each to its channels.
+        If no two overlap and each has one of its channels, the weight of the unoccupied units is at most
+        the total minus each member's least weight. No unit that is heavier than this slack is unoccupied.
         """
-        occupants, demand = [occupant for occupant, _ in members], 0
+        occupants, slack = [occupant for occupant, _ in members], sum(weight for _, weight in weights)
         if not _have_same_units(occupants) or any(weight < 0 for _, weight in weights):
-            return False
+            return []
+        outside: list[Membership] = []
+        occupying: list[list[Membership]] = [[] for _ in weights]
         for index, (occupant, channels) in enumerate(members):
-            demands = (
-                sum(weight for unit, weight in weights if occupant.occupies_unit(channel, unit))
-                for channel in channels
-            )
-            demand += min(demands, default=0)
-            self._add_range(occupant.cell, channels, conclusion)
+            demands = dict.fromkeys(channels, 0)
+            for channel, ((unit, weight), atoms) in product(demands, zip(weights, occupying, strict=True)):
+                if occupant.occupies_unit(channel, unit):
+                    demands[channel] += weight
+                    atoms.append(Membership(occupant.cell, (channel, channel + 1)))
+            slack -= min(demands.values(), default=0)
+            outside += self._list_outside(occupant.cell, channels)
             self._add_exclusions(occupant, (), occupants[index + 1 :], channels)
-        return demand > sum(weight for _, weight in weights)
+        if slack < 0:
+            return [outside]
+        return [
+            outside + atoms for (_, weight), atoms in zip(weights, occupying, strict=True) if weight > slack
+        ]
 
-    def _add_range(self, cell: str, channels: Sequence[int], condition: Terms) -> None:
-        """Require that `cell` has one of `channels` while all terms of `condition` are true."""
+    def _list_outside(self, cell: str, channels: Sequence[int]) -> list[Membership]:
+        """Return the atom "`cell` has none of `channels`", unless its domain or a premise makes it false."""
         ranges = [facts.channels for facts in self._premises if facts.occupant.cell == cell]
         ranges.append(self._domains.get(cell))
-        if not any(known is not None and set(known) <= set(channels) for known in ranges):
-            self.goals.append([*condition, [_exclude_channels(cell, channels)]])
+        is_false = any(known is not None and set(known) <= set(channels) for known in ranges)
+        return [] if is_false else [_exclude_channels(cell, channels)]
 
     def _add_exclusions(
         self, occupant: Occupant, copies: Sequence[str], excluded: Sequence[Occupant], channels: Sequence[int]

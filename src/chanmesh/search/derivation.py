@@ -42,8 +42,8 @@ class CountedCell(Struct, frozen=True, array_like=True, gc=False):
 class Certificate(Struct, frozen=True, array_like=True, gc=False):
     """A counting proof, so that the audit need not search for it. It never leaves its author.
 
-    No two `cells` overlap, and the nogood's terms confine each to its channels. The least weights that they
-    occupy there add up to more than the weight of all units.
+    No two `cells` overlap, and on their channels they occupy at least the weight of all units. So one of them
+    has another channel, unless they need exactly that weight and occupy every unit.
     """
 
     cells: tuple[CountedCell, ...]
@@ -56,7 +56,7 @@ class Derivation(Struct, frozen=True, array_like=True, gc=False):
     premises: tuple[Premise, ...]
     peers: tuple[str, ...]
     """The neighbours whose constraints were used. Their links were current."""
-    certificate: Certificate | None = None
+    certificates: tuple[Certificate, ...] = ()
 
     def compute_id(self, attempt_tag: bytes) -> bytes:
         """Return the id that `nogood` must have."""

@@ -90,15 +90,15 @@ class AttemptScope:
         premises: Sequence[Nogood],
         peers: Iterable[Peer],
         offline: Iterable[str],
-        certificate: Certificate | None = None,
+        certificates: tuple[Certificate, ...] = (),
         claim: CountingClaim | None = None,
     ) -> Nogood:
         """Log that `terms` or `claim` follow from `premises` and the links to `peers`.
 
-        With neither it is a refutation. `certificate` proves `terms` by counting.
+        With neither it is a refutation. `certificates` are the counting lemmas that it needs.
         """
         self.counters["nogood_count"] += 1
-        self.counters["counting_nogood_count"] += certificate is not None
+        self.counters["counting_nogood_count"] += bool(certificates)
         provisional = {name for premise in premises for name in premise.provisional}
         if self.context.is_provisional:
             provisional.add(self.operator)
@@ -107,7 +107,7 @@ class AttemptScope:
         nogood = Nogood(
             nogood_id, self.operator, terms, tuple(sorted(offline)), tuple(sorted(provisional)), claim
         )
-        derivation = Derivation(nogood, references, tuple([peer.name for peer in peers]), certificate)
+        derivation = Derivation(nogood, references, tuple([peer.name for peer in peers]), certificates)
         self.outbox.output.writes[format_log_key(nogood_id)] = msgspec.msgpack.encode(derivation)
         if nogood.is_empty:
             self.is_refuted = True

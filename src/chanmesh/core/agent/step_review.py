@@ -122,7 +122,7 @@ class StepReview:
         keys = [*checker.rule_keys, *self._premises]
         goals: list[Terms] = [self._open_terms(derivation.nogood)]
         self._is_well_formed, self._direct_keys, self._named_cells = True, [], []
-        if is_count := derivation.nogood.claim is not None or derivation.certificate is not None:
+        if is_count := derivation.nogood.claim is not None or bool(derivation.certificates):
             reduction, self._is_well_formed = self._reduce_count(derivation, premises, peers)
             goals, self._direct_keys = reduction.goals, list(reduction.used_keys)
             keys.append(("equalities", derivation.nogood.id))
@@ -137,7 +137,7 @@ class StepReview:
     def _reduce_count(
         self, derivation: Derivation, premises: Sequence[Nogood], peers: Sequence[str]
     ) -> tuple[CountingReduction, bool]:
-        """Return what remains of the claim or certificate in `derivation`, and whether the rest is valid."""
+        """Return what remains of the claim or certificates in `derivation`, and whether the rest is valid."""
         claims = [premise.claim for premise in premises if premise.claim is not None]
         opened = self._open_aliases(peers)
         names = {alias: cell for alias, (_, cell) in opened.items()}
@@ -155,13 +155,16 @@ class StepReview:
         )
         if derivation.nogood.claim is not None:
             return reduction, all(map(reduction.add_claim, _open_claim(derivation.nogood.claim, names)))
-        assert derivation.certificate is not None
-        members = [
-            (Occupant(cell.name, cell.footprint.width, cell.footprint.slots), cell.channels)
-            for cell in derivation.certificate.cells
-        ]
-        terms = self._open_terms(derivation.nogood)
-        return reduction, reduction.add_certificate(members, derivation.certificate.weights, terms)
+        clauses = []
+        for certificate in derivation.certificates:
+            members = [
+                (Occupant(cell.name, cell.footprint.width, cell.footprint.slots), cell.channels)
+                for cell in certificate.cells
+            ]
+            clauses += reduction.add_certificate(members, certificate.weights)
+        if all(clauses):  # An empty clause implies every nogood.
+            reduction.goals.append([*self._open_terms(derivation.nogood), *clauses])
+        return reduction, True
 
     def continue_step(self) -> bool | None:
         """Return whether the started step is valid, or None if that needs another call."""

@@ -15,7 +15,7 @@ class DeadEnd:
         "_channels",
         "_literals",
         "arcs",
-        "certificate",
+        "certificates",
         "exclusions",
         "premises",
         "relaxed",
@@ -23,7 +23,7 @@ class DeadEnd:
     )
 
     def __init__(self, core: Core, restrictions: Restrictions) -> None:
-        self.certificate = core.certificate
+        self.certificates = core.certificates
         self.arcs: dict[Arc, int] = {}
         """The channels that each arc must exclude."""
         self.premises = dict.fromkeys(joint.reason for joint in core.clauses)

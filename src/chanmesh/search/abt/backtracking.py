@@ -356,11 +356,11 @@ class Backtracking:
             exchange.store.mark_used(stored)
         terms, owners, offline = resolve_dead_end(dead_end, scope)
         if not owners:
-            scope.log_nogood(terms, premises, peers, offline, dead_end.certificate)
+            scope.log_nogood(terms, premises, peers, offline, dead_end.certificates)
             return
         dead_end.target = owners[0]
         if exchange.mark_sent(dead_end.target, terms):
-            nogood = scope.log_nogood(terms, premises, peers, offline, dead_end.certificate)
+            nogood = scope.log_nogood(terms, premises, peers, offline, dead_end.certificates)
             exchange.send_nogood(dead_end.target, nogood, owners)
             scope.disclosure.record_dead_end(peers)
             scope.counters["dead_end_count"] += len(self._dead_ends) == 1

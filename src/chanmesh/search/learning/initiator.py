@@ -20,13 +20,13 @@ from chanmesh.search.learning.claims import (
 from chanmesh.search.learning.conflict_graph import Vertex
 from chanmesh.search.learning.conjectures import NO_FOOTPRINT, iterate_conjectures
 from chanmesh.search.learning.footprints import compute_capacity, compute_max_demand
-from chanmesh.search.learning.messages import MAX_RELAY_COUNT, Stage
-from chanmesh.search.learning.overfull_clique import (
+from chanmesh.search.learning.full_cliques import (
     Candidate,
-    OverfullClique,
+    FullClique,
     bound_clique_demand,
-    find_overfull_clique,
+    iterate_full_cliques,
 )
+from chanmesh.search.learning.messages import MAX_RELAY_COUNT, Stage
 from chanmesh.search.learning.requests import RequestScheduler, Task
 from chanmesh.search.problem import Arc, Peer, iterate_bits
 from chanmesh.search.scope import AttemptScope
@@ -171,11 +171,12 @@ class CliqueCount:
             result[index] = statement._replace(channels=tuple(sorted(set(channels))))
         return result
 
-    def _find_clique(self, statements: Statements, adjacency: Sequence[int]) -> OverfullClique | None:
+    def _find_clique(self, statements: Statements, adjacency: Sequence[int]) -> FullClique | None:
         candidates = [Candidate(NO_FOOTPRINT, ())] * len(self._members)
         for index, statement in statements.items():
             candidates[index] = Candidate(statement.footprint, statement.channels or ())
-        return find_overfull_clique(candidates, adjacency, self._scope.options.max_clique_search_nodes)
+        max_node_count = self._scope.options.max_clique_search_nodes
+        return next(iterate_full_cliques(candidates, adjacency, 1, max_node_count), None)
 
     def _ask_owners(self, conjectures: Statements, stage: Stage, relay_count: int) -> Task[Statements]:
         """Return what holds of `conjectures`."""
@@ -199,7 +200,7 @@ class CliqueCount:
                     answers[index] = statement
         return answers
 
-    def _derive_refutation(self, clique: OverfullClique, answers: Statements) -> Task[bool]:
+    def _derive_refutation(self, clique: FullClique, answers: Statements) -> Task[bool]:
         """Return whether the links behind `answers` are current and unchanged, and then log the proof."""
         cells, premises, peers = [], {}, {}
         for index in clique.members:
@@ -217,7 +218,7 @@ class CliqueCount:
         ):
             return False
         certificate = Certificate(tuple(cells), clique.weights)
-        self._scope.log_nogood((), list(premises.values()), peers, (), certificate)
+        self._scope.log_nogood((), list(premises.values()), peers, (), (certificate,))
         return True
 
 

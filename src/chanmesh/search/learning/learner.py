@@ -72,7 +72,7 @@ class Learner:
         self._scheduler.run_tasks(now)
 
     def _is_contested(self, history: _DeadEndHistory) -> bool:
-        """Return whether a cell's dead ends persist, or a clique's worth of neighbours moved since the last."""
+        """Return whether a cell's dead ends persist, or enough neighbours for a clique moved since."""
         options = self._scope.options
         if history.last_at >= history.first_at + options.counting_delay_s:
             return True

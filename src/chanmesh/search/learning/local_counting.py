@@ -1,4 +1,8 @@
-"""Refutes an operator's own overfull cliques, on which the SAT solver needs exponential time."""
+"""Finds the full cliques among an operator's own cells, on which the SAT solver needs exponential time.
+
+Each becomes a lemma for the solver. In an overfull clique, some cell has a channel outside the counted ones.
+In an exactly full one, that holds or every unit is occupied, which also keeps other cells off those units.
+"""
 
 from collections import deque
 from collections.abc import Mapping, Sequence
@@ -10,58 +14,60 @@ from chanmesh.search.derivation import Certificate, CountedCell
 from chanmesh.search.learning.conflict_graph import Vertex, build_vertices
 from chanmesh.search.learning.conjectures import NO_FOOTPRINT, iterate_conjectures
 from chanmesh.search.learning.footprints import compute_capacity, compute_max_demand, compute_units
-from chanmesh.search.learning.overfull_clique import Candidate, OverfullClique, find_overfull_clique
+from chanmesh.search.learning.full_cliques import Candidate, FullClique, iterate_full_cliques
+from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import Cell, LocalProblem
 from chanmesh.search.wire_types import Footprint
 
 
-class CountingCore(NamedTuple):
-    """By `certificate`, the rules have no solution that avoids the channels in `masks`."""
+class Lemma(NamedTuple):
+    """By `certificate`, every solution of the rules has a channel in each of the wide masks `clauses`."""
 
-    masks: dict[Cell, int]
+    clauses: list[int]
     certificate: Certificate
 
 
 class LocalCounting:
     """Valid while the document of `problem` is unchanged."""
 
-    def __init__(self, problem: LocalProblem, max_node_count: int) -> None:
+    def __init__(self, problem: LocalProblem, options: SearchOptions) -> None:
         vertices = dict.fromkeys(build_vertices(problem).values())
-        self._roots = deque(sorted(vertices, key=lambda vertex: -len(vertex.edges) / len(vertex.channels)))
-        self._max_node_count = max_node_count
+        self._roots = deque(sorted(vertices, key=lambda vertex: -len(vertex.rules) / len(vertex.channels)))
+        self._options = options
 
-    def find_core(self, blocked: Mapping[Cell, int]) -> CountingCore | None:
-        """Search the cliques of one vertex, without the channels in each cell's mask in `blocked`.
+    def find_lemmas(self, blocked: Mapping[Cell, int]) -> list[Lemma]:
+        """Search the cliques of the next vertex, without the channels in each cell's mask in `blocked`.
 
-        Calls alternate with the SAT solver's slices, and each failure moves on to the next vertex.
+        Calls alternate with the SAT solver's slices, so neither delays the other by much.
         """
-        root = self._roots[0]
-        vertices = [root, *root.edges]
-        blockers = [_find_blockers(vertex, blocked) for vertex in vertices]
-        lists = [
-            [channel for channel in vertex.channels if channel not in blocker]
-            for vertex, blocker in zip(vertices, blockers, strict=True)
-        ]
-        for footprints in iterate_conjectures(root.channels, list(root.edges.values())):
-            if sum(map(compute_max_demand, footprints)) > compute_capacity(footprints[0], lists[0]):
-                candidates = list(map(Candidate, footprints, lists))
-                adjacency = _build_adjacency(vertices, footprints)
-                if clique := find_overfull_clique(candidates, adjacency, self._max_node_count):
-                    return _build_core(clique, vertices, candidates, blockers)
+        root, options = self._roots[0], self._options
         self._roots.rotate(-1)
-        return None
+        vertices = [root, *root.edges]
+        lists = [_list_allowed_channels(vertex, blocked) for vertex in vertices]
+        lemmas = []
+        for footprints in iterate_conjectures(root.channels, list(root.edges.values())):
+            if sum(map(compute_max_demand, footprints)) < compute_capacity(footprints[0], lists[0]):
+                continue
+            candidates, adjacency = (
+                list(map(Candidate, footprints, lists)),
+                _build_adjacency(vertices, footprints),
+            )
+            for clique in iterate_full_cliques(candidates, adjacency, 0, options.max_clique_search_nodes):
+                if len(clique.members) >= options.min_clique_size:
+                    lemmas.append(_build_lemma(clique, vertices, candidates))
+                    if len(lemmas[-1].clauses) == 1:
+                        return lemmas[-1:]
+        return lemmas
 
 
-def _find_blockers(vertex: Vertex, blocked: Mapping[Cell, int]) -> dict[int, tuple[Cell, int]]:
-    """Map each channel that `blocked` takes from `vertex` to the cell and the mask that it blocks."""
-    return {
-        channel: (cell, value)
-        for linked in vertex.linked
-        for cell in linked.cells
-        if blocked.get(cell)
-        for channel, image in zip(vertex.channels, linked.channels, strict=True)
-        if (value := cell.find_value(image) & blocked[cell])
-    }
+def _list_allowed_channels(vertex: Vertex, blocked: Mapping[Cell, int]) -> list[int]:
+    """Return the channels of `vertex` that `blocked` leaves it, also through the vertices linked to it."""
+    masks = [(cell, each.channels) for each in vertex.linked for cell in each.cells if blocked.get(cell)]
+    return [
+        channel
+        for index, channel in enumerate(vertex.channels)
+        if not any(cell.find_value(images[index]) & blocked[cell] for cell, images in masks)
+    ]
 
 
 def _build_adjacency(vertices: Sequence[Vertex], footprints: Sequence[Footprint]) -> list[int]:
@@ -75,25 +81,23 @@ def _build_adjacency(vertices: Sequence[Vertex], footprints: Sequence[Footprint]
     return adjacency
 
 
-def _build_core(
-    clique: OverfullClique,
-    vertices: Sequence[Vertex],
-    candidates: Sequence[Candidate],
-    blockers: Sequence[Mapping[int, tuple[Cell, int]]],
-) -> CountingCore:
-    """Keep only the blocked channels on which a member would occupy less than it does on the others."""
-    masks: dict[Cell, int] = {}
-    counted = []
-    for index in clique.members:
-        vertex, (footprint, channels) = vertices[index], candidates[index]
-        demands = {}
-        for channel in vertex.channels:
+def _build_lemma(clique: FullClique, vertices: Sequence[Vertex], candidates: Sequence[Candidate]) -> Lemma:
+    """Count each member on all channels where it occupies at least as much as on its allowed ones."""
+    counted, uncounted, occupying = [], 0, [0] * len(clique.weights)
+    excess = -sum([weight for _, weight in clique.weights])
+    for member in clique.members:
+        cell, (footprint, allowed) = vertices[member].cells[0], candidates[member]
+        demands = dict.fromkeys(cell.channels, 0)
+        for bit, channel in enumerate(cell.channels, cell.offset):
             units = compute_units(footprint, channel)
-            demands[channel] = sum([weight for unit, weight in clique.weights if has_channel(units, unit)])
-        least = min([demands[channel] for channel in channels])
-        for channel, (cell, value) in blockers[index].items():
-            if demands[channel] < least:
-                masks[cell] = masks.get(cell, 0) | value
-                del demands[channel]
-        counted.append(CountedCell(vertex.cells[0].name, footprint, tuple(demands)))
-    return CountingCore(masks, Certificate(tuple(counted), clique.weights))
+            for index, (unit, weight) in enumerate(clique.weights):
+                if has_channel(units, unit):
+                    demands[channel] += weight
+                    occupying[index] |= 1 << bit
+        least = min([demands[channel] for channel in allowed])
+        excess += least
+        uncounted |= sum([1 << bit for bit, each in enumerate(demands.values(), cell.offset) if each < least])
+        channels = tuple([channel for channel, demand in demands.items() if demand >= least])
+        counted.append(CountedCell(cell.name, footprint, channels))
+    clauses = [uncounted] if excess > 0 else [uncounted | mask for mask in occupying]
+    return Lemma(clauses, Certificate(tuple(counted), clique.weights))

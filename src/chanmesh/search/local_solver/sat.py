@@ -33,7 +33,7 @@ class Core(NamedTuple):
 
     masks: dict[Cell, int]
     clauses: list[JointClause]
-    certificate: Certificate | None = None
+    certificates: tuple[Certificate, ...] = ()
 
 
 class LocalSolver:
@@ -67,6 +67,8 @@ class LocalSolver:
         self._variable_count = self._problem.bit_count
         self._exclusive_cells: set[str] = set()
         self._selectors: dict[Clause, int] = {}
+        self._lemmas: dict[Certificate, int] = {}
+        """The selectors of the counting lemmas, which a core must name for the audit."""
         self._part_variables: dict[int, int] = {}
         for name in self._problem.cells:
             self.add_clause(list(self.get_variables(name).values()))
@@ -149,7 +151,9 @@ class LocalSolver:
         if self._timeout_count == _MINISAT_SLICE_COUNT and self._solver_name == "minisat22":
             self._solver_name = "cadical195"
             self._load_rules()
-        if len(self._selectors) > _MAX_SELECTOR_COUNT + 2 * len(restrictions.joint_clauses):
+        if len(self._selectors) + len(self._lemmas) > _MAX_SELECTOR_COUNT + 2 * len(
+            restrictions.joint_clauses
+        ):
             self._load_rules()
         joint_clauses = {
             self._get_selector(clause): joint for clause, joint in restrictions.joint_clauses.items()
@@ -167,31 +171,35 @@ class LocalSolver:
                     remaining &= ~mask
         # The highest ranks come first, so that the core ends as high in the order as it can.
         groups.sort(key=itemgetter(0), reverse=True)
-        assumptions = [literal for _, literals in groups for literal in literals]
+        assumptions = [*self._lemmas.values(), *(literal for _, literals in groups for literal in literals)]
         result = self._run(assumptions, _SLICE_CONFLICT_COUNT)
         if result is None:
-            counted = self._count_cells(restrictions) if self._options.has_counting else None
-            self._timeout_count = 0 if counted else self._timeout_count + 1
-            return counted
+            self._timeout_count += 1
+            if self._options.has_counting:
+                self._add_counting_lemmas(restrictions)
+            return None
         self._timeout_count = 0
         if result:
             return self._find_nearest_model(assumptions, restrictions, values)
-        core = Core({}, [])
-        for literal in self._minimize_core(assumptions):
-            if literal > 0:
+        literals = dict.fromkeys(self._minimize_core(assumptions))
+        core = Core({}, [], tuple([each for each, selector in self._lemmas.items() if selector in literals]))
+        for literal in literals:
+            if literal in joint_clauses:
                 core.clauses.append(joint_clauses[literal])
-            else:
+            elif literal < 0:
                 cell = self._layout.find_cell(-literal - 1)
                 core.masks[cell] = core.masks.get(cell, 0) | 1 << (-literal - 1 - cell.offset)
         return core
 
-    def _count_cells(self, restrictions: Restrictions) -> Core | None:
-        """Return a core with more mutually exclusive cells than channels, if a short search finds one."""
+    def _add_counting_lemmas(self, restrictions: Restrictions) -> None:
         if self._counting is None:
-            self._counting = LocalCounting(self._problem, self._options.max_clique_search_nodes)
+            self._counting = LocalCounting(self._problem, self._options)
         blocked = {cell: restrictions.get_cell(cell).blocked for cell in self._problem.cells.values()}
-        core = self._counting.find_core(blocked)
-        return None if core is None else Core(core.masks, [], core.certificate)
+        for clauses, certificate in self._counting.find_lemmas(blocked):
+            if certificate not in self._lemmas:
+                selector = self._lemmas[certificate] = self.add_variable()
+                for mask in clauses:
+                    self.add_clause([-selector, *(bit + 1 for bit in iterate_bits(mask))])
 
     def _minimize_core(self, assumptions: list[int]) -> list[int]:
         """Try to delete each assumption of the last core, the lowest rank first."""

@@ -21,8 +21,8 @@ class Candidate(NamedTuple):
     channels: Sequence[int]
 
 
-class OverfullClique(NamedTuple):
-    """The least weights that the `members` occupy add up to more than all of `weights`."""
+class FullClique(NamedTuple):
+    """The least weights that the `members` occupy add up to at least all of `weights`."""
 
     members: list[int]
     weights: UnitWeights
@@ -68,8 +68,8 @@ class _Spectrum:
                 segments |= 1 << self._masks[index].bit_length() - 1
         return capacity, segments
 
-    def find_weights(self, members: Sequence[int], placements: int) -> UnitWeights | None:
-        """Return weights under which `members`, with `placements` in all, are overfull.
+    def find_weights(self, members: Sequence[int], placements: int, min_excess: int) -> UnitWeights | None:
+        """Return weights that `members`, with `placements` in all, exceed by at least `min_excess`.
 
         It tries the fewest units that meet every placement, which is exact for equal widths, and all units.
         """
@@ -79,19 +79,23 @@ class _Spectrum:
             reached |= self._masks[index]
             counts[index] = (self._masks[index] & piercing).bit_count()
         demands = (min([counts[index] for index in iterate_bits(self.placements[each])]) for each in members)
-        if sum(demands) > piercing.bit_count():
-            return tuple([(self._segments[index][0], 1) for index in iterate_bits(piercing)])
-        weights = tuple([self._segments[index] for index in iterate_bits(reached)])
-        is_overfull = sum([self.demands[each] for each in members]) > sum([size for _, size in weights])
-        return weights if is_overfull else None
+        segments = tuple([self._segments[index] for index in iterate_bits(reached)])
+        pierced_excess = sum(demands) - piercing.bit_count()
+        excess = sum([self.demands[each] for each in members]) - sum([size for _, size in segments])
+        if max(pierced_excess, excess) < min_excess:
+            return None
+        if excess > pierced_excess:
+            return segments
+        return tuple([(self._segments[index][0], 1) for index in iterate_bits(piercing)])
 
 
-def find_overfull_clique(
-    candidates: Sequence[Candidate], adjacency: Sequence[int], max_node_count: int
-) -> OverfullClique | None:
-    """Return an overfull clique with candidate 0, or None if `max_node_count` search nodes find none.
+def iterate_full_cliques(
+    candidates: Sequence[Candidate], adjacency: Sequence[int], min_excess: int, max_node_count: int
+) -> Iterator[FullClique]:
+    """Yield the cliques with candidate 0 that `max_node_count` search nodes find.
 
-    `adjacency` has, for each candidate, the mask of those that it never overlaps, and is symmetric.
+    With a `min_excess` of 1 they are overfull, and with 0 they may be exactly full. `adjacency` has, for each
+    candidate, the mask of those that it never overlaps, and is symmetric.
     """
     spectrum = _Spectrum(candidates)
     demands, placements = spectrum.demands, spectrum.placements
@@ -99,7 +103,8 @@ def find_overfull_clique(
 
     def iterate_extensions(demand: int, reached: int, free: int) -> Iterator[tuple[int, int, int, int]]:
         """Yield (new member, demand, placements, common neighbours), the fewest new placements first."""
-        while free and demand + bound_clique_demand(free, adjacency, demands) > pierce_placements(reached)[0]:
+        missing = pierce_placements(reached)[0] + min_excess - demand
+        while free and bound_clique_demand(free, adjacency, demands) >= missing:
             new_count, lost_count, index = min(
                 ((placements[each] & ~reached).bit_count(), (free & ~adjacency[each]).bit_count(), each)
                 for each in iterate_bits(free)
@@ -111,17 +116,19 @@ def find_overfull_clique(
 
     usable = sum([1 << index for index, demand in enumerate(demands) if demand])
     if not usable & 1:
-        return None
+        return
     members, stack = [0], [iterate_extensions(demands[0], placements[0], adjacency[0] & usable)]
     # The first descent always completes, however large the clique is.
     for _ in range(max_node_count + len(candidates)):
         while (extension := next(stack[-1], None)) is None:
             del members[-1], stack[-1]
             if not stack:
-                return None
+                return
         index, demand, reached, free = extension
         members.append(index)
-        if demand > pierce_placements(reached)[0] and (weights := spectrum.find_weights(members, reached)):
-            return OverfullClique(members, weights)
+        if demand >= pierce_placements(reached)[0] + min_excess and (
+            weights := spectrum.find_weights(members, reached, min_excess)
+        ):
+            yield FullClique(members.copy(), weights)
         stack.append(iterate_extensions(demand, reached, free))
     return None
