@@ -37,6 +37,7 @@ OPERATOR_COMMANDS = {
 COOPERATIVE_COMMANDS = {
     "cooperative": "cooperative:cooperative_command",
     "coordinator": "coordinator:coordinator_command",
+    "relay": "relay:relay_command",
     "audit": "cooperative.audit:audit_command",
 }
 TEST_COMMANDS = {

@@ -15,6 +15,7 @@ import msgspec
 
 from chanmesh.coordinator import admin, uplink
 from chanmesh.coordinator.administration import Administration
+from chanmesh.coordinator.balancing import count_surplus
 from chanmesh.coordinator.epoch_marker import EpochMarker
 from chanmesh.coordinator.membership import MembershipChanges
 from chanmesh.coordinator.policy import Policy
@@ -195,6 +196,10 @@ class Leadership:
         if self._has_unrecorded_writes:
             self._record_decisions()
         self._administration.run_maintenance(self._routes)
+        for link in self._links:
+            link.publication.surplus_count = count_surplus(
+                len(link.attachments), len(self._routes), len(self._links)
+            )
 
     def _record_decisions(self) -> LeaderStatus:
         self._has_unrecorded_writes = False
