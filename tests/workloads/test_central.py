@@ -27,7 +27,7 @@ def draw_rule(random):
             Forbidden(cells[:3], tuples),
             Allowed(cells[:3], tuples),
             MaxDistinct(cells, random.randint(1, 3)),
-            Intermodulation(cells),
+            Intermodulation(cells, random.randint(1, 2), random.randint(2, 3)),
         ]
     )
 

@@ -16,6 +16,7 @@ from typing import Literal, NamedTuple
 from pysat.card import CardEnc, EncType
 from pysat.solvers import Solver
 
+from chanmesh.checkers.intermodulation import encode_products
 from chanmesh.checkers.problem import JsonObject, Problem
 from chanmesh.errors import ChanmeshError
 
@@ -136,14 +137,7 @@ class Encoder:
         return clauses + self._encode_at_most(list(used.values()), definition["count"])
 
     def _encode_intermodulation(self, cells: list[Literals], definition: JsonObject) -> list[Clause]:
-        return [
-            [-middle_variable, -variable, -second[2 * mean - channel]]
-            for index, middle in enumerate(cells)
-            for first, second in combinations(cells[:index] + cells[index + 1 :], 2)
-            for mean, middle_variable in middle.items()
-            for channel, variable in first.items()
-            if 2 * mean - channel in second
-        ]
+        return encode_products(cells, definition, self._add_variable)
 
 
 def _map_tuples(cells: list[Literals], definition: JsonObject) -> list[list[int]]:

@@ -8,6 +8,8 @@ from collections.abc import Hashable, Iterable, Sequence
 from itertools import chain
 from typing import Any, NamedTuple
 
+from chanmesh.checkers.intermodulation import is_free_of_products
+
 JsonObject = dict[str, Any]
 
 
@@ -142,11 +144,5 @@ def is_satisfied(definition: JsonObject, channels: list[int]) -> bool:
         case "max_distinct":
             return bool(len(set(channels)) <= definition["count"])
         case "intermodulation":
-            # 2a - b == c says that the channel of a third cell is the mean of two others.
-            return not any(
-                channels[i] + channels[j] == 2 * channel and k not in (i, j)
-                for i in range(len(channels))
-                for j in range(i)
-                for k, channel in enumerate(channels)
-            )
+            return is_free_of_products(channels, definition)
     raise ValueError(f"the checker has no definition of rule type {definition['type']!r}")

@@ -40,6 +40,12 @@ def build_set(channels: Iterable[int]) -> ChannelSet:
     return _merge_intervals((channel, channel + 1) for channel in channels if 0 <= channel < _END)
 
 
+def build_union(intervals: Iterable[tuple[int, int]]) -> ChannelSet:
+    """Return the union of the intervals [start, stop), clipped to the valid channels."""
+    union = _merge_intervals((start, stop) for start, stop in intervals if start < stop > 0 and start < _END)
+    return (max(union[0], 0), *union[1:-1], min(union[-1], _END)) if union else NO_CHANNELS
+
+
 def list_intervals(channels: ChannelSet) -> list[tuple[int, int]]:
     return list(zip(channels[::2], channels[1::2], strict=True))
 

@@ -1,8 +1,10 @@
 """Rule types. Each class holds everything that the system knows about one type."""
 
+from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
-from itertools import combinations, permutations
+from itertools import chain, combinations, permutations
 from typing import Protocol
 
 from msgspec import Struct
@@ -15,6 +17,7 @@ from chanmesh.model.channel_sets import (
     ChannelSet,
     build_interval,
     build_set,
+    build_union,
     complement_set,
     has_channel,
     unite_sets,
@@ -80,6 +83,37 @@ def _list_row_variables(
     for row in tuples:
         if all(channel in column for channel, column in zip(row, columns, strict=True)):
             yield [column[channel] for channel, column in zip(row, columns, strict=True)]
+
+
+def _select_range(ascending: Sequence[int], start: int, stop: int) -> Sequence[int]:
+    return ascending[bisect_left(ascending, start) : bisect_left(ascending, stop)]
+
+
+def _encode_distinct_differences(formula: Formula, usage: Mapping[int, int], distance: int) -> None:
+    """Forbid two pairs of used channels whose differences are closer than `distance`.
+
+    a + b - c - d is (a - c) - (d - b), and 2a - b - c is (a - b) - (c - a). Two pairs with the same lower or
+    the same upper channel give no product. So, in each window of `distance` differences, the used pairs
+    must all have one lower channel, or all have one upper channel.
+    """
+    pairs: dict[int, list[tuple[int, int]]] = {}
+    for low, high in combinations(sorted(usage), 2):
+        pairs.setdefault(high - low, []).append((low, high))
+    differences, covered = sorted(pairs), 0
+    for difference in differences:
+        window = _select_range(differences, difference, difference + distance)
+        if window[-1] == covered:
+            continue
+        covered = window[-1]
+        is_lower_shared = formula.add_variable()
+        # Pairs with one difference share both channels or neither, so one side suffices.
+        for side, condition in enumerate(
+            [()] if len(window) == 1 else [(-is_lower_shared,), (is_lower_shared,)]
+        ):
+            ends: defaultdict[int, int] = defaultdict(formula.add_variable)
+            for pair in chain.from_iterable(pairs[member] for member in window):
+                formula.add_clause((*condition, -usage[pair[0]], -usage[pair[1]], ends[pair[side]]))
+            formula.add_at_most(list(ends.values()), 1)
 
 
 def _check_range(field: str, value: int, minimum: int) -> None:
@@ -256,30 +290,82 @@ class MaxDistinct(BaseRule, frozen=True, tag="max_distinct"):
         formula.add_at_most(list(usage.values()), self.count)
 
 
-class Intermodulation(BaseRule, frozen=True, tag="intermodulation"):
+class Intermodulation(BaseRule, frozen=True, tag="intermodulation", omit_defaults=True):
+    """Each third-order product of some of `cells` is at least `distance` from each of the others."""
+
+    distance: int = 1
+    transmitters: int = 2
+    """2 checks the products 2a - b. 3 also checks a + b - c."""
+
     def validate(self) -> None:
-        _check_cells(self.cells, 2, limits.MAX_INTERMODULATION_CELL_COUNT)
+        if self.transmitters not in (2, 3):
+            raise InputError(f"transmitters is {format_value(self.transmitters)}; expected 2 or 3")
+        is_extended = self.transmitters == 3
+        maximum = (
+            limits.MAX_THREE_TRANSMITTER_CELL_COUNT if is_extended else limits.MAX_INTERMODULATION_CELL_COUNT
+        )
+        _check_cells(self.cells, 2, maximum)
+        _check_range("distance", self.distance, 1)
 
     def holds(self, channels: Sequence[int]) -> bool:
-        return all(2 * a - b != c for a, b, c in permutations(channels, 3))
+        distance = self.distance
+        return all(abs(2 * a - b - c) >= distance for a, b, c in permutations(channels, 3)) and (
+            self.transmitters == 2
+            or all(abs(a + b - c - d) >= distance for a, b, c, d in permutations(channels, 4))
+        )
 
     def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
-        conflicts: set[int] = set()
-        for first, second in combinations(_list_other_channels(index, channels), 2):
-            conflicts.update((2 * first - second, 2 * second - first))
-            if (first + second) % 2 == 0:
-                conflicts.add((first + second) // 2)
-        return build_set(conflicts)
+        others, reach = _list_other_channels(index, channels), self.distance - 1
+        products = {2 * a - b for a, b in permutations(others, 2)}
+        if self.transmitters == 3:
+            for a, b, c in combinations(others, 3):
+                products.update((a + b - c, a + c - b, b + c - a))
+        intervals = [(product - reach, product + reach + 1) for product in products]
+        # This cell as the doubled transmitter: twice its channel is within `reach` of a + b.
+        totals = {a + b for a, b in combinations(others, 2)}
+        intervals += [((total - reach + 1) // 2, (total + reach) // 2 + 1) for total in totals]
+        return build_union(intervals)
 
     def encode(self, formula: Formula) -> None:
-        # A violation is three cells on one channel, or three used channels that are evenly spaced.
+        # The clauses are over channels, not cells, and quadratic in their number.
+        if len(self.cells) < 3:
+            return
         groups = _group_variables(formula, self.cells)
         usage = _add_usage_variables(formula, groups)
-        for variables in groups.values():
-            formula.add_at_most(variables, 2)
-        for low, middle in combinations(sorted(usage), 2):
-            if 2 * middle - low in usage:
-                formula.add_clause((-usage[low], -usage[middle], -usage[2 * middle - low]))
+        channels = sorted(usage)
+        self._encode_repeated_channels(formula, groups, usage)
+        if self.transmitters == 3:
+            _encode_distinct_differences(formula, usage, self.distance)
+            return
+        for low, high in combinations(channels, 2):
+            start, stop = (low + high - self.distance) // 2 + 1, (low + high + self.distance + 1) // 2
+            # A doubled channel outside (low, high) is covered by the clause with the same three channels.
+            for middle in _select_range(channels, max(start, low + 1), min(stop, high)):
+                formula.add_clause((-usage[low], -usage[middle], -usage[high]))
+
+    def _encode_repeated_channels(
+        self, formula: Formula, groups: Mapping[int, Sequence[int]], usage: Mapping[int, int]
+    ) -> None:
+        """Two cells on channel a have a product on a and, as a + b - a, on every other used channel b.
+
+        So they exclude a pair of cells closer than `distance`: one that includes a or, with three
+        transmitters, any.
+        """
+        channels = sorted(usage)
+        is_single = {channel: formula.add_variable() for channel in channels}
+        has_close_pair = formula.add_variable()
+        for low in channels:
+            formula.add_at_most([*groups[low], is_single[low]], 2)
+            for high in _select_range(channels, low + 1, low + self.distance):
+                for variable in (
+                    (has_close_pair,) if self.transmitters == 3 else (is_single[low], is_single[high])
+                ):
+                    formula.add_clause((-usage[low], -usage[high], variable))
+        if self.transmitters == 3:
+            is_repeated = {channel: formula.add_variable() for channel in channels}
+            for channel in channels:
+                formula.add_clause((is_single[channel], is_repeated[channel]))
+            formula.add_at_most([*is_repeated.values(), has_close_pair], 1)
 
 
 Constraint = Separation | Offset | Forbidden | Allowed

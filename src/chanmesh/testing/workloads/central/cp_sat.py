@@ -8,6 +8,7 @@ from typing import NamedTuple
 from ortools.sat.python import cp_model
 
 from chanmesh.checkers.central_sat import CentralResult, Stopwatch
+from chanmesh.checkers.intermodulation import list_compared_pairs
 from chanmesh.checkers.problem import Problem, Relation, is_satisfied
 from chanmesh.errors import ChanmeshError
 from chanmesh.testing.workloads.network import Solution
@@ -62,9 +63,11 @@ class Model:
                         model.add(variable != channel).only_enforce_if(~is_used)
                 model.add(sum(used) <= definition["count"])
             case "intermodulation":
-                for index, middle in enumerate(variables):
-                    for first, second in combinations(variables[:index] + variables[index + 1 :], 2):
-                        model.add(first + second != 2 * middle)
+                distance = definition.get("distance", 1)
+                apart = cp_model.Domain(1 - distance, distance - 1).complement()
+                for (i, j), (k, m) in list_compared_pairs(len(variables), definition):
+                    difference = variables[i] + variables[j] - variables[k] - variables[m]
+                    model.add_linear_expression_in_domain(difference, apart)
             case other:
                 raise ValueError(f"the CP-SAT model has no encoding of rule type {other!r}")
 
