@@ -6,7 +6,7 @@ from chanmesh.errors import InputError
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.notation import format_channels, parse_channels
 from chanmesh.model.rules import Allowed, Intermodulation, Separation
-from chanmesh.model.tables import format_csv, load_table, merge_tables, parse_table
+from chanmesh.model.tables import format_csv, load_tables, merge_tables, parse_table
 
 CELLS = 'cell,channels,shared_with\nnorth,"1-3,9","birch, cedar"\nsouth,4,\n'
 EXPECTED_CELLS = {"north": Cell((1, 2, 3, 9), ("birch", "cedar")), "south": Cell((4,))}
@@ -33,7 +33,7 @@ def parse_tables(*texts):
 def test_spreadsheet_variants_give_the_same_cells(text, tmp_path):
     path = tmp_path / "cells.csv"
     path.write_bytes(text.encode())
-    assert merge_tables(Document("alder", {}), [load_table(path)]).cells == EXPECTED_CELLS
+    assert merge_tables(Document("alder", {}), load_tables(path)).cells == EXPECTED_CELLS
 
 
 def test_rules_and_constraints_in_any_file_order():
@@ -73,7 +73,7 @@ def test_rules_and_constraints_in_any_file_order():
         ("cell,channels\neast,05-Jan\n", "converted a range to a date"),
         ("cell,channels\neast,1/5/2027\n", "converted a range to a date"),
         ("cell,channels\neast,2027-01-05\n", "converted a range to a date"),
-        ('cell,channels\neast,"1,234"\n', "write 1234 or 1, 234"),
+        ('cell,channels\neast,"1,234"\n', "write 1.234 or 1234 or 1, 234"),
         ("cell,channels\neast,1.000\n", "channels is '1.000'"),
         ("cell,channels\neast,1.5\n", "channels is '1.5'"),
         ("cell,channels\neast,0-2000000000\n", "the limit is 4096"),
@@ -137,3 +137,23 @@ def test_date_serial_as_the_only_channel_is_refused(text, expected_date):
 )
 def test_large_channels_that_are_not_date_serials_are_accepted(text, expected):
     assert parse_tables(f"cell,channels\nnorth,{text}\n").cells["north"].channels == expected
+
+
+def test_absent_column_keeps_the_saved_field_and_an_empty_field_resets_it():
+    saved = parse_tables("cell;channels;current;locked;retune_cost;preferred\nnorth;1-9;4;yes;3;6, 2\n")
+    assert saved.cells["north"] == Cell(tuple(range(1, 10)), (), 4, 4, 3, (6, 2))
+    merged = merge_tables(saved, [parse_table("cell,channels,locked\nnorth,2-6,\n", "plan.csv")])
+    assert merged.cells["north"] == Cell((2, 3, 4, 5, 6), (), 4, None, 3, (6, 2))
+
+
+@pytest.mark.parametrize(
+    ("row", "expected"),
+    [
+        ("north,1-9,4,1", r"write yes, or \[1\]"),
+        ("north,1-9,,yes", "current is not given"),
+        ("north,1-5,9,4,", "current is '9', which looks like a part of channels"),
+    ],
+)
+def test_ambiguous_retuning_field_is_refused(row, expected):
+    with pytest.raises(InputError, match=expected):
+        parse_tables(f"cell,channels,current,locked\n{row}\n")

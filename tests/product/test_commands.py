@@ -78,7 +78,7 @@ def test_add_and_remove_entries(run_command, backend):
         ("unshare north ceder", "did you mean 'cedar'"),
         ("accept birch", "no constraint of 'birch' waits"),
         ("apply missing.json", "missing.json: cannot read"),
-        ("apply plan.xlsx", "CSV UTF-8"),
+        ("apply plan.xls", "CSV UTF-8"),
         ("apply a.json b.csv", "expected one JSON or TOML file"),
         ("get --epoch 1 --wait", "cannot be combined"),
     ],

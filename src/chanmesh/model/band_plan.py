@@ -57,6 +57,12 @@ class BandPlan(Struct, frozen=True):
         band = self.bands[bisect_right(self.bands, channel, key=attrgetter("first")) - 1]
         return band.first <= channel <= band.last and (channel - band.first) % band.step == 0
 
+    def list_channels(self, first: int, last: int) -> Iterator[int]:
+        """Yield the valid channels from `first` to `last`."""
+        for band in self.bands:
+            start = max(band.first, first + (band.first - first) % band.step)
+            yield from range(start, min(band.last, last) + 1, band.step)
+
     def get_frequency(self, channel: int) -> int:
         """Return the frequency of `channel` in hertz."""
         return self.origin_hz + channel * self.unit_hz

@@ -1,22 +1,50 @@
 """The compact text notation of entries, as typed in a spreadsheet or on the command line."""
 
 import re
-from collections.abc import Iterable, Mapping
-from itertools import groupby
+from collections.abc import Container, Iterable, Mapping
+from dataclasses import dataclass, replace
+from fractions import Fraction
+from itertools import groupby, islice
+from unicodedata import normalize
 
 import msgspec
 
 from chanmesh import limits
 from chanmesh.errors import InputError
+from chanmesh.model.band_plan import BandPlan, check_channel
 from chanmesh.model.diagnostics import format_value
-from chanmesh.model.parsing import RULE_TYPES
-from chanmesh.model.rules import Rule
+from chanmesh.model.frequencies import (
+    UNITS_BY_FOLDED_NAME,
+    FrequencyUnit,
+    convert_to_hertz,
+    format_decimal,
+    format_frequency,
+)
+from chanmesh.model.parsing import RULE_TYPES, prefix_errors
+from chanmesh.model.rules import Offset, Rule
+from chanmesh.model.separators import CommaMeaning, resolve_list, resolve_number
 
-_DASH = re.compile(r"\s*(?:[-\N{EN DASH}\N{EM DASH}\N{MINUS SIGN}]|\.\.)\s*")
+# NFKC of the whole text would also turn a footnote's superscript into a digit.
+_ASCII_FORMS = {
+    **{code: normalize("NFKC", chr(code)) for code in (*range(0xFF01, 0xFF5F), *range(0x3390, 0x3394))},
+    **dict.fromkeys(map(ord, "\N{HYPHEN}\N{NON-BREAKING HYPHEN}\N{EN DASH}\N{EM DASH}\N{MINUS SIGN}"), "-"),
+    ord("\N{WAVE DASH}"): "~",
+    ord("\N{IDEOGRAPHIC COMMA}"): ";",
+}
+_DASH = re.compile(r" ?(?:[-~至]|\.\.|\bto\b) ?")
+_UNIT = re.compile(r"[kmg]?hz", re.IGNORECASE | re.ASCII)
+_QUANTITY = rf"([0-9]{{1,18}}(?:\.[0-9]{{1,18}})?)(?: ?({_UNIT.pattern}))?"
+_SINGLE = re.compile(_QUANTITY, _UNIT.flags)
+_ITEM = re.compile(rf"{_QUANTITY}(?:-{_QUANTITY}(?: ?step ?{_QUANTITY})?)?(?:[ ,;|]+|$)", _UNIT.flags)
 _INTEGER = re.compile(r"([0-9]{1,18})(?:[.,]00?)?")
-_CHANNEL_RANGE = re.compile(r"([0-9]{1,18})(?:\.00?|-([0-9]{1,18}))?")
-_DATE = re.compile(r"\d+([-/.])\d+\1\d+.*|\d+[-/. ]+[^\W\d]{3,}.*|[^\W\d]{3}[-/. ]+\d+.*|\d+/\d+")
+_EXPONENT = re.compile(r"[0-9][eE][-+]?[0-9]")
+_MONTH = r"(?![kmg]?hz)[^\W\d]{3,9}"
+_DATE = re.compile(
+    rf"\d+([-/.])\d+\1\d+\b.*|\d\d?[-/. ]+{_MONTH}[-/. \d]*|{_MONTH}[-/.] ?\d+|\d+/\d+|(\d+年)?\d+月(\d+日)?",
+    re.IGNORECASE,
+)
 _BRACKETED_ROW = re.compile(r"[(\[]([^()\[\]]*)[)\]]")
+_NAME_SEPARATORS = ",;\n\N{FULLWIDTH COMMA}\N{FULLWIDTH SEMICOLON}\N{IDEOGRAPHIC COMMA}"
 
 RULE_PARAMETERS: dict[str, object] = {
     field.name: field.type
@@ -27,82 +55,310 @@ RULE_PARAMETERS: dict[str, object] = {
 """The fields of all rule types, apart from `cells`, with their types: an integer or a table of channels."""
 
 
+class BandPlanRequiredError(InputError):
+    """The text has a frequency, and no band plan converts it to a channel number."""
+
+
+@dataclass(frozen=True, slots=True)
+class NumberFormat:
+    """How the numbers of a text are read."""
+
+    plan: BandPlan | None = None
+    unit: FrequencyUnit | None = None
+    """The unit of a number that has none, from its column's header. None means a channel number."""
+    comma: CommaMeaning | None = None
+    """The meaning of a comma between digits. With None, a text that has several readings is refused."""
+    is_plan_assumed: bool = False
+    """Whether `plan` only stands in for an unknown plan, so that it says nothing about valid channels."""
+
+    def require_plan(self) -> BandPlan:
+        if self.plan is None:
+            raise BandPlanRequiredError(
+                "a frequency needs the cooperative's band plan, and none is published; "
+                "ask for `chanmesh cooperative band-plan`, or write channel numbers"
+            )
+        return self.plan
+
+
+CHANNEL_NUMBERS = NumberFormat()
+
+
+def convert_full_width(text: str) -> str:
+    """Replace full-width characters and typographic dashes with their ASCII forms."""
+    return text if text.isascii() else text.translate(_ASCII_FORMS)
+
+
 def normalize_keyword(text: str) -> str:
     """Fold the letter case and word separators of a column name or a rule type."""
-    return "_".join(re.findall(r"[^\W_]+", text.casefold()))
+    return "_".join(re.findall(r"[^\W_]+", convert_full_width(text).casefold()))
+
+
+def _normalize_numbers(text: str) -> tuple[str, bool]:
+    """Return `text` in ASCII with single spaces and without brackets, and whether it had brackets."""
+    if len(text) > limits.MAX_CHANNEL_LIST_LENGTH:
+        raise InputError(f"the limit is {limits.MAX_CHANNEL_LIST_LENGTH} characters")
+    text = " ".join(convert_full_width(text).strip().replace("\n", ";").split())
+    if _EXPONENT.search(text):
+        raise InputError(
+            "a spreadsheet rounds a number in scientific notation; format the column to show every digit"
+        )
+    return _DASH.sub("-", text.strip("[] ,;|")), text.startswith("[")
+
+
+def _describe_field(field: str, text: str) -> str:
+    return f"{field} is {format_value(text)}"
 
 
 def parse_integer(field: str, text: str) -> int:
-    match = _INTEGER.fullmatch(text.strip())
+    match = _INTEGER.fullmatch(convert_full_width(text).strip())
     if match is None:
-        raise InputError(f"{field} is {format_value(text)}; expected a non-negative integer, in digits only")
+        raise InputError(f"{_describe_field(field, text)}; expected a non-negative integer, in digits only")
     return int(match[1])
 
 
-def parse_channels(text: str) -> list[int]:
-    """Expand a list of channels and inclusive ranges, such as "1-5,9"."""
-    channels: dict[int, None] = {}
-    for part in dict.fromkeys(re.findall(r"[^\s,;|]+", _DASH.sub("-", " ".join(text.strip("[]").split())))):
-        match = _CHANNEL_RANGE.fullmatch(part)
+def _get_unit(name: str | None, default: FrequencyUnit | None) -> FrequencyUnit | None:
+    return UNITS_BY_FOLDED_NAME[name.casefold()] if name else default
+
+
+def _parse_unitless(number: str) -> int:
+    if match := _INTEGER.fullmatch(number):
+        return int(match[1])
+    grouped = f"{number.replace('.', '')} or " if re.fullmatch(r"[1-9][0-9]{0,2}\.[0-9]{3}", number) else ""
+    raise InputError(
+        f"{number} is not an integer and has no unit; write {grouped}a frequency such as '{number} MHz', "
+        "or add the unit to the column's header"
+    )
+
+
+def _convert_channel(number: str, unit: FrequencyUnit | None, numbers: NumberFormat, is_literal: bool) -> int:
+    """Return the channel that `number` in `unit` names. `is_literal` says that the text had brackets."""
+    if unit is not None:
+        return numbers.require_plan().convert_frequency(convert_to_hertz(Fraction(number), unit))
+    channel, plan = _parse_unitless(number), numbers.plan
+    if plan is not None and not numbers.is_plan_assumed:
+        check_channel(plan, channel)
+        if not is_literal and (readings := plan.find_frequency_readings(channel)):
+            raise InputError(
+                f"{channel} has 2 readings; write [{channel}] for the channel at "
+                f"{plan.format_channel(channel)}, or {channel} {next(iter(readings))}"
+            )
+    return channel
+
+
+def _split_items(text: str) -> list[tuple[str, ...]]:
+    """Return (first, unit, last, unit, step, unit) of each distinct item, with "" for an absent part."""
+    items: dict[tuple[str, ...], None] = {}
+    index = 0
+    while index < len(text):
+        match = _ITEM.match(text, index)
+        if match is None and _DATE.fullmatch(text[:64]):
+            raise InputError(
+                "the spreadsheet seems to have converted a range to a date; format the column as text, "
+                "and write a list as 1, 6, 11"
+            )
         if match is None:
-            hint = "expected integers and ranges such as 1-5,9"
-            if _DATE.fullmatch(text[:64]):
-                hint = "the spreadsheet seems to have converted a range to a date; format the column as text"
-            raise InputError(f"channels is {format_value(text)}: {hint}")
-        first, last = int(match[1]), int(match[2] or match[1])
-        if first > last:
-            raise InputError(f"channels is {format_value(text)}: the range {part} is descending")
-        if last - first < limits.MAX_CHANNEL_COUNT:
-            channels.update(dict.fromkeys(range(first, last + 1)))
-        if max(last - first + 1, len(channels)) > limits.MAX_CHANNEL_COUNT:
-            raise InputError(f"channels is {format_value(text)}: the limit is {limits.MAX_CHANNEL_COUNT}")
-    return list(channels)
+            raise InputError(
+                f"cannot read {format_value(text[index:])}; expected channel numbers, frequencies and "
+                "ranges, such as '1-5,9', '36-64 step 4' or '409.7625 MHz'"
+            )
+        items[match.groups("")] = None
+        index = match.end()
+    return list(items)
 
 
-def format_channels(channels: Iterable[int]) -> str:
+def _find_default_unit(items: list[tuple[str, ...]], numbers: NumberFormat) -> FrequencyUnit | None:
+    """Return the unit of the items that name none, as in "3550, 3560 MHz"."""
+    names = [item[1] or item[3] for item in items]
+    units = sorted({unit for name in names if (unit := _get_unit(name, numbers.unit))})
+    if len(units) > 1 and not all(names):
+        number = items[names.index("")][0]
+        raise InputError(f"{number} has 2 readings; write {number} {units[0]} or {number} {units[1]}")
+    return units[0] if units else None
+
+
+def _expand_item(item: tuple[str, ...], numbers: NumberFormat, is_literal: bool) -> Iterable[int]:
+    first_text, first_unit, last_text, last_unit, step_text, step_unit = item
+    unit = _get_unit(first_unit or last_unit, numbers.unit)
+    first = _convert_channel(first_text, unit, numbers, is_literal)
+    if not last_text:
+        return (first,)
+    last = _convert_channel(last_text, _get_unit(last_unit, unit), numbers, is_literal)
+    description = f"the range {first_text}-{last_text}"
+    if first > last:
+        raise InputError(f"{description} is descending")
+    if unit is None:
+        if step_unit:
+            raise InputError(f"{description} has no unit, but its step has one; write both units")
+        step = _parse_unitless(step_text or "1")
+    elif step_text:
+        step_hz = convert_to_hertz(Fraction(step_text), _get_unit(step_unit or last_unit, None) or unit)
+        step = numbers.require_plan().convert_distance(step_hz)
+    elif numbers.is_plan_assumed:
+        raise InputError(f"{description} needs a step, such as 'step 12.5 kHz', or --band-plan")
+    else:
+        return numbers.require_plan().list_channels(first, last)
+    if step == 0 or (last - first) % step:
+        raise InputError(f"{description} is not a whole number of steps of {step_text}")
+    return range(first, last + 1, step)
+
+
+def parse_channels(text: str, numbers: NumberFormat = CHANNEL_NUMBERS, field: str = "channels") -> list[int]:
+    """Expand a list of channels, frequencies and inclusive ranges, such as "1-5,9", to channel numbers."""
+    with prefix_errors(_describe_field(field, text)):
+        text, is_literal = _normalize_numbers(text)
+        if not is_literal:
+            text = resolve_list(text, numbers.comma, bool(numbers.unit or _UNIT.search(text)))
+        items = _split_items(text)
+        numbers = replace(numbers, unit=_find_default_unit(items, numbers))
+        channels: dict[int, None] = {}
+        for item in items:
+            expanded = _expand_item(item, numbers, is_literal)
+            channels.update(dict.fromkeys(islice(expanded, limits.MAX_CHANNEL_COUNT + 1)))
+            if len(channels) > limits.MAX_CHANNEL_COUNT:
+                raise InputError(f"the limit is {limits.MAX_CHANNEL_COUNT} channels")
+        if numbers.plan is not None:
+            for channel in channels:
+                check_channel(numbers.plan, channel)
+        return list(channels)
+
+
+def _split_quantity(text: str, numbers: NumberFormat) -> tuple[str, FrequencyUnit | None]:
+    match = _SINGLE.fullmatch(resolve_number(text, numbers.comma))
+    if match is None:
+        raise InputError("expected one non-negative integer, or one frequency such as '12.5 kHz'")
+    return match[1], _get_unit(match[2], numbers.unit)
+
+
+def parse_channel(field: str, text: str, numbers: NumberFormat = CHANNEL_NUMBERS) -> int:
+    """Return the channel number of one channel or frequency."""
+    with prefix_errors(_describe_field(field, text)):
+        text, is_literal = _normalize_numbers(text)
+        return _convert_channel(*_split_quantity(text, numbers), numbers, is_literal)
+
+
+def parse_distance(text: str, numbers: NumberFormat, is_minimum: bool) -> int:
+    """Return a difference of channel numbers.
+
+    With `is_minimum`, a frequency is rounded up to the plan's unit, which allows exactly the same channels.
+    """
+    with prefix_errors(_describe_field("distance", text)):
+        number, unit = _split_quantity(_normalize_numbers(text)[0], numbers)
+        if unit is None:
+            return _parse_unitless(number)
+        plan, distance_hz = numbers.require_plan(), convert_to_hertz(Fraction(number), unit)
+        return -(-distance_hz // plan.unit_hz) if is_minimum else plan.convert_distance(distance_hz)
+
+
+def _parse_tuple(text: str, numbers: NumberFormat, is_literal: bool) -> list[int]:
+    """A misread separator changes the row's length, which the rule refuses, so a comma is a separator."""
+    text = _normalize_numbers(text)[0]
+    items = []
+    if numbers.comma in ("decimal", "thousands"):
+        text = " ".join(resolve_number(part, numbers.comma) for part in text.split())
+    for part in re.findall(rf"[^ ,]+(?: {_UNIT.pattern})?", text, _UNIT.flags):
+        if (match := _SINGLE.fullmatch(part)) is None:
+            raise InputError(f"{format_value(part)} is not a channel number or a frequency")
+        items.append((*match.groups(""), "", ""))
+    unit = _find_default_unit(items, numbers)
+    return [_convert_channel(item[0], _get_unit(item[1], unit), numbers, is_literal) for item in items]
+
+
+def parse_tuples(field: str, text: str, numbers: NumberFormat = CHANNEL_NUMBERS) -> list[list[int]]:
+    """Parse "1 2; 3 4" or "(1,2), (3,4)"."""
+    text = convert_full_width(text)
+    rows = _BRACKETED_ROW.findall(text)
+    if not rows or _BRACKETED_ROW.sub("", text).strip("[](),; \n"):
+        rows = re.split(r"[;|\n]", text)
+    tuples = []
+    for row in filter(str.strip, rows):
+        with prefix_errors(_describe_field(f"a row of {field}", row)):
+            tuples.append(_parse_tuple(row, numbers, text.startswith("[")))
+    return tuples
+
+
+def split_cell_names(text: str, known_names: Container[str] = ()) -> list[str]:
+    """Split a list of cell names. A name in `known_names` may contain full-width separators."""
+    names: list[str] = []
+    for part in map(str.strip, re.split(r"[,;\n]", text)):
+        names += [part] if part in known_names else re.split(f"[{_NAME_SEPARATORS}]", part)
+    return [name.strip() for name in names if name.strip()]
+
+
+def split_operator_names(text: str) -> list[str]:
+    return re.findall(r"[^\s,;|]+", convert_full_width(text))
+
+
+def build_relation(
+    type_name: str,
+    cells: Iterable[str],
+    parameters: Mapping[str, str],
+    numbers: NumberFormat = CHANNEL_NUMBERS,
+    units: Mapping[str, FrequencyUnit] | None = None,
+) -> dict[str, object]:
+    """Return a rule or constraint as builtins, not yet validated. Empty `parameters` are left out.
+
+    `units` has the unit of each parameter whose column names one.
+    """
+    tag = normalize_keyword(type_name)
+    fields: dict[str, object] = {"type": tag, "cells": list(cells)}
+    for name, text in parameters.items():
+        if not text:
+            continue
+        column = replace(numbers, unit=units[name]) if units and name in units else numbers
+        if name == "distance":
+            fields[name] = parse_distance(text, column, is_minimum=RULE_TYPES.get(tag) is not Offset)
+        elif RULE_PARAMETERS[name] is int:
+            fields[name] = parse_integer(name, text)
+        else:
+            fields[name] = parse_tuples(name, text, column)
+    return fields
+
+
+def format_channels(channels: Iterable[int], plan: BandPlan | None = None) -> str:
+    """Return text that `parse_channels` reads back: channel numbers, or with `plan` frequencies."""
+    if plan is not None:
+        return _format_frequencies(sorted(channels), plan)
     parts: list[str] = []
     for _, run in groupby(enumerate(sorted(channels)), key=lambda pair: pair[1] - pair[0]):
         values = [channel for _, channel in run]
         parts += [f"{values[0]}-{values[-1]}"] if len(values) > 2 else map(str, values)
-    return ",".join(parts)
+    text = ",".join(parts)
+    return text.replace(",", ", ") if re.search("[0-9]{3}", text) else text
 
 
-def parse_tuples(field: str, text: str) -> list[list[int]]:
-    """Parse "1 2; 3 4" or "(1,2), (3,4)"."""
-    rows = _BRACKETED_ROW.findall(text)
-    if not rows or _BRACKETED_ROW.sub("", text).strip("[](),; \n"):
-        rows = re.split(r"[;|\n]", text)
-    return [
-        [parse_integer(f"a channel of {field}", part) for part in re.findall(r"[^\s,]+", row)]
-        for row in rows
-        if row.strip()
-    ]
+def _format_frequencies(channels: list[int], plan: BandPlan) -> str:
+    unit = plan.display_unit
+    frequencies = list(map(plan.get_frequency, channels))
+    parts = []
+    start = 0
+    while start < len(frequencies):
+        stop = min(start + 2, len(frequencies))
+        step = frequencies[stop - 1] - frequencies[start]
+        while stop < len(frequencies) and frequencies[stop] - frequencies[stop - 1] == step:
+            stop += 1
+        first = format_decimal(frequencies[start], unit)
+        if stop - start > 3:
+            parts.append(
+                f"{first}-{format_frequency(frequencies[stop - 1], unit)} step {format_frequency(step)}"
+            )
+            start = stop
+        else:
+            start += 1
+            parts.append(first if start < len(frequencies) else f"{first} {unit}")
+    return ", ".join(parts)
 
 
-def split_cell_names(text: str) -> list[str]:
-    return [name.strip() for name in re.split(r"[,;\n]", text) if name.strip()]
-
-
-def split_operator_names(text: str) -> list[str]:
-    return re.findall(r"[^\s,;|]+", text)
-
-
-def build_relation(type_name: str, cells: Iterable[str], parameters: Mapping[str, str]) -> dict[str, object]:
-    """Return a rule or constraint as builtins, not yet validated. Empty `parameters` are left out."""
-    fields: dict[str, object] = {"type": normalize_keyword(type_name), "cells": list(cells)}
-    for name, text in parameters.items():
-        if text:
-            fields[name] = (parse_integer if RULE_PARAMETERS[name] is int else parse_tuples)(name, text)
-    return fields
-
-
-def describe_relation(relation: Rule) -> str:
-    """Return the type and parameters, such as "separation, distance 2"."""
-    parts = [str(relation.__struct_config__.tag)]
-    for name, value in msgspec.structs.asdict(relation).items():
-        if isinstance(value, int):
+def describe_relation(relation: Rule, plan: BandPlan | None = None) -> str:
+    """Return the type and parameters, such as "separation, distance 2", with `plan` as frequencies."""
+    fields = msgspec.to_builtins(relation)
+    parts = [fields.pop("type")]
+    format_channel = str if plan is None else plan.format_channel
+    for name, value in fields.items():
+        if name == "distance" and plan is not None:
+            parts.append(f"{name} {format_frequency(value * plan.unit_hz)}")
+        elif isinstance(value, int):
             parts.append(f"{name} {value}")
         elif name != "cells":
-            rows = "; ".join(" ".join(map(str, row)) for row in value)
+            rows = "; ".join(" ".join(map(format_channel, row)) for row in value[:4])
             parts.append(f"{name} {rows}" if 0 < len(value) <= 4 else f"{len(value)} {name}")
     return ", ".join(parts)

@@ -49,9 +49,9 @@ def prefix_errors(source: str) -> Iterator[None]:
     try:
         yield
     except InputError as error:
-        if not source:
-            raise
-        raise InputError(f"{source}: {error}") from None
+        if source:
+            error.args = (f"{source}: {error}",)
+        raise
 
 
 def decode_text(content: bytes | str) -> str:

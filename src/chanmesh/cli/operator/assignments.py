@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Awaitable, Callable
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -15,13 +16,16 @@ from chanmesh.cli.operator.connection import (
     add_timeout_option,
     add_wait_option,
     pass_client,
+    read_display_plan,
     refresh_local_state,
     wait_for_revision,
 )
 from chanmesh.cli.parameters import FILE, add_json_option
 from chanmesh.client import AgentClient
-from chanmesh.errors import ChanmeshError, ExitCode
+from chanmesh.errors import ChanmeshError, ExitCode, InputError
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
+from chanmesh.model.frequencies import UNIT_EXPONENTS, FrequencyUnit, format_decimal
 from chanmesh.model.result import ConsentRequest, Result, compare_assignments
 from chanmesh.model.tables import format_csv
 
@@ -38,20 +42,28 @@ async def _list_requests(client: AgentClient) -> tuple[ConsentRequest, ...]:
     return (await client.get_status()).consent_requests
 
 
-_LISTINGS: dict[str, tuple[Callable[[AgentClient], Awaitable[Any]], Callable[[Any], None]]] = {
+_LISTINGS: dict[
+    str, tuple[Callable[[AgentClient], Awaitable[Any]], Callable[[Any, BandPlan | None], None]]
+] = {
     "requests": (_list_requests, output.print_requests),
     "neighbour-constraints": (AgentClient.list_neighbour_constraints, output.print_neighbour_constraints),
     "retunings": (AgentClient.list_retunings, output.print_retunings),
-    "disclosure": (AgentClient.get_disclosure, output.print_disclosure),
+    "disclosure": (AgentClient.get_disclosure, lambda disclosure, _: output.print_disclosure(disclosure)),
+    "band-plan": (AgentClient.get_band_plan, lambda plan, _: output.print_band_plan(plan)),
 }
 """The resources of `get` that are no part of the document, each with its reader and its printer."""
 
 
 async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> None:
+    plan = await read_display_plan(client, is_json)
     if resource in _LISTINGS:
         read_listing, print_listing = _LISTINGS[resource]
         await refresh_local_state(client)
-        (output.print_json if is_json else print_listing)(await read_listing(client))
+        listing = await read_listing(client)
+        if is_json:
+            output.print_json(listing)
+        else:
+            print_listing(listing, plan)
         return
     _, document = await client.get_document()
     if is_json:
@@ -59,12 +71,12 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
     elif resource == "document":
         click.echo(json.dumps(msgspec.to_builtins(document), indent=2, ensure_ascii=False))
     elif resource == "cells":
-        output.print_cells(document.cells)
+        output.print_cells(document.cells, plan)
     else:
-        output.print_relations(resource.removesuffix("s"), getattr(document, resource).items())
+        output.print_relations(resource.removesuffix("s"), getattr(document, resource).items(), plan)
         if resource == "constraints" and (incoming := await client.list_neighbour_constraints()):
             click.echo("\nThe neighbours' constraints on your cells:")
-            output.print_neighbour_constraints(incoming)
+            output.print_neighbour_constraints(incoming, plan)
 
 
 @click.command("get")
@@ -88,7 +100,7 @@ async def get_command(
         await _print_resource(client, resource, is_json)
         return ExitCode.DONE
     result = await _read_result(client, epoch, is_waiting, timeout_s)
-    output.print_result(result, is_json)
+    output.print_result(result, is_json, await read_display_plan(client, is_json))
     return STATUS_EXIT_CODES[result.status]
 
 
@@ -103,7 +115,7 @@ async def _print_last_retuning(client: AgentClient, is_json: bool) -> None:
         output.print_json({"from_epoch": None, "to_epoch": epoch, "changes": changes, "causes": causes})
         return
     output.print_line(f"Epoch {epoch} retuned:" if changes else "No cell has been retuned.")
-    output.print_channel_changes(changes)
+    output.print_channel_changes(changes, await client.get_band_plan())
     for cell, names in causes.items():
         output.print_line(f"{cell} moved because of {output.format_names(names)}.")
 
@@ -133,8 +145,22 @@ async def diff_command(
         output.print_json({"from_epoch": from_epoch, "to_epoch": new.epoch, "changes": changes})
     else:
         output.print_line(f"Epoch {from_epoch} to {new.epoch}:{'' if changes else ' no difference.'}")
-        output.print_channel_changes(changes)
+        output.print_channel_changes(changes, await client.get_band_plan())
     return ExitCode.DONE
+
+
+def _format_export(result: Result, plan: BandPlan | None, unit: FrequencyUnit | None) -> str:
+    header = ("cell", "channel", "epoch", "status")
+    rows = [(*item, result.epoch, result.status) for item in sorted((result.channels or {}).items())]
+    if plan is None:
+        if unit is not None:
+            raise InputError(f"--unit is {unit}, but the cooperative publishes no band plan")
+        return format_csv(header, rows)
+    unit = unit or plan.display_unit
+    return format_csv(
+        (*header, f"frequency ({unit})"),
+        ((*row, Decimal(format_decimal(plan.get_frequency(row[1]), unit))) for row in rows),
+    )
 
 
 @click.command("export")
@@ -145,6 +171,11 @@ async def diff_command(
     type=FILE,
     help="The file to write, instead of standard output. The suffix .json implies --json.",
 )
+@click.option(
+    "--unit",
+    type=click.Choice(list(UNIT_EXPONENTS)),
+    help="The unit of the frequency column. The default is the band plan's.",
+)
 @add_epoch_option
 @add_wait_option
 @add_timeout_option
@@ -153,6 +184,7 @@ async def diff_command(
 async def export_command(
     client: AgentClient,
     output_path: Path | None,
+    unit: FrequencyUnit | None,
     epoch: int | None,
     is_waiting: bool,
     timeout_s: float,
@@ -167,10 +199,9 @@ async def export_command(
     if is_json or (output_path is not None and output_path.suffix.lower() in (".json", ".jsonl")):
         content = msgspec.json.encode(result) + b"\n"
     else:
-        rows = [(*item, result.epoch, result.status) for item in sorted(result.channels.items())]
         # Excel needs the byte order mark to read a file as UTF-8.
         encoding = "utf-8" if output_path is None else "utf-8-sig"
-        content = format_csv(("cell", "channel", "epoch", "status"), rows).encode(encoding)
+        content = _format_export(result, await client.get_band_plan(), unit).encode(encoding)
     try:
         with click.open_file(str(output_path or "-"), "wb") as file:
             file.write(content)

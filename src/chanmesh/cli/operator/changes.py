@@ -15,6 +15,7 @@ from chanmesh.cli.operator.connection import (
     STATUS_EXIT_CODES,
     add_timeout_option,
     add_wait_option,
+    read_display_plan,
     wait_for_revision,
 )
 from chanmesh.cli.operator.output import escape_controls, format_names, print_json, print_line, print_result
@@ -173,7 +174,8 @@ async def _try_change(client: AgentClient, change: _Change, options: ChangeOptio
         print_json({**summary, "patch": change.patch, "what_if": answer})
     else:
         _print_change(change, answer.consent_changes)
-        print_what_if(answer, [name for name in change.new.cells if name not in change.old.cells])
+        added_cells = [name for name in change.new.cells if name not in change.old.cells]
+        print_what_if(answer, added_cells, await client.get_band_plan())
         print_line(f"Dry run: revision {change.revision} stays.")
     return WHAT_IF_EXIT_CODES[answer.status]
 
@@ -220,5 +222,5 @@ async def submit_change(
     if not options.is_waiting:
         return ExitCode.DONE
     result = await wait_for_revision(client, revision, options.timeout_s)
-    print_result(result, options.is_json)
+    print_result(result, options.is_json, await read_display_plan(client, options.is_json))
     return STATUS_EXIT_CODES[result.status]

@@ -15,6 +15,7 @@ from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.cli.parameters import DEFAULT_DATA_DIRECTORY, Command, create_timeout_option
 from chanmesh.client import AgentClient, AgentUnreachableError
 from chanmesh.errors import ExitCode, InputError, UndecidedError
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.parsing import validate_operator_name
 from chanmesh.model.result import Result
 
@@ -118,6 +119,11 @@ def pass_client(command: Callable[..., Coroutine[Any, Any, ExitCode]]) -> Comman
         click.get_current_context().exit(asyncio.run(run_with_client(endpoint, arguments)))
 
     return run_command
+
+
+async def read_display_plan(client: AgentClient, is_json: bool) -> BandPlan | None:
+    """Return the band plan for printing frequencies. JSON output has channel numbers only."""
+    return None if is_json else await client.get_band_plan()
 
 
 async def refresh_local_state(client: AgentClient) -> None:

@@ -68,7 +68,7 @@ async def _select_constraints(
     await refresh_local_state(client)
     selected = consent.select_constraints(await client.list_neighbour_constraints(), neighbour, names)
     if not options.is_json:
-        print_requests(selected)
+        print_requests(selected, await client.get_band_plan())
     return selected
 
 

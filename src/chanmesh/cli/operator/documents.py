@@ -1,115 +1,82 @@
 """`validate`, `apply`, `patch` and `revert`: whole documents and patches."""
 
 import dataclasses
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 
 import click
 
-from chanmesh import limits
 from chanmesh.cli.operator.changes import (
     ChangeOptions,
     add_change_options,
     submit_change,
 )
 from chanmesh.cli.operator.connection import pass_client
+from chanmesh.cli.operator.files import (
+    FILE_OR_STANDARD_INPUT,
+    InputFiles,
+    add_file_parameters,
+    build_document,
+    get_source,
+    load_files,
+    load_input,
+)
 from chanmesh.cli.operator.output import format_count, print_json, print_line
 from chanmesh.cli.operator.verdicts import ContradictionError, describe_contradiction
-from chanmesh.cli.parameters import add_json_option
+from chanmesh.cli.parameters import FILE, add_json_option
 from chanmesh.client import AgentClient
 from chanmesh.errors import ConflictError, ExitCode, InputError
+from chanmesh.model.band_plan import load_band_plan
 from chanmesh.model.consent import keep_consent
-from chanmesh.model.document import Cell, Document
+from chanmesh.model.document import Document
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
-from chanmesh.model.parsing import (
-    apply_patch,
-    decode_json,
-    load_data,
-    parse_document,
-    prefix_errors,
-    validate_operator_name,
-)
-from chanmesh.model.tables import Table, find_named_cells, load_table, merge_tables
-
-TABLE_SUFFIXES = (".csv", ".tsv", ".txt")
-WORKBOOK_SUFFIXES = (".xlsx", ".xls", ".ods", ".numbers")
-STANDARD_INPUT = Path("-")
-
-FILE_OR_STANDARD_INPUT = click.Path(path_type=Path, allow_dash=True)
-add_files_argument = click.argument(
-    "paths", metavar="FILE...", nargs=-1, required=True, type=FILE_OR_STANDARD_INPUT
-)
-
-
-def _get_source(path: Path) -> str:
-    return "standard input" if path == STANDARD_INPUT else str(path)
-
-
-def _load_data(path: Path) -> object:
-    if path != STANDARD_INPUT:
-        return load_data(path)
-    with click.open_file("-", "rb") as stream:
-        return decode_json(stream.read(limits.MAX_DOCUMENT_BYTES + 1), _get_source(path))
-
-
-def load_files(paths: Sequence[Path]) -> Document | list[Table]:
-    for path in paths:
-        if path.suffix.lower() in WORKBOOK_SUFFIXES:
-            raise InputError(f"{path}: save each sheet as 'CSV UTF-8', and pass those files")
-    if all(path.suffix.lower() in TABLE_SUFFIXES for path in paths):
-        return [load_table(path) for path in paths]
-    if len(paths) > 1:
-        raise InputError(f"expected one JSON or TOML file, or CSV files; got {', '.join(map(str, paths))}")
-    return parse_document(_load_data(paths[0]), _get_source(paths[0]))
+from chanmesh.model.notation import NumberFormat
+from chanmesh.model.parsing import apply_patch, prefix_errors, validate_operator_name
+from chanmesh.model.tables import merge_tables
 
 
 @click.command("validate")
-@add_files_argument
-@click.option("--operator", envvar="CHANMESH_OPERATOR", help="The operator that CSV files belong to.")
+@add_file_parameters
+@click.option("--operator", envvar="CHANMESH_OPERATOR", help="The operator that the tables belong to.")
+@click.option(
+    "--band-plan", "plan_path", type=FILE, help="The band plan, as `chanmesh get band-plan --json` prints it."
+)
 @add_json_option
-def validate_command(paths: tuple[Path, ...], operator: str | None, is_json: bool) -> None:
-    """Check a document or CSV tables without an agent.
+def validate_command(files: InputFiles, operator: str | None, plan_path: Path | None, is_json: bool) -> None:
+    """Check a document, or CSV and .xlsx tables, without an agent.
 
     With --json, print the resulting document. To check files against the saved document, use
     `chanmesh apply --dry-run`.
     """
-    document = loaded = load_files(paths)
-    note = ""
-    if not isinstance(loaded, Document):
-        operator = validate_operator_name(operator or "unnamed")
-        if any(table.section == "cells" for table in loaded):
-            document = merge_tables(Document(operator, {}), loaded)
-        else:
-            assumed_cells = dict.fromkeys(find_named_cells(loaded), Cell((0,)))
-            merged = merge_tables(Document(operator, assumed_cells), loaded)
-            document = Document(operator, {}, merged.rules, merged.constraints)
-            note = " Cell names were not checked, because no table of cells was given."
-    assert isinstance(document, Document)
-    if not note and (reason := describe_contradiction(document)):
+    plan = None if plan_path is None else load_band_plan(plan_path)
+    document, notes = build_document(files, validate_operator_name(operator or "unnamed"), plan)
+    if document.cells and (reason := describe_contradiction(document)):
         raise ContradictionError(f"the document contradicts itself: {reason}")
     if is_json:
         print_json(document)
+        for note in notes:
+            print_line(note, is_error=True)
     else:
         counts = (format_count(len(get_section(document, section)), section[:-1]) for section in SECTIONS)
-        print_line(f"Valid: {', '.join(counts)}.{note}")
+        print_line(" ".join([f"Valid: {', '.join(counts)}.", *notes]))
 
 
 @click.command("apply")
-@add_files_argument
-@click.option("--replace", "is_replacing", is_flag=True, help="Make the CSV files the whole document.")
+@add_file_parameters
+@click.option("--replace", "is_replacing", is_flag=True, help="Make the tables the whole document.")
 @click.option("--unshare", "is_unsharing", is_flag=True, help="Withdraw consent that the files do not list.")
 @add_change_options
 @pass_client
 async def apply_command(
     client: AgentClient,
-    paths: tuple[Path, ...],
+    files: InputFiles,
     is_replacing: bool,
     is_unsharing: bool,
     options: ChangeOptions,
 ) -> ExitCode:
-    """Save a document, or load CSV tables into the saved one.
+    """Save a document, or load CSV and .xlsx tables into the saved one.
 
-    A JSON or TOML file ("-" is JSON on standard input) replaces the whole document. The rows of CSV files
+    A JSON or TOML file ("-" is JSON on standard input) replaces the whole document. The rows of tables
     are added, or replace the entries of the same name. Accepted and declined constraints stay unless the file
     lists its own.
     """
@@ -124,18 +91,19 @@ async def apply_command(
             client, options, edit_document, is_replacement, ("unbind",) if is_unsharing else ()
         )
 
-    loaded = load_files(paths)
+    loaded = load_files(files)
     if isinstance(loaded, Document):
         if loaded.operator != client.operator:
-            source = _get_source(paths[0])
+            source = get_source(files.paths[0])
             raise InputError(f"{source}: operator is {loaded.operator!r}; expected {client.operator!r}")
         return await submit_document(lambda _: loaded, is_replacement=True)
+    numbers = NumberFormat(await client.get_band_plan(), comma=files.comma)
     if is_replacing:
-        document = merge_tables(Document(client.operator, {}), loaded)
+        document = merge_tables(Document(client.operator, {}), loaded, numbers)
         if not document.cells:
             raise InputError("--replace would remove every cell, because the files list none")
         return await submit_document(lambda _: document, is_replacement=True)
-    return await submit_document(lambda saved: merge_tables(saved, loaded), is_replacement=False)
+    return await submit_document(lambda saved: merge_tables(saved, loaded, numbers), is_replacement=False)
 
 
 @click.command("patch")
@@ -144,10 +112,10 @@ async def apply_command(
 @pass_client
 async def patch_command(client: AgentClient, path: Path, options: ChangeOptions) -> ExitCode:
     """Apply a JSON Merge Patch atomically. FILE may be "-"."""
-    patch = _load_data(path)
+    patch = load_input(path)
 
     def edit_document(document: Document) -> Document:
-        with prefix_errors(_get_source(path)):
+        with prefix_errors(get_source(path)):
             return apply_patch(document, patch)
 
     return await submit_change(client, options, edit_document)

@@ -7,6 +7,7 @@ import msgspec
 
 from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, submit_change
 from chanmesh.cli.operator.connection import pass_client
+from chanmesh.cli.operator.files import add_comma_option
 from chanmesh.cli.operator.retuning import add_retuning_options, parse_retuning_fields
 from chanmesh.cli.parameters import Command
 from chanmesh.client import AgentClient
@@ -15,6 +16,7 @@ from chanmesh.model import editing, notation
 from chanmesh.model.document import Document
 from chanmesh.model.parsing import CONSTRAINT_TYPES, RULE_TYPES
 from chanmesh.model.rules import Rule
+from chanmesh.model.separators import CommaMeaning
 
 _SECTIONS_BY_KIND = {
     section.removesuffix("s"): section for section in (*editing.SECTIONS, *editing.CONSENT_SECTIONS)
@@ -30,7 +32,7 @@ def add_relation_options(types: Mapping[str, type[Rule]]) -> Command:
         for name, field_type in reversed(notation.RULE_PARAMETERS.items()):
             users = ", ".join(tag for tag, cls in types.items() if name in cls.__struct_fields__)
             if users:
-                metavar = "INTEGER" if field_type is int else '"1 2; 3 4"'
+                metavar = name.upper() if field_type is int else '"1 2; 3 4"'
                 command = click.option(f"--{name}", default="", metavar=metavar, help=f"For {users}.")(
                     command
                 )
@@ -48,11 +50,16 @@ def add_command() -> None:
 
 @add_command.command("cell")
 @click.argument("name")
-@click.option("--channels", required=True, help="The channels that the cell can use, such as 1-5,9.")
+@click.option(
+    "--channels",
+    required=True,
+    help="The channels that the cell can use, such as 1-5,9 or '3550-3600 MHz step 10 MHz'.",
+)
 @click.option(
     "--share-with", "neighbours", multiple=True, metavar="OPERATOR", help="Standing consent. Repeatable."
 )
 @add_retuning_options
+@add_comma_option
 @replace_option
 @add_change_options
 @pass_client
@@ -61,13 +68,17 @@ async def add_cell(
     name: str,
     channels: str,
     neighbours: tuple[str, ...],
+    comma: CommaMeaning | None,
     is_replacing: bool,
     options: ChangeOptions,
     **retuning_texts: str | None,
 ) -> ExitCode:
     """Add a cell. With --replace, the fields that no option names stay as they are."""
-
-    fields = {"channels": notation.parse_channels(channels), **parse_retuning_fields(retuning_texts)}
+    numbers = notation.NumberFormat(await client.get_band_plan(), comma=comma)
+    fields = {
+        "channels": notation.parse_channels(channels, numbers),
+        **parse_retuning_fields(retuning_texts, numbers),
+    }
     if neighbours:
         fields["shared_with"] = notation.split_operator_names(" ".join(neighbours))
 
@@ -83,6 +94,7 @@ def _register_add_relation(section: str, types: Mapping[str, type[Rule]], metava
     @click.argument("name")
     @click.argument("cells", metavar=metavar, nargs=-1, required=True)
     @add_relation_options(types)
+    @add_comma_option
     @replace_option
     @add_change_options
     @pass_client
@@ -91,11 +103,13 @@ def _register_add_relation(section: str, types: Mapping[str, type[Rule]], metava
         name: str,
         cells: tuple[str, ...],
         type_name: str,
+        comma: CommaMeaning | None,
         is_replacing: bool,
         options: ChangeOptions,
         **parameters: str,
     ) -> ExitCode:
-        fields = notation.build_relation(type_name, cells, parameters)
+        numbers = notation.NumberFormat(await client.get_band_plan(), comma=comma)
+        fields = notation.build_relation(type_name, cells, parameters, numbers)
         return await submit_change(
             client,
             options,

@@ -13,6 +13,7 @@ from chanmesh.cli.operator.verdicts import print_involved_entries
 from chanmesh.cli.parameters import add_json_option
 from chanmesh.client import AgentClient
 from chanmesh.errors import ExitCode, UndecidedError
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import AgentStatus, Result
 
@@ -92,13 +93,13 @@ async def status_command(client: AgentClient, is_json: bool) -> ExitCode:
         output.print_line(f"{label:<13}{text}")
     if status.consent_requests:
         click.echo("\nThese constraints wait for your consent. Run `chanmesh accept NEIGHBOUR` to give it.")
-        output.print_requests(status.consent_requests)
+        output.print_requests(status.consent_requests, status.band_plan)
     return ExitCode.DONE
 
 
-def _print_explanation(explanation: Explanation) -> None:
+def _print_explanation(explanation: Explanation, plan: BandPlan | None) -> None:
     click.echo(f"Epoch {explanation.epoch} is unsatisfiable at your revision {explanation.revision}.")
-    print_involved_entries(explanation)
+    print_involved_entries(explanation, plan)
 
 
 @click.command("explain")
@@ -107,7 +108,10 @@ def _print_explanation(explanation: Explanation) -> None:
 async def explain_command(client: AgentClient, is_json: bool) -> ExitCode:
     """Show your part in an unsatisfiable epoch, and the neighbours to call."""
     explanation = await client.get_explanation()
-    (output.print_json if is_json else _print_explanation)(explanation)
+    if is_json:
+        output.print_json(explanation)
+    else:
+        _print_explanation(explanation, await client.get_band_plan())
     return ExitCode.DONE
 
 

@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 import click
 import msgspec
 
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CellDisclosure, IncomingConstraint
 from chanmesh.model.document import Cell
 from chanmesh.model.notation import describe_relation, format_channels
@@ -89,64 +90,83 @@ def describe_result(result: Result) -> str:
     return " ".join(sentences)
 
 
-def print_result(result: Result, is_json: bool) -> None:
+def format_channel(channel: int | None, plan: BandPlan | None) -> int | str | None:
+    return channel if channel is None or plan is None else plan.format_channel(channel)
+
+
+def print_result(result: Result, is_json: bool, plan: BandPlan | None) -> None:
     if is_json:
         print_json(result)
         return
     print_line(describe_result(result))
-    if result.channels:
+    if result.channels and plan is not None:
+        rows = ((*item, plan.format_channel(item[1])) for item in sorted(result.channels.items()))
+        print_table(("cell", "channel", "frequency"), rows)
+    elif result.channels:
         print_table(("cell", "channel"), sorted(result.channels.items()))
 
 
-def print_channel_changes(changes: ChannelChanges) -> None:
+def print_channel_changes(changes: ChannelChanges, plan: BandPlan | None) -> None:
     if changes:
-        print_table(("cell", "from", "to"), ((cell, *pair) for cell, pair in changes.items()))
+        rows = (
+            (cell, *(format_channel(channel, plan) for channel in pair)) for cell, pair in changes.items()
+        )
+        print_table(("cell", "from", "to"), rows)
 
 
-def print_cells(cells: Mapping[str, Cell]) -> None:
+def print_cells(cells: Mapping[str, Cell], plan: BandPlan | None) -> None:
     """A column of retuning control appears only if some cell sets it."""
     optional: dict[str, list[object]] = {
-        "current": [cell.current for cell in cells.values()],
-        "locked": [cell.locked for cell in cells.values()],
+        "current": [format_channel(cell.current, plan) for cell in cells.values()],
+        "locked": [format_channel(cell.locked, plan) for cell in cells.values()],
         "retune cost": [cell.retune_cost if cell.retune_cost != 1 else None for cell in cells.values()],
-        "preferred": [format_channels(cell.preferred) or None for cell in cells.values()],
+        "preferred": [format_channels(cell.preferred, plan) or None for cell in cells.values()],
     }
     columns: dict[str, Sequence[object]] = {
         "cell": list(cells),
-        "channels": [format_channels(cell.channels) for cell in cells.values()],
+        "channels": [format_channels(cell.channels, plan) for cell in cells.values()],
         "shared with": [format_names(cell.shared_with) for cell in cells.values()],
         **{name: values for name, values in optional.items() if any(value is not None for value in values)},
     }
     print_table(list(columns), zip(*columns.values(), strict=True))
 
 
-def print_relations(noun: str, relations: Iterable[tuple[str, Rule]]) -> None:
+def print_relations(noun: str, relations: Iterable[tuple[str, Rule]], plan: BandPlan | None) -> None:
     print_table(
         (noun, "cells", "requirement"),
-        ((name, format_names(rule.cells), describe_relation(rule)) for name, rule in relations),
+        ((name, format_names(rule.cells), describe_relation(rule, plan)) for name, rule in relations),
     )
 
 
 _REQUEST_HEADER = ("neighbour", "constraint", "its cell", "your cell", "requirement")
 
 
-def _describe_request(item: ConsentRequest | IncomingConstraint) -> tuple[str, ...]:
-    return item.operator, item.name, item.constraint.cells[0], item.cell, describe_relation(item.constraint)
+def _describe_request(item: ConsentRequest | IncomingConstraint, plan: BandPlan | None) -> tuple[str, ...]:
+    return (
+        item.operator,
+        item.name,
+        item.constraint.cells[0],
+        item.cell,
+        describe_relation(item.constraint, plan),
+    )
 
 
-def print_requests(requests: Iterable[ConsentRequest | IncomingConstraint]) -> None:
-    print_table(_REQUEST_HEADER, map(_describe_request, requests))
+def print_requests(requests: Iterable[ConsentRequest | IncomingConstraint], plan: BandPlan | None) -> None:
+    print_table(_REQUEST_HEADER, (_describe_request(item, plan) for item in requests))
 
 
-def _describe_consent(item: IncomingConstraint) -> str:
+def _describe_consent(item: IncomingConstraint, plan: BandPlan | None) -> str:
     if item.bound is None or item.bound == item.constraint:
         return item.consent
-    terms = f"{describe_relation(item.bound)} ({', '.join(item.bound.cells)})"
+    terms = f"{describe_relation(item.bound, plan)} ({', '.join(item.bound.cells)})"
     return f"{item.consent}; the accepted terms bind: {terms}"
 
 
-def print_neighbour_constraints(constraints: Iterable[IncomingConstraint]) -> None:
-    rows = ((*_describe_request(item), item.retuning_count, _describe_consent(item)) for item in constraints)
+def print_neighbour_constraints(constraints: Iterable[IncomingConstraint], plan: BandPlan | None) -> None:
+    rows = (
+        (*_describe_request(item, plan), item.retuning_count, _describe_consent(item, plan))
+        for item in constraints
+    )
     print_table((*_REQUEST_HEADER, "retunings", "consent"), rows)
 
 
@@ -154,7 +174,7 @@ def format_time(timestamp: float | None) -> str | None:
     return None if timestamp is None else f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%d %H:%M:%S} UTC"
 
 
-def print_retunings(retunings: Iterable[Retuning]) -> None:
+def print_retunings(retunings: Iterable[Retuning], plan: BandPlan | None) -> None:
     print_table(
         ("epoch", "time", "cell", "from", "to", "caused by"),
         (
@@ -162,13 +182,22 @@ def print_retunings(retunings: Iterable[Retuning]) -> None:
                 item.epoch,
                 format_time(item.time),
                 item.cell,
-                item.previous_channel,
-                item.channel,
+                format_channel(item.previous_channel, plan),
+                format_channel(item.channel, plan),
                 format_names(item.causes) or "your own document",
             )
             for item in retunings
         ),
     )
+
+
+def print_band_plan(plan: BandPlan | None) -> None:
+    if plan is None:
+        print_line("The cooperative publishes no band plan, so every channel number is valid.")
+        return
+    print_line(f"In the band plan, {plan.describe_unit()}. The valid channels:")
+    for band in plan.bands:
+        print_line(f"  {plan.describe_band(band)}")
 
 
 def print_disclosure(disclosure: Mapping[str, CellDisclosure]) -> None:

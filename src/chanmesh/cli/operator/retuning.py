@@ -6,12 +6,14 @@ import click
 
 from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, submit_change
 from chanmesh.cli.operator.connection import pass_client
+from chanmesh.cli.operator.files import add_comma_option
 from chanmesh.cli.parameters import Command
 from chanmesh.client import AgentClient
 from chanmesh.errors import ExitCode, InputError
 from chanmesh.model import editing, notation
 from chanmesh.model.document import Document
 from chanmesh.model.feasibility import find_start_values
+from chanmesh.model.separators import CommaMeaning
 
 _FIELD_OPTIONS = {
     "current": ("CHANNEL", "The channel on the air, used until the cell has a committed one."),
@@ -29,7 +31,9 @@ def add_retuning_options(command: Command) -> Command:
     return command
 
 
-def parse_retuning_fields(texts: Mapping[str, str | None]) -> dict[str, object]:
+def parse_retuning_fields(
+    texts: Mapping[str, str | None], numbers: notation.NumberFormat
+) -> dict[str, object]:
     """Return the cell fields for the options of `add_retuning_options` that were given. "none" is None."""
     fields: dict[str, object] = {}
     for field, text in texts.items():
@@ -38,22 +42,29 @@ def parse_retuning_fields(texts: Mapping[str, str | None]) -> dict[str, object]:
         if text.casefold() == "none":
             fields[field] = None
         elif field == "preferred":
-            fields[field] = notation.parse_channels(text)
-        else:
+            fields[field] = notation.parse_channels(text, numbers, field)
+        elif field == "retune_cost":
             fields[field] = notation.parse_integer(field, text)
+        else:
+            fields[field] = notation.parse_channel(field, text, numbers)
     return fields
 
 
 @click.command("set")
 @add_cells_argument
 @add_retuning_options
+@add_comma_option
 @add_change_options
 @pass_client
 async def set_command(
-    client: AgentClient, cells: tuple[str, ...], options: ChangeOptions, **texts: str | None
+    client: AgentClient,
+    cells: tuple[str, ...],
+    comma: CommaMeaning | None,
+    options: ChangeOptions,
+    **texts: str | None,
 ) -> ExitCode:
     """Set cells' current channel, lock, retuning cost or preferred channels. The value "none" clears one."""
-    fields = parse_retuning_fields(texts)
+    fields = parse_retuning_fields(texts, notation.NumberFormat(await client.get_band_plan(), comma=comma))
     if not fields:
         raise click.UsageError("pass at least one of --current, --locked, --retune-cost and --preferred")
     return await submit_change(

@@ -6,6 +6,7 @@ import click
 
 from chanmesh.cli.operator import output
 from chanmesh.errors import ChanmeshError, ExitCode
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.feasibility import Contradiction, solve_document
@@ -40,7 +41,7 @@ def describe_contradiction(document: Document) -> str | None:
     return f"no channels of {output.format_names(cells)} satisfy {rules}"
 
 
-def print_involved_entries(explanation: Explanation) -> None:
+def print_involved_entries(explanation: Explanation, plan: BandPlan | None) -> None:
     if not explanation.is_complete:
         click.echo("The trace has not reached every participant, so entries may be missing. Repeat it later.")
     constraints = [
@@ -53,11 +54,11 @@ def print_involved_entries(explanation: Explanation) -> None:
     click.echo("These entries take part in the contradiction:")
     if explanation.cells:
         click.echo()
-        output.print_cells(explanation.cells)
+        output.print_cells(explanation.cells, plan)
     for noun, relations in (("rule", list(explanation.rules.items())), ("constraint", constraints)):
         if relations:
             click.echo()
-            output.print_relations(noun, relations)
+            output.print_relations(noun, relations, plan)
     if locked := [name for name, cell in explanation.cells.items() if cell.domain != cell.channels]:
         click.echo()
         output.print_line(
@@ -68,13 +69,13 @@ def print_involved_entries(explanation: Explanation) -> None:
         output.print_line(f"Neighbours to call: {', '.join(explanation.neighbours)}")
 
 
-def print_what_if(answer: WhatIfResult, added_cells: Iterable[str]) -> None:
+def print_what_if(answer: WhatIfResult, added_cells: Iterable[str], plan: BandPlan | None) -> None:
     if answer.status == "undecided":
         output.print_line(f"Undecided: {answer.reason}.")
     elif answer.status == "unsatisfiable":
         click.echo(f"Unsatisfiable{': the document contradicts itself' if answer.is_local else ''}.")
         if answer.explanation is not None:
-            print_involved_entries(answer.explanation)
+            print_involved_entries(answer.explanation, plan)
     else:
         count = answer.retuned_neighbour_count
         condition = f"if {output.format_count(count, 'neighbour')} retune{'s' * (count == 1)}"
@@ -82,7 +83,7 @@ def print_what_if(answer: WhatIfResult, added_cells: Iterable[str]) -> None:
         click.echo(f"Fits {'as things are' if answer.status == 'fits' else condition}. {moves}")
         assignment = answer.assignment or {}
         output.print_channel_changes(
-            {cell: (None, assignment.get(cell)) for cell in added_cells} | answer.retuned
+            {cell: (None, assignment.get(cell)) for cell in added_cells} | answer.retuned, plan
         )
     if answer.unbound:
         output.print_line(f"Left out until a neighbour consents: {output.format_names(answer.unbound)}.")

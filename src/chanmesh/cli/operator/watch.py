@@ -1,6 +1,7 @@
 """`watch`: prints each change of the result, and runs a command on each change of the channels in force."""
 
 import asyncio
+import contextlib
 import os
 from pathlib import Path
 
@@ -11,9 +12,10 @@ from msgspec.structs import replace
 from chanmesh.cli.operator import output
 from chanmesh.cli.operator.connection import pass_client
 from chanmesh.cli.parameters import FILE, add_json_option
-from chanmesh.client import AgentClient
+from chanmesh.client import AgentClient, AgentUnreachableError
 from chanmesh.errors import ChanmeshError, ExitCode, InputError
 from chanmesh.files import write_private_file
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.result import Result, compare_assignments
 
 
@@ -56,10 +58,10 @@ async def _run_command(command: str, event: dict[str, object], epoch: int) -> No
         )
 
 
-def _print_update(result: Result, channels: dict[str, int]) -> None:
+def _print_update(result: Result, channels: dict[str, int], plan: BandPlan | None) -> None:
     output.print_line(output.describe_result(result))
     if result.channels is not None:
-        output.print_channel_changes(compare_assignments(channels, result.channels))
+        output.print_channel_changes(compare_assignments(channels, result.channels), plan)
 
 
 @click.command("watch")
@@ -103,10 +105,12 @@ async def watch_command(
         content = replace(result, epoch=0, latest_epoch=None, refuted_count=min(result.refuted_count, 1))
         if content == previous and not is_unfiltered:
             continue
+        with contextlib.suppress(AgentUnreachableError):
+            plan = await client.get_band_plan()  # The cooperative may have published another.
         if is_json or previous is None:
-            output.print_result(result, is_json)
+            output.print_result(result, is_json, plan)
         else:
-            _print_update(result, state.assignment)
+            _print_update(result, state.assignment, plan)
         if result.channels is not None and (
             changes := compare_assignments(state.assignment, result.channels)
         ):

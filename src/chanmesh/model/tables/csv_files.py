@@ -1,0 +1,64 @@
+"""Reads and writes CSV text."""
+
+import csv
+import io
+import re
+from collections.abc import Iterable, Iterator, Sequence
+from decimal import Decimal
+
+from chanmesh import limits
+from chanmesh.errors import InputError
+
+DELIMITERS = ",;\t|"
+
+Record = tuple[int, list[str]]
+"""The number of a row that is not empty, from 1, and its fields."""
+
+_MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
+_CONVERTED_WORD = re.compile(rf"true|false|{_MONTH}[-/. ]*[0-9].*", re.IGNORECASE)
+
+
+def escape_text(text: str) -> str:
+    """Prefix an apostrophe if a spreadsheet would read `text` as a formula, number, date or boolean."""
+    return text if not text or (text[0].isalpha() and not _CONVERTED_WORD.fullmatch(text)) else f"'{text}"
+
+
+def unescape_text(text: str) -> str:
+    """Remove surrounding whitespace, and the apostrophe of `escape_text`."""
+    text = text.strip()
+    return text[1:] if text.startswith("'") and escape_text(text[1:]) == text else text
+
+
+def format_csv(header: Sequence[str], rows: Iterable[Sequence[str | int | Decimal]]) -> str:
+    output = io.StringIO()
+    writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
+    for row in (header, *rows):
+        writer.writerow([escape_text(value) if isinstance(value, str) else value for value in row])
+    return output.getvalue()
+
+
+def decode_csv(content: bytes, encoding: str) -> str:
+    try:
+        return content.decode(encoding).removeprefix("\N{BYTE ORDER MARK}")
+    except UnicodeDecodeError as error:
+        raise InputError(
+            f"byte {error.start} is not valid {encoding}; save the file as 'CSV UTF-8', "
+            "or pass its encoding, such as --encoding gbk, cp1252 or utf-16"
+        ) from None
+    except (LookupError, ValueError):
+        raise InputError(f"--encoding is {encoding!r}; expected a text encoding such as gbk") from None
+
+
+def read_records(text: str, delimiter: str, is_strict: bool) -> Iterator[Record]:
+    """Yield the rows of `text`. With `is_strict`, a stray quotation mark is an error."""
+    csv.field_size_limit(limits.MAX_DOCUMENT_BYTES)
+    file = io.StringIO(text, newline="")
+    number = 0
+    try:
+        reader = csv.reader(file, delimiter=delimiter, skipinitialspace=True, strict=is_strict)
+        for number, record in enumerate(reader, 1):
+            fields = [unescape_text(field) for field in record]
+            if any(fields):
+                yield number, fields
+    except csv.Error as error:
+        raise InputError(f"row {number + 1}: invalid CSV, check the quotation marks: {error}") from None

@@ -1,0 +1,150 @@
+"""Turns the rows of tables into the entries of a document."""
+
+import re
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import replace
+from datetime import date, timedelta
+
+import msgspec
+
+from chanmesh.errors import InputError
+from chanmesh.model import notation
+from chanmesh.model.diagnostics import format_value
+from chanmesh.model.document import Cell, Document
+from chanmesh.model.frequencies import FrequencyUnit
+from chanmesh.model.notation import CHANNEL_NUMBERS, NumberFormat
+from chanmesh.model.parsing import parse_cell, parse_constraint, parse_rule, prefix_errors
+from chanmesh.model.rules import Constraint, Rule
+from chanmesh.model.tables.reading import Row, Table
+
+TRUE_WORDS = ("yes", "y", "true", "x", "是")
+FALSE_WORDS = ("no", "n", "false", "否")
+
+_SINGLE_NUMBER = re.compile(r"([0-9]{5})([.,]00?)?")
+_SERIAL_DATE_ORIGIN = date(1899, 12, 30)
+
+
+def _check_serial_date(text: str) -> None:
+    """Refuse a number that is the stored form of a range or a list which a spreadsheet took for a date.
+
+    It stores "1-5" as a day of the current year, "1-40" as 1 January 1940, and "1-6-11" as a day of 2011.
+    """
+    if (match := _SINGLE_NUMBER.fullmatch(text)) is None:
+        return
+    stored = _SERIAL_DATE_ORIGIN + timedelta(days=int(match[1]))
+    year, month, day = stored.year % 100, stored.month, stored.day
+    is_ascending_list = month < day < year or day < month < year or year < month < day
+    if 1930 <= stored.year < 2050 and (stored.year >= 2020 or day == 1 or is_ascending_list):
+        raise InputError(
+            f"channels is {format_value(text)}, which is either one channel or a range that the spreadsheet "
+            f"converted to the date {stored}; write [{match[1]}], or retype the range as text"
+        )
+
+
+def _parse_lock(text: str, current: object, numbers: NumberFormat) -> object:
+    """Return the channel that `text` names, `current` for "yes", or None for "no"."""
+    word = notation.convert_full_width(text).casefold()
+    if word in FALSE_WORDS:
+        return None
+    if word in TRUE_WORDS:
+        if current is None:
+            raise InputError(
+                f"locked is {text!r}, but current is not given; give the channel in either field"
+            )
+        return current
+    if word == "0" or (word == "1" and current != 1):
+        raise InputError(
+            f"locked is {text!r}: it has 2 readings; write {'no' if word == '0' else 'yes'}, "
+            f"or [{word}] for that channel"
+        )
+    return notation.parse_channel("locked", text, numbers)
+
+
+def build_cell(
+    texts: Mapping[str, str],
+    saved: Cell | None,
+    numbers: NumberFormat,
+    units: Mapping[str, FrequencyUnit] | None = None,
+) -> dict[str, object]:
+    """Return a cell as builtins, not yet validated, from the text of its fields.
+
+    A field that `texts` lacks keeps its value in `saved`, and an empty text resets it. A field that is not
+    in `units` has the unit of `channels`.
+    """
+    units = units or {}
+    fields: dict[str, object] = {}
+    for name in filter(texts.get, Cell.__struct_fields__):
+        text, column = texts[name], replace(numbers, unit=units.get(name, units.get("channels")))
+        if name == "shared_with":
+            fields[name] = notation.split_operator_names(text)
+        elif name == "retune_cost":
+            fields[name] = notation.parse_integer(name, text)
+        elif name == "current":
+            fields[name] = notation.parse_channel(name, text, column)
+        elif name == "locked":
+            fields[name] = _parse_lock(text, fields.get("current"), column)
+        else:
+            fields[name] = notation.parse_channels(text, column, name)
+    kept = {} if saved is None else msgspec.to_builtins(saved)
+    return {name: value for name, value in kept.items() if name not in texts} | fields
+
+
+def _parse_cell_row(row: Row, document: Document, numbers: NumberFormat) -> Cell:
+    if "channels" not in row.header.units:
+        _check_serial_date(row.fields["channels"])
+    fields = build_cell(row.fields, document.cells.get(row.name), numbers, row.header.units)
+    return parse_cell(row.name, fields, document.operator)
+
+
+def _build_relation(row: Row, cells: Sequence[str], numbers: NumberFormat) -> dict[str, object]:
+    parameters = {name: row.fields.get(name, "") for name in notation.RULE_PARAMETERS}
+    return notation.build_relation(row.fields["type"], cells, parameters, numbers, row.header.units)
+
+
+def _parse_rule_row(row: Row, cells: Collection[str], numbers: NumberFormat) -> Rule:
+    names = notation.split_cell_names(row.fields["cells"], cells)
+    return parse_rule(row.name, _build_relation(row, names, numbers), cells)
+
+
+def _parse_constraint_row(
+    row: Row, operator: str, cells: Collection[str], numbers: NumberFormat
+) -> Constraint:
+    reference = "/".join(filter(None, (row.fields.get("neighbour"), row.fields["neighbour_cell"])))
+    fields = _build_relation(row, (row.fields["cell"], reference), numbers)
+    return parse_constraint(row.name, fields, operator, cells)
+
+
+def _get_rows(tables: Iterable[Table], section: str) -> Iterable[Row]:
+    rows: dict[str, Row] = {}
+    for row in (row for table in tables if table.header.section == section for row in table.rows):
+        if (first := rows.setdefault(row.name, row)) is not row:
+            raise InputError(f"{row.source}: duplicate name {format_value(row.name)}, also in {first.source}")
+    return rows.values()
+
+
+def find_named_cells(tables: Sequence[Table]) -> set[str]:
+    """Return the own cells that the rules and constraints of `tables` refer to."""
+    names = {row.fields["cell"] for row in _get_rows(tables, "constraints")}
+    return names.union(
+        *(notation.split_cell_names(row.fields["cells"]) for row in _get_rows(tables, "rules"))
+    )
+
+
+def merge_tables(
+    document: Document, tables: Sequence[Table], numbers: NumberFormat = CHANNEL_NUMBERS
+) -> Document:
+    """Return `document` with each row added, or replacing the entry of the same name.
+
+    An existing cell keeps the fields for which its table has no column.
+    """
+    cells, rules, constraints = dict(document.cells), dict(document.rules), dict(document.constraints)
+    for section in ("cells", "rules", "constraints"):
+        for row in _get_rows(tables, section):
+            with prefix_errors(f"{row.source} ({format_value(row.name)})"):
+                if section == "cells":
+                    cells[row.name] = _parse_cell_row(row, document, numbers)
+                elif section == "rules":
+                    rules[row.name] = _parse_rule_row(row, cells, numbers)
+                else:
+                    constraints[row.name] = _parse_constraint_row(row, document.operator, cells, numbers)
+    return msgspec.structs.replace(document, cells=cells, rules=rules, constraints=constraints)

@@ -1,0 +1,154 @@
+"""Finds a table's header row, and maps its headers to columns."""
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import islice
+
+from chanmesh import limits
+from chanmesh.errors import InputError
+from chanmesh.model.diagnostics import format_value, suggest_name
+from chanmesh.model.frequencies import UNITS_BY_FOLDED_NAME, FrequencyUnit
+from chanmesh.model.notation import RULE_PARAMETERS, normalize_keyword
+from chanmesh.model.tables.csv_files import Record
+
+MAX_TITLE_ROW_COUNT = 100
+
+# For each section: the required columns, of which the first holds the entry's name, and the optional ones.
+COLUMNS = {
+    "constraints": (("constraint", "type", "cell", "neighbour_cell"), ("neighbour", *RULE_PARAMETERS)),
+    "rules": (("rule", "type", "cells"), tuple(RULE_PARAMETERS)),
+    "cells": (("cell", "channels"), ("shared_with", "current", "locked", "retune_cost", "preferred")),
+}
+FREQUENCY_COLUMNS = ("channels", "current", "locked", "preferred", "distance", "tuples")
+NOTE_HEADERS = ("note", "notes", "comment", "comments", "remark", "remarks", "description", "备注")
+NOTES = "notes"
+IGNORED = "(ignored)"
+
+_ALL_COLUMNS = sorted({column for groups in COLUMNS.values() for group in groups for column in group})
+_UNIT_SUFFIX = re.compile(r"(.+?)(?:_in)?(?:_|(?<![a-z]))([kmg]?hz)")
+
+
+def _split_unit(header: str) -> tuple[str, FrequencyUnit | None]:
+    """Split "Channels (MHz)" into ("channels", "MHz")."""
+    keyword = normalize_keyword(header[: limits.MAX_NAME_LENGTH]).replace("neighbor", "neighbour")
+    match = _UNIT_SUFFIX.fullmatch(keyword)
+    return (match[1], UNITS_BY_FOLDED_NAME[match[2]]) if match else (keyword or header.strip(), None)
+
+
+def is_same_header(name: str, header: str) -> bool:
+    """Return whether the option's `name` selects `header`. `name` may leave the unit out."""
+    keyword, unit = _split_unit(header)
+    return _split_unit(name) in ((keyword, unit), (keyword, None))
+
+
+@dataclass(frozen=True, slots=True)
+class ColumnMapping:
+    """How a planner's own headers are read."""
+
+    renamed: Mapping[str, str] = field(default_factory=dict)
+    """A header to its column, which may name a unit, as in "channels (MHz)"."""
+    ignored: Sequence[str] = ()
+    is_ignoring_unknown: bool = False
+
+    def __post_init__(self) -> None:
+        for header, target in self.renamed.items():
+            if _split_unit(target)[0] not in (*_ALL_COLUMNS, "name", NOTES):
+                hint = suggest_name(target, _ALL_COLUMNS) or f"; the columns are {', '.join(_ALL_COLUMNS)}"
+                raise InputError(f"--column maps {header!r} to the unknown column {target!r}{hint}")
+
+    def map_header(self, header: str) -> tuple[str, FrequencyUnit | None]:
+        """Return the column that `header` names, not yet validated, and its unit."""
+        keyword, unit = _split_unit(header)
+        if any(is_same_header(name, header) for name in self.ignored):
+            return IGNORED, None
+        for name, target in self.renamed.items():
+            if is_same_header(name, header):
+                column, target_unit = _split_unit(target)
+                if unit and target_unit and unit != target_unit:
+                    raise InputError(
+                        f"the header {header!r} has the unit {unit}, but --column gives {target_unit}"
+                    )
+                return column, unit or target_unit
+        return (NOTES, None) if keyword in NOTE_HEADERS else (keyword, unit)
+
+
+@dataclass(frozen=True, slots=True)
+class Header:
+    number: int
+    section: str
+    texts: list[str]
+    columns: list[str]
+    """For each of `texts`: its column, `NOTES`, `IGNORED`, or "" if the text is empty."""
+    units: dict[str, FrequencyUnit]
+
+    def list_missing_columns(self) -> list[str]:
+        return [column for column in COLUMNS[self.section][0] if column not in self.columns]
+
+    def get_score(self) -> tuple[int, int]:
+        """Return a key that is greater for a row that resembles a header more."""
+        required, optional = COLUMNS[self.section]
+        return len({*required, *optional}.intersection(self.columns)), -len(self.list_missing_columns())
+
+
+def _list_candidates(record: Record, mapping: ColumnMapping) -> Iterable[Header]:
+    """Yield `record` as the header of each section."""
+    number, texts = record[0], record[1][: limits.MAX_COLUMN_COUNT]
+    mapped = [mapping.map_header(text) for text in texts]
+    for section, (required, optional) in COLUMNS.items():
+        aliases = ("name", "id", f"{required[0]}_name", f"{required[0]}_id")
+        columns = [column for column, _ in mapped]
+        if required[0] not in columns:
+            columns = [required[0] if column in aliases else column for column in columns]
+        if mapping.is_ignoring_unknown:
+            known = (*required, *optional, NOTES, "")
+            columns = [column if column in known else IGNORED for column in columns]
+        units = {column: unit for column, (_, unit) in zip(columns, mapped, strict=True) if unit}
+        yield Header(number, section, texts, columns, units)
+
+
+def find_header(records: Mapping[str, Iterable[Record]], mapping: ColumnMapping) -> tuple[str, Header]:
+    """Return the delimiter and the valid header of a table. `records` has the rows under each delimiter.
+
+    The header is the first row with all required columns of a section. The error describes the closest row.
+    """
+    closest: Header | None = None
+    widest: list[str] = []
+    for delimiter, rows in records.items():
+        for record in islice(rows, MAX_TITLE_ROW_COUNT):
+            texts = list(filter(None, record[1]))
+            widest = max(widest, texts, key=len)
+            for header in _list_candidates(record, mapping) if len(texts) > 1 else ():
+                if not header.list_missing_columns():
+                    _check_header(header)
+                    return delimiter, header
+                if header.get_score() > (closest.get_score() if closest else (0, 0)):
+                    closest = header
+    if closest is not None:
+        _check_header(closest)
+    choices = "; ".join(f"{section}: {', '.join(required)}" for section, (required, _) in COLUMNS.items())
+    raise InputError(
+        f"no header row found; expected the columns of one table ({choices}), got {format_value(widest)}; "
+        "map your own headers with --column HEADER=COLUMN"
+    )
+
+
+def _check_header(header: Header) -> None:
+    required, optional = COLUMNS[header.section]
+    known = (*required, *optional)
+    prefix = f"row {header.number}: "
+    for text, column in zip(header.texts, header.columns, strict=True):
+        if column in ("", NOTES, IGNORED):
+            continue
+        if column not in known:
+            hint = suggest_name(column, known) or f"; expected {', '.join(known)}."
+            raise InputError(
+                f"{prefix}unknown column {format_value(text)} in a table of {header.section}{hint} "
+                "Map it with --column, or pass --ignore-column or --ignore-other-columns"
+            )
+        if header.columns.count(column) > 1:
+            raise InputError(f"{prefix}duplicate column {column!r}")
+        if column in header.units and column not in FREQUENCY_COLUMNS:
+            raise InputError(f"{prefix}the header {format_value(text)} has a unit, but {column} takes none")
+    if missing := header.list_missing_columns():
+        raise InputError(f"{prefix}a table of {header.section} needs the column {missing[0]!r}")
