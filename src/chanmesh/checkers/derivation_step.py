@@ -107,7 +107,7 @@ class StepChecker(Encoder):
         """Claim `conclusions` from the rules, constraints and premises named by `keys`.
 
         Only with `is_count` can there be several. The rules may then contradict each other in a way that
-        takes resolution exponential time, so each is tried first without the at-least-one clauses.
+        takes resolution exponential time, so every other try omits the at-least-one clauses.
         """
         self._pending = list(conclusions)
         self._is_count = is_count
@@ -117,7 +117,8 @@ class StepChecker(Encoder):
 
     def _start_conclusion(self) -> None:
         self._add_clauses([[-self._conclusion]])
-        self._conclusion, self._has_domains = self._add_variable(), not self._is_count
+        self._conclusion = self._add_variable()
+        self._has_domains = self._needs_domains = not self._is_count
         for term in self._pending[-1] if self._pending else ():
             self._add_clauses([[-self._conclusion, *map(self._get_atom, term)]])
 
@@ -128,6 +129,7 @@ class StepChecker(Encoder):
                 return True
             is_satisfiable = self._solve(list(self._assumed), CONFLICT_BUDGET)
             if is_satisfiable is None:
+                self._has_domains = self._needs_domains or not self._has_domains
                 self._timeout_count += 1
                 if self._timeout_count == MINISAT_TIMEOUT_COUNT:
                     self._solver = Solver(name="cadical195", bootstrap_with=self._clauses)
@@ -140,7 +142,7 @@ class StepChecker(Encoder):
             elif self._has_domains:
                 return False
             else:
-                self._has_domains = True
+                self._has_domains = self._needs_domains = True
         return None
 
     def find_core(self, known: set[Hashable]) -> list[Hashable]:

@@ -64,20 +64,22 @@ class Learner:
         for cell, history in self._pending.items():
             if now >= history.checked_at + self._scope.options.counting_delay_s:
                 history.checked_at = now
-                if self._is_contested(history):
+                if self._is_contested(cell, history):
                     del self._pending[cell]
                     if now >= self._next_run_at.get(vertex := self._graph.vertices[cell], now):
                         self._scheduler.add_task(self._count_clique(vertex, history))
                     break
         self._scheduler.run_tasks(now)
 
-    def _is_contested(self, history: _DeadEndHistory) -> bool:
-        """Return whether a cell's dead ends persist, or enough neighbours for a clique moved since."""
+    def _is_contested(self, cell: Cell, history: _DeadEndHistory) -> bool:
+        """Return whether `cell` still has dead ends or a conflict, or several neighbours have moved since."""
         options = self._scope.options
-        if history.last_at >= history.first_at + options.counting_delay_s:
-            return True
         moved_count = sum([arc.peer_channel != channel for arc, channel in history.last_view.items()])
-        return moved_count + 1 >= options.min_clique_size
+        return (
+            history.last_at >= history.first_at + options.counting_delay_s
+            or any(arc.mask & cell.value for arc in cell.arcs)
+            or moved_count + 1 >= options.min_clique_size
+        )
 
     def _count_clique(self, vertex: Vertex, history: _DeadEndHistory) -> Task[None]:
         """Run the protocol once. Its timeout grows with the age of `history`, for overloaded peers."""

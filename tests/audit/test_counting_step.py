@@ -1,0 +1,108 @@
+"""The audit's check of counting claims and certificates."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from chanmesh.core.agent.step_review import StepReview
+from chanmesh.model.parsing import apply_patch
+from chanmesh.search.derivation import LOG_PREFIX, Certificate, CountedCell, Derivation, decode_derivation
+from chanmesh.search.wire_types import Footprint, Nogood
+from tests.search.network import ATTEMPT_TAG, SearchNetwork
+from tests.search.overfull_instances import OVERFULL_BUILDERS, build_unequal_lists, relax_instance
+from tests.search.random_instances import DIFFERENT, build_clique, build_documents, solve_centrally
+from tests.search.test_counting import EAGER
+
+
+def verify_step(network, derivation, premises):
+    """Return the entries that the step used in the documents of `network`, or None if it is invalid."""
+    operator = derivation.nogood.author
+    sharing = network.sharings[operator]
+    declarations = {peer: network.sharings[peer].get_declaration(operator) for peer in sharing.declarations}
+    review = StepReview(sharing, declarations, ATTEMPT_TAG)
+    review.start_step(derivation, premises)
+    while (is_valid := review.continue_step()) is None:
+        pass
+    return review.involvement if is_valid else None
+
+
+def refute_instance(instance):
+    """Return the network, and the (derivation, premises) of its counting proof, the empty nogood first."""
+    network = SearchNetwork(build_documents(*instance), EAGER).start()
+    assert network.run(30) == "unsatisfiable"
+    rows = (row for rows in network.rows.values() for key, row in rows.items() if key.startswith(LOG_PREFIX))
+    log = {derivation.nogood.id: derivation for derivation in map(decode_derivation, rows)}
+    proof = [log[network.refutation.nogood_id]]
+    assert proof[0].certificates
+    for derivation in proof:
+        proof += [log[premise.id] for premise in derivation.premises]
+    return network, [(each, [log[premise.id].nogood for premise in each.premises]) for each in proof]
+
+
+@pytest.mark.parametrize("build_instance", OVERFULL_BUILDERS)
+def test_proof_fails_against_every_satisfiable_relaxation(build_instance):
+    instance = build_instance(6, Random(1))
+    network, proof = refute_instance(instance)
+    assert all(verify_step(network, *step) for step in proof)
+    satisfiable_count = 0
+    for seed in range(25):
+        documents = build_documents(*relax_instance(instance, Random(seed)))
+        if solve_centrally(documents) == "solved":
+            satisfiable_count += 1
+            assert not all(verify_step(SearchNetwork(documents), *step) for step in proof), seed
+    assert satisfiable_count
+
+
+@pytest.mark.parametrize("build_instance", OVERFULL_BUILDERS)
+def test_refutation_needs_every_member_and_every_premise(build_instance):
+    network, [(derivation, premises), *_] = refute_instance(build_instance(7, Random(1)))
+    (certificate,) = derivation.certificates
+    *others, last = certificate.cells
+    wider = replace(last, footprint=Footprint(99))
+    for cells in (others, [*others, others[0]], [*others, wider], [*others, replace(last, channels=(999,))]):
+        forged = replace(derivation, certificates=(replace(certificate, cells=tuple(cells)),))
+        assert verify_step(network, forged, premises) is None
+    assert verify_step(network, derivation, premises[1:]) is None
+
+
+def test_claim_with_a_false_range_exclusion_or_equality_is_refused():
+    network, [_, (derivation, premises), *_] = refute_instance(build_unequal_lists(7, Random(1)))
+    claim = derivation.nogood.claim
+    (cell,) = claim.cells
+    for forged in (
+        replace(claim, cells=(replace(cell, channels=cell.channels[2:]),)),
+        replace(claim, cells=(replace(cell, aliases=(*cell.aliases, cell.exclusions[0][0])),)),
+        replace(claim, cells=(replace(cell, aliases=(*cell.aliases, b"unknown cell")),)),
+        replace(claim, cells=(replace(cell, exclusions=((b"unknown cell", 0),)),)),
+        replace(claim, footprints=(Footprint(2),)),
+    ):
+        nogood = replace(derivation.nogood, claim=forged)
+        assert verify_step(network, replace(derivation, nogood=nogood), premises) is None
+
+
+def test_each_member_is_told_exactly_its_entries_in_the_clique():
+    owners, domains, edges = build_unequal_lists(7, Random(1))
+    owners[1] = owners[0]
+    clique_entries = {f"{kind}{number}" for kind in "rk" for number in range(len(edges))}
+    edges += [(member, 7, DIFFERENT) for member in range(7)]
+    network, proof = refute_instance(([*owners, owners[2]], [*domains, range(20)], edges))
+    assert len(proof) == 6
+    for derivation, premises in proof:
+        operator = derivation.nogood.author
+        involvement = verify_step(network, derivation, premises)
+        names = involvement.rules | {name for _, name, _ in involvement.constraints}
+        assert names <= clique_entries
+        assert len(names) == (11 if operator == owners[0] else 6)
+
+
+def test_count_honours_locked_cells_and_refuses_a_negative_weight():
+    (document,) = build_clique(["a"] * 2, 2)
+    cells = tuple(CountedCell(name, Footprint(1), (0,)) for name in document.cells)
+    derivation = Derivation(Nogood(bytes(16), "a", ()), (), (), (Certificate(cells, ((0, 1),)),))
+    assert verify_step(SearchNetwork([document]), derivation, []) is None
+    locked = apply_patch(document, {"cells": {name: {"locked": 0} for name in document.cells}})
+    assert verify_step(SearchNetwork([locked]), derivation, []).rules == {"r0"}
+    cells = tuple(replace(cell, channels=(0, 1)) for cell in cells)
+    derivation = replace(derivation, certificates=(Certificate(cells, ((0, 1), (2, 1), (50, -1))),))
+    assert verify_step(SearchNetwork([document]), derivation, []) is None
