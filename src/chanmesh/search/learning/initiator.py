@@ -5,7 +5,7 @@ cliques that it may be in demand no more than its own channels or the vertex's c
 named among the candidates that survive this.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from chanmesh.search.derivation import Certificate, CountedCell
@@ -20,13 +20,13 @@ from chanmesh.search.learning.claims import (
 from chanmesh.search.learning.conflict_graph import Vertex
 from chanmesh.search.learning.conjectures import NO_FOOTPRINT, iterate_conjectures
 from chanmesh.search.learning.footprints import compute_capacity, compute_max_demand
-from chanmesh.search.learning.messages import MAX_RELAY_COUNT, Stage
-from chanmesh.search.learning.overfull_clique import (
+from chanmesh.search.learning.full_cliques import (
     Candidate,
-    OverfullClique,
+    FullClique,
     bound_clique_demand,
-    find_overfull_clique,
+    iterate_full_cliques,
 )
+from chanmesh.search.learning.messages import MAX_RELAY_COUNT, Stage
 from chanmesh.search.learning.requests import RequestScheduler, Task
 from chanmesh.search.problem import Arc, Peer, iterate_bits
 from chanmesh.search.scope import AttemptScope
@@ -72,6 +72,7 @@ class CliqueCount:
         graph: AliasGraph,
         scheduler: RequestScheduler,
         vertex: Vertex,
+        seen_values: Iterable[tuple[Arc, int]],
         timeout_s: float,
     ) -> None:
         self._scope = scope
@@ -79,6 +80,9 @@ class CliqueCount:
         self._scheduler = scheduler
         self._vertex = vertex
         self._timeout_s = timeout_s
+        self._seen_values: dict[Arc, list[int]] = {}
+        for arc, channel in seen_values:
+            self._seen_values.setdefault(arc, []).append(channel)
         self._links = {each: graph.get_links(each) for each in (vertex, *vertex.edges)}
         self._own = {next(iter(aliases)): each for each, (aliases, _) in self._links.items() if aliases}
         self._members = [_Member(alias, each) for alias, each in self._own.items()]
@@ -111,15 +115,18 @@ class CliqueCount:
         self, footprints: Sequence[Footprint], answers: Statements, adjacency: list[int], relay_count: int
     ) -> Task[bool]:
         """Return whether the empty nogood follows from the `footprints`, starting from the topology."""
-        bounds: dict[int, int] = {}
-        while bounds != (bounds := self._bound_cliques(footprints, answers, adjacency)):
+        previous_bounds = None
+        while True:
+            bounds = self._bound_cliques(footprints, answers, adjacency)
             conjectures = _build_conjectures(footprints, answers, bounds)
-            if not self._find_clique(self._add_channels(conjectures, has_values=True), adjacency):
+            if not bounds or not self._find_clique(
+                self._add_channels(conjectures, has_values=True), adjacency
+            ):
                 return False
+            if bounds == previous_bounds:
+                break
             answers = yield from self._ask_owners(conjectures, Stage.EXCLUSIONS, relay_count)
-            adjacency = _build_adjacency(answers, len(footprints))
-        if not self._find_clique(self._add_channels(answers, has_values=True), adjacency) or not bounds:
-            return False
+            previous_bounds, adjacency = bounds, _build_adjacency(answers, len(footprints))
         for stage in (Stage.CHANNELS, Stage.PROOF):
             conjectures = self._add_channels(_build_conjectures(footprints, answers, bounds))
             answers = yield from self._ask_owners(conjectures, stage, relay_count)
@@ -151,7 +158,7 @@ class CliqueCount:
     def _add_channels(self, statements: Statements, has_values: bool = False) -> Statements:
         """Give the vertex's channels to the candidates with its footprint, and with `has_values` their own.
 
-        A clique that is not overfull even with only its cells' current values needs no further question.
+        A clique that is not overfull even with only its cells' known values needs no further question.
         """
         result = {}
         for index, statement in statements.items():
@@ -160,15 +167,16 @@ class CliqueCount:
             if isinstance(source, Vertex):
                 channels += source.channels
             elif has_values and source.peer_channel is not None:
-                channels += (source.peer_channel,)
+                channels += (source.peer_channel, *self._seen_values.get(source, ()))
             result[index] = statement._replace(channels=tuple(sorted(set(channels))))
         return result
 
-    def _find_clique(self, statements: Statements, adjacency: Sequence[int]) -> OverfullClique | None:
+    def _find_clique(self, statements: Statements, adjacency: Sequence[int]) -> FullClique | None:
         candidates = [Candidate(NO_FOOTPRINT, ())] * len(self._members)
         for index, statement in statements.items():
             candidates[index] = Candidate(statement.footprint, statement.channels or ())
-        return find_overfull_clique(candidates, adjacency, self._scope.options.max_clique_search_nodes)
+        max_node_count = self._scope.options.max_clique_search_nodes
+        return next(iterate_full_cliques(candidates, adjacency, 1, max_node_count), None)
 
     def _ask_owners(self, conjectures: Statements, stage: Stage, relay_count: int) -> Task[Statements]:
         """Return what holds of `conjectures`."""
@@ -192,7 +200,7 @@ class CliqueCount:
                     answers[index] = statement
         return answers
 
-    def _derive_refutation(self, clique: OverfullClique, answers: Statements) -> Task[bool]:
+    def _derive_refutation(self, clique: FullClique, answers: Statements) -> Task[bool]:
         """Return whether the links behind `answers` are current and unchanged, and then log the proof."""
         cells, premises, peers = [], {}, {}
         for index in clique.members:
@@ -210,7 +218,7 @@ class CliqueCount:
         ):
             return False
         certificate = Certificate(tuple(cells), clique.weights)
-        self._scope.log_nogood((), list(premises.values()), peers, (), certificate)
+        self._scope.log_nogood((), list(premises.values()), peers, (), (certificate,))
         return True
 
 
