@@ -62,10 +62,20 @@ async def test_neighbour_does_not_vote_until_its_disk_recovers(tmp_path, monkeyp
         monkeypatch.setattr(host, "send_control", record_vote)
         await host.runners["b"].wait_until_durable()
         with fail_fsync(tmp_path / "agents/b/store.sqlite"):
-            revision = await host.services["a"].patch_document({"cells": {"north": {"channels": [9]}}})
-            await wait_until(lambda: host.get_metrics().get("storage_error_count") and "a" in voters)
+            channel = (await host.services["b"].read_assignment()).assignment["north"]
+            revision = await host.services["a"].patch_document({"cells": {"north": {"channels": [channel]}}})
+            await wait_until(lambda: host.get_metrics().get("storage_error_count"))
             assert (await host.services["a"].read_assignment(revision=2, timeout_s=0.5)).status == "pending"
-            assert voters == {"a"}
+            assert "b" not in voters
             assert (await cooperative.client.get_status()).epoch == before.epoch
         result = await host.services["a"].read_assignment(revision=revision, timeout_s=120)
-        assert (result.assignment, voters) == ({"north": 9}, {"a", "b"})
+        assert (result.assignment, voters) == ({"north": channel}, {"a", "b"})
+
+
+@run_async
+async def test_change_that_fits_is_solved_while_the_neighbours_disk_fails(tmp_path):
+    async with run_solved_pair(tmp_path) as (host, _):
+        await host.runners["b"].wait_until_durable()
+        with fail_fsync(tmp_path / "agents/b/store.sqlite"):
+            revision = await host.services["a"].patch_document({"cells": {"north": {"channels": [9]}}})
+            assert (await host.services["a"].read_assignment(revision=revision)).assignment == {"north": 9}

@@ -150,6 +150,24 @@ async def test_exception_restarts_one_agent_and_its_long_poll_continues(tmp_path
 
 
 @run_async
+async def test_saved_entry_that_fails_every_step_can_be_removed(tmp_path, monkeypatch):
+    async with run_solved_pair(tmp_path) as (host, _):
+        service, step = host.services["a"], Agent.step
+
+        def step_or_fail(agent, *arguments, **options):
+            if "huge" in agent.document.cells:
+                raise MemoryError
+            return step(agent, *arguments, **options)
+
+        await service.patch_document(create_patch("huge"))
+        monkeypatch.setattr(Agent, "step", step_or_fail)
+        host.runners["a"].request_step()
+        await wait_until(lambda: host.get_metrics().get("core_error_count", 0) > 2)
+        revision = await service.patch_document({"cells": {"huge": None}})
+        assert set((await service.read_assignment(revision=revision)).assignment) == {"north"}
+
+
+@run_async
 async def test_malformed_messages_are_counted_and_the_next_change_is_decided(tmp_path):
     async with run_solved_pair(tmp_path) as (host, _):
         payloads = [b"", b"\xc1", b"\x91" * 100_000, b"\x92\x00\xa1\xff", b"\xdd\xff\xff\xff\xff"]

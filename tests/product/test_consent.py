@@ -155,3 +155,15 @@ def test_agent_without_a_session_guards_constraints_that_it_has_not_seen(live):
     birch.start_agent(is_connected=False)
     with pytest.raises(ConsentChangeError, match="removes alder from shared_with"):
         birch.call_client(lambda client: client.patch_document({"cells": {"east": {"shared_with": None}}}))
+
+
+def test_operator_sees_which_constraint_retuned_it_and_what_was_shown(operators):
+    alder, birch = operators
+    first = birch.read_json("accept alder --wait")["assignment"]["east"]
+    alder.run_command(f"add cell north --channels {first} --replace --wait")
+    assert "east moved because of alder/ridge" in birch.run_command("diff")
+    assert [item["previous_channel"] for item in birch.read_json("get retunings")] == [5, first]
+    assert birch.run_command("get retunings").count("alder/ridge") == 2
+    assert birch.read_json("get neighbour-constraints")[0]["retuning_count"] == 2
+    shown_count = birch.read_json("get disclosure")["east"]["shown"]["alder"]
+    assert shown_count >= 2 and f"{shown_count} of 4" in birch.run_command("get disclosure")

@@ -108,3 +108,19 @@ def test_plain_read_honours_its_timeout(live):
     live.run_coroutine(live.cooperative.stop_replica())
     with pytest.raises(UndecidedError, match=r"within 0\.1 s"):
         alder.get_result(timeout_s=0.1)
+
+
+def test_refuted_change_is_reported_to_its_neighbour_and_to_everyone_else(live, operators):
+    alder, birch = operators
+    cedar = live.add_operator("cedar", cells={"y": {"channels": [7]}})
+    birch.run_command("add constraint far x alder/x --distance 9 --wait", exit_code=3)
+    words = "leaves out the unsatisfiable changes of 1 operator"
+    for line in ("get", "export", f"get --epoch {alder.get_result().epoch}"):
+        output = alder.run_command(line, exit_code=5)
+        assert "birch/far" in output and words in output
+        assert words in cedar.run_command(line) and words in birch.run_command(line, exit_code=3)
+    assert words in cedar.run_command("watch --count 1")
+    assert "birch/far" in alder.run_command("status") and "refuted" in birch.run_command("status")
+    assert "None of your entries takes part" in cedar.run_command("explain")
+    birch.run_command("revert --wait")
+    assert (alder.get_result().status, cedar.get_result().refuted_count) == ("solved", 0)

@@ -32,3 +32,31 @@ def test_backup_keeps_another_document_with_the_same_revision(live):
     alder.start_agent(is_connected=False)
     alder.apply_document("", cells={"y": {"channels": [1]}})
     assert "was kept" in alder.run_command("backup good.backup", exit_code=1)
+
+
+def test_restored_agent_never_acknowledges_a_revision_number_twice(live, monkeypatch):
+    monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 1.0)
+    alder = live.add_operator("alder", cells={"x": {"channels": [7]}})
+    alder.run_command("backup old.backup")
+    alder.run_command("add cell y --channels 1 --wait")
+    alder.stop_agent()
+    live.run_coroutine(live.cooperative.stop_replica())
+    alder.run_command("restore old.backup --force")
+    alder.start_agent(is_connected=False)
+    assert "nothing was saved" in alder.apply_document("", 4, cells={"z": {"channels": [3]}})
+    monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 30.0)
+    live.run_coroutine(live.cooperative.start_replica())
+    assert "Saved revision 3" in alder.apply_document(cells={"z": {"channels": [3]}})
+
+
+def test_current_channels_survive_a_lost_disk_and_diff_says_what_it_cannot_know(live):
+    cells = {name: {"channels": [1, 7], "current": 7} for name in ("kept", "moved", "unknown")}
+    alder = live.add_operator("alder", cells=cells)
+    delete_store(alder)
+    alder.start_agent(is_connected=False)
+    poll_until(lambda: alder.read_json("status")["lost_revisions"])
+    cells |= {"moved": {"channels": [1], "current": 7}, "unknown": {"channels": [1, 7]}}
+    assert "may be retuned: unknown." in alder.apply_document(cells=cells)
+    assert alder.get_result().assignment["kept"] == 7
+    assert alder.read_json("diff")["changes"] == {"moved": [7, 1]}
+    assert "Earlier channels are not known" in alder.run_command("diff")

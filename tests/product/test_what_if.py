@@ -101,3 +101,31 @@ def test_invalid_retuning_control_or_what_if_is_refused(operators):
         assert expected in alder.run_command(f"set x {options}", exit_code=2)
     with pytest.raises(InputError, match="exactly one"):
         alder.call_client(lambda client: client.run_what_if())
+
+
+def test_neighbours_answer_commits_nothing_is_visible_and_matches_the_save(operators):
+    alder, birch = operators
+    versions = read_versions(operators)
+    answer = alder.read_json("set x --locked 2 --dry-run")["what_if"]
+    assert answer == {
+        "status": "retunes_neighbours",
+        "assignment": {"x": 2},
+        "retuned": {"x": [1, 2]},
+        "retuned_neighbour_count": 1,
+    }
+    assert "Fits if 1 neighbour retunes." in alder.run_command("set x --locked 2 --dry-run")
+    assert "2 from alder" in birch.run_command("status")
+    assert read_versions(operators) == versions
+    alder.run_command("set x --locked 2 --wait")
+    assert birch.get_result().assignment != {"x": 2}
+
+
+def test_what_if_that_needs_a_locked_or_offline_neighbour_says_so(operators):
+    alder, birch = operators
+    birch.run_command("lock x --wait")
+    versions = read_versions(operators)
+    output = alder.run_command("set x --locked 2 --dry-run", exit_code=3)
+    assert "Locks that take part: x" in output and "Neighbours to call: birch" in output
+    assert read_versions(operators) == versions
+    birch.stop_agent()
+    assert "depends on birch" in alder.run_command("set x --locked 2 --dry-run", exit_code=4)

@@ -21,6 +21,7 @@ from chanmesh.agent.store import (
     remove_wal_files,
 )
 from chanmesh.core.agent import Agent
+from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.net import pki
 
@@ -143,6 +144,7 @@ def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: b
             directory.path.chmod(0o700)
             with _copy_database(backup, directory.store_path) as (copy, temporary_path):
                 copy.execute("DROP TABLE files")
+                copy.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (RESTORED_KEY.encode(), b"1"))
                 copy.close()
                 # In this order, a crash leaves no store, never one without its log.
                 directory.store_path.unlink(missing_ok=True)

@@ -1,6 +1,7 @@
 """What an operator can ask of its own agent. The HTTP API is a thin layer over `AgentService`."""
 
 import asyncio
+import contextlib
 from collections import Counter
 from collections.abc import Callable
 from itertools import islice
@@ -17,7 +18,7 @@ from chanmesh.agent.runner import AgentRunner
 from chanmesh.agent.what_if import add_retunings, answer_locally
 from chanmesh.coordinator.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
-from chanmesh.errors import ConflictError, InputError, RevisionMismatchError
+from chanmesh.errors import ConflictError, InputError, RevisionMismatchError, UndecidedError
 from chanmesh.model.band_plan import BandPlan, check_document, find_violations
 from chanmesh.model.connectivity import Connectivity
 from chanmesh.model.consent import CellDisclosure, ConsentChange, ConsentChangeError, IncomingConstraint
@@ -39,6 +40,17 @@ def _load_withdrawals(core: Agent) -> set[consent.Grant]:
 
 def _get_committed_values(core: Agent) -> dict[str, int]:
     return {} if core.in_force is None else core.in_force.assignment
+
+
+def _describe_stale_links(core: Agent) -> str:
+    """Return why `core.links` may lack a constraint or a value, or "" if they are up to date."""
+    if not core.is_ready:
+        return "the agent is not up to date with the coordinator"
+    if core.in_force is None:
+        return "no revision is in force, so the neighbours' channels are not known"
+    if unverified := core.get_result().unverified:
+        return f"{unverified[0]} has been offline since this agent lost its disk"
+    return ""
 
 
 class AgentService:
@@ -73,6 +85,7 @@ class AgentService:
             status,
             consent_requests=consent.remove_answered_requests(core.document, status.consent_requests),
             declined=tuple(consent.find_declined(core.document, core.links, status.unbound)),
+            first_epoch=None if (first := core.find_next_result(0)) is None else first.epoch,
             connectivity=self._get_connectivity(),
             band_plan=plan,
             band_plan_violations=tuple(islice(violations, MAX_LISTED_VIOLATION_COUNT)),
@@ -135,6 +148,17 @@ class AgentService:
         self, edit: Edit, if_match: int | None = None, idempotency: Idempotency | None = None
     ) -> int:
         """Return the new revision, once it is durable."""
+        try:
+            revision = self._save_edit(edit, if_match, idempotency)
+        except UndecidedError:
+            # A restored store saves nothing until it has caught up.
+            with contextlib.suppress(UndecidedError):
+                await establish_read(self._runner)
+            revision = self._save_edit(edit, if_match, idempotency)
+        await self._runner.wait_until_durable()
+        return revision
+
+    def _save_edit(self, edit: Edit, if_match: int | None, idempotency: Idempotency | None) -> int:
         core = self._runner.get_core()
         revision = None if idempotency is None else core.find_idempotent_revision(*idempotency)
         if revision is None:
@@ -148,7 +172,6 @@ class AgentService:
             revision = core.save_document(document, idempotency, edit.is_replacement)
             if updated != withdrawals:
                 core.set_metadata(_WITHDRAWALS_KEY, msgpack.encode(sorted(updated)))
-        await self._runner.wait_until_durable()
         return revision
 
     def _check_edit(self, core: Agent, edit: Edit) -> tuple[Document, list[ConsentChange]]:
@@ -176,10 +199,7 @@ class AgentService:
             core = self._runner.get_core()
             document, changes = self._check_edit(core, edit)
             state = dict(core.links), _get_committed_values(core), core.applied_epoch, core.saved_revision
-            doubt = "" if core.is_ready else "the agent is not up to date with the coordinator"
-            if core.in_force is None and not doubt:
-                doubt = "no revision is in force, so the neighbours' channels are not known"
-            result = await asyncio.to_thread(answer_locally, document, *state, doubt)
+            result = await asyncio.to_thread(answer_locally, document, *state, _describe_stale_links(core))
         if result.status == "undecided" and not is_local:
             result = replace(await self._ask_neighbours(document, deadline), unbound=result.unbound)
         return replace(result, consent_changes=tuple(changes))

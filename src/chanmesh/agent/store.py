@@ -15,7 +15,8 @@ from chanmesh.errors import ChanmeshError, ConflictError
 from chanmesh.net.pki import sync_path
 
 APPLICATION_ID = 0x43484D41
-STORE_VERSION = 1
+STORE_VERSION = 2
+"""Version 1 has the same tables. The core converts its rows, after which older releases must refuse it."""
 
 MAX_STATEMENT_ROW_COUNT = 333
 """A row has three parameters, and SQLite before 3.32 allows 999."""
@@ -74,14 +75,14 @@ def lock_directory(path: Path) -> int:
 
 
 def read_store_owner(connection: sqlite3.Connection, path: Path) -> str:
-    """Check that `connection` is an agent's store of this version, and return its operator."""
+    """Check that `connection` is an agent's store of a known version, and return its operator."""
     application_id, version = connection.execute(
         "SELECT * FROM pragma_application_id, pragma_user_version"
     ).fetchone()
     if application_id != APPLICATION_ID:
         raise StorageError(f"{path} is not an agent's store")
-    if version != STORE_VERSION:
-        raise StorageError(f"{path} has store version {version}; this release reads version {STORE_VERSION}")
+    if not 1 <= version <= STORE_VERSION:
+        raise StorageError(f"{path} has store version {version}; this release reads up to {STORE_VERSION}")
     return str(connection.execute("SELECT operator FROM owner").fetchone()[0])
 
 
@@ -155,6 +156,8 @@ class Store:
             # would skip the pages of a failed one, whereas a checkpoint writes them again.
             if has_log and self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
                 raise StorageError(f"{path}: another process, such as a backup, is reading the store")
+            if self._connection.execute("PRAGMA user_version").fetchone()[0] != STORE_VERSION:
+                self._connection.execute(f"PRAGMA user_version = {STORE_VERSION}")
             self._resources = resources.pop_all()
 
     @property

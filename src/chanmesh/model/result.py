@@ -112,6 +112,8 @@ class AgentStatus(Struct, frozen=True):
     """The recent what-ifs of other operators that reached this agent, oldest first."""
     declined: tuple[str, ...] = ()
     """The subset of `unbound` that the neighbour has declined."""
+    first_epoch: int | None = None
+    """The first epoch in the agent's history. Earlier channels and retunings are not known."""
     connectivity: Connectivity | None = None
     band_plan: BandPlan | None = None
     band_plan_violations: tuple[str, ...] = ()
