@@ -71,5 +71,5 @@ compares it with what its limits leave. Only growth counts, so a removal passes.
 The search engine with every neighbour held fixed would agree with a save by construction, but it cannot serve `validate`, and it
 would run on the event loop. A separate module solves each component of the rules greedily, and otherwise by SAT with the
 rules' own encodings. Releasing the cheapest cell of each core can move many cheap cells to spare one that costs slightly more than
-each, so it subtracts weights (the local-ratio rule) and then restores what still fits. On 600 random documents no solution moved
-a subset of its cells. `docs/api.md` has the times.
+each, so it subtracts weights (the local-ratio rule) and then restores what still fits. On 600 random documents no other solution moved
+only some of the cells that it moved. `docs/api.md` has the times.

@@ -22,6 +22,7 @@ from chanmesh.model.result import ConsentRequest, Retuning
 from chanmesh.model.rules import Forbidden, MaxDistinct, Offset
 from chanmesh.net import pki
 from tests.product.backend import DOCUMENT
+from tests.product.live import poll_until
 
 
 @pytest.fixture
@@ -234,3 +235,9 @@ def test_token_is_not_sent_to_the_port_of_an_agent_that_has_ended(url, tmp_path)
         directory.write_endpoints(Endpoints(url.removeprefix("http://"), "", pid))
         result = CliRunner().invoke(main, arguments, env={"CHANMESH_TOKEN": "token-of-alder"})
         assert (result.exit_code, text in result.output) == (exit_code, True), result.output
+
+
+def test_status_names_why_there_is_no_session(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
+    live.run_coroutine(live.cooperative.client.revoke_member("alder"))
+    poll_until(lambda: "Coordinator  revoked: " in alder.run_command("status"))

@@ -111,13 +111,19 @@ async def _print_last_retuning(client: AgentClient, is_json: bool) -> None:
     retunings = [item for item in history if item.epoch == epoch]
     changes = {item.cell: (item.previous_channel, item.channel) for item in retunings}
     causes = {item.cell: item.causes for item in retunings if item.causes}
+    first_epoch = (await client.get_status()).first_epoch
     if is_json:
-        output.print_json({"from_epoch": None, "to_epoch": epoch, "changes": changes, "causes": causes})
+        epochs = {"first_epoch": first_epoch, "from_epoch": None, "to_epoch": epoch}
+        output.print_json({**epochs, "changes": changes, "causes": causes})
         return
-    output.print_line(f"Epoch {epoch} retuned:" if changes else "No cell has been retuned.")
+    output.print_line(f"Epoch {epoch} retuned:" if changes else "The agent's history has no retuning.")
     output.print_channel_changes(changes, await client.get_band_plan())
     for cell, names in causes.items():
         output.print_line(f"{cell} moved because of {output.format_names(names)}.")
+    if first_epoch is not None and epoch in (None, first_epoch):
+        output.print_line(
+            f"History starts at epoch {first_epoch}. Earlier channels are not known, apart from `current`."
+        )
 
 
 @click.command("diff")

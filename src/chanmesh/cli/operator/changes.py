@@ -134,6 +134,13 @@ def _ask_to_save(warning: str) -> bool:
     return is_interactive() and click.confirm(f"{escape_controls(warning)} Save it?", err=True)
 
 
+def _describe_recovery(document: Document) -> str:
+    """Return what replacing a lost store by `document` can cost."""
+    warning = "The agent lost revisions. Constraints that this document does not consent to become unbound."
+    names = [name for name, cell in document.cells.items() if cell.current is None and len(cell.domain) > 1]
+    return f"{warning} Cells without `current` may be retuned: {format_names(names)}." if names else warning
+
+
 async def _save_change(
     client: AgentClient, change: _Change, options: ChangeOptions, confirmed: tuple[ChangeKind, ...]
 ) -> tuple[int, tuple[ConsentChange, ...]]:
@@ -146,6 +153,12 @@ async def _save_change(
             )
         return await client.patch_document(change.patch, if_match=change.revision, force=is_forced)
 
+    if change.is_replacement and (await client.get_status()).lost_revisions:
+        warning = _describe_recovery(change.new)
+        if options.is_forced or not is_interactive():
+            print_line(warning, is_error=True)
+        elif not _ask_to_save(warning):
+            raise click.Abort
     may_contradict = any(any(change.patch.get(section, {}).values()) for section in ("cells", "rules"))
     reason = describe_contradiction(change.new) if may_contradict and not options.is_forced else None
     if reason and not _ask_to_save(f"The document contradicts itself: {reason}."):

@@ -42,9 +42,11 @@ def _describe_status(status: AgentStatus, result: Result | None) -> Iterator[tup
         f"{status.saved_revision} saved, {status.covered_revision} covered, "
         f"{status.solved_revision} in force",
     )
-    offline = sorted(name for name, presence in status.neighbours.items() if presence != "online")
+    counts = Counter(status.neighbours.values())
+    offline = sorted(name for name, state in status.neighbours.items() if state not in ("online", "unknown"))
+    unknown = f", {counts['unknown']} unknown" if counts["unknown"] else ""
     suffix = f", offline or not a member: {output.format_names(offline)}" if offline else ""
-    yield "Neighbours", f"{len(status.neighbours) - len(offline)} online{suffix}"
+    yield "Neighbours", f"{counts['online']} online{unknown}{suffix}"
     if connectivity is not None and connectivity.relayed:
         yield "Relayed", output.format_names(sorted(connectivity.relayed))
     if connectivity is not None and connectivity.unreachable:
@@ -67,8 +69,8 @@ def _describe_status(status: AgentStatus, result: Result | None) -> Iterator[tup
             f"the unsatisfiable changes of {output.format_count(result.refuted_count, 'operator')}",
         )
     if status.what_ifs:
-        counts = Counter(item.operator for item in status.what_ifs).most_common()
-        yield "What-ifs", output.format_names([f"{count} from {operator}" for operator, count in counts])
+        authors = Counter(item.operator for item in status.what_ifs).most_common()
+        yield "What-ifs", output.format_names([f"{count} from {operator}" for operator, count in authors])
     if status.band_plan is not None:
         yield "Band plan", f"{status.band_plan.describe_unit()}; {status.band_plan.describe_bands()}"
     for violation in status.band_plan_violations:
@@ -92,13 +94,13 @@ async def status_command(client: AgentClient, is_json: bool) -> ExitCode:
     for label, text in _describe_status(status, result):
         output.print_line(f"{label:<13}{text}")
     if status.consent_requests:
-        click.echo("\nThese constraints wait for your consent. Run `chanmesh accept NEIGHBOUR` to give it.")
+        click.echo("\nThese constraints wait for your consent. Run `chanmesh accept` or `chanmesh decline`.")
         output.print_requests(status.consent_requests, status.band_plan)
     return ExitCode.DONE
 
 
 def _print_explanation(explanation: Explanation, plan: BandPlan | None) -> None:
-    click.echo(f"Epoch {explanation.epoch} is unsatisfiable at your revision {explanation.revision}.")
+    click.echo(f"Epoch {explanation.epoch} leaves out an unsatisfiable change.")
     print_involved_entries(explanation, plan)
 
 
@@ -106,7 +108,7 @@ def _print_explanation(explanation: Explanation, plan: BandPlan | None) -> None:
 @add_json_option
 @pass_client
 async def explain_command(client: AgentClient, is_json: bool) -> ExitCode:
-    """Show your part in an unsatisfiable epoch, and the neighbours to call."""
+    """Show your part in an unsatisfiable change, and the neighbours to call."""
     explanation = await client.get_explanation()
     if is_json:
         output.print_json(explanation)
