@@ -60,3 +60,21 @@ def test_current_channels_survive_a_lost_disk_and_diff_says_what_it_cannot_know(
     assert alder.get_result().assignment["kept"] == 7
     assert alder.read_json("diff")["changes"] == {"moved": [7, 1]}
     assert "Earlier channels are not known" in alder.run_command("diff")
+
+
+def test_rejoined_operator_is_told_which_neighbour_it_could_not_verify(live):
+    shared_cells = {"x": {"channels": [1], "shared_with": ["alder"]}}
+    birch, _ = (live.add_operator(name, cells=shared_cells) for name in ("birch", "cedar"))
+    constraints = {
+        name: {"type": "separation", "cells": ["x", f"{name}/x"], "distance": 1}
+        for name in ("birch", "cedar")
+    }
+    sections = {"cells": {"x": {"channels": [1, 2]}}, "constraints": constraints}
+    alder = live.add_operator("alder", **sections)
+    birch.stop_agent()
+    delete_store(alder)
+    alder.start_agent()
+    assert "since the agent lost its disk: birch" in alder.apply_document(
+        "--wait --timeout 30", 5, **sections
+    )
+    assert "birch has been offline" in alder.run_command("set x --locked 2 --dry-run --local", exit_code=4)

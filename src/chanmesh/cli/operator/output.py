@@ -76,6 +76,11 @@ def describe_result(result: Result) -> str:
             f"Constraints that are not enforced, because they are part of an unsatisfiable change: "
             f"{format_names(result.excluded)}."
         )
+    if result.unverified:
+        sentences.append(
+            "Consent is not confirmed for the neighbours that have been offline since the agent lost its "
+            f"disk: {format_names(result.unverified)}."
+        )
     if result.refuted_count:
         owners = format_count(result.refuted_count, "operator")
         sentences.append(f"This epoch leaves out the unsatisfiable changes of {owners}.")
