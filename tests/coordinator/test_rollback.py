@@ -7,7 +7,7 @@ from chanmesh.coordinator.enrolment import join_cooperative
 from chanmesh.coordinator.epoch_floor import MAX_EPOCHS_PER_S, EpochFloor
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.net.pki import DAY_S
-from tests.coordinator.helpers import Cooperative, create_token, wait_for_solution, wait_until
+from tests.coordinator.helpers import Cooperative, create_document, create_token, wait_for_solution, wait_until
 from tests.net.helpers import run_async
 
 PAIRS = (("alder", "birch"), ("birch", "alder"))
@@ -15,7 +15,9 @@ PAIRS = (("alder", "birch"), ("birch", "alder"))
 
 async def solve_channels(service, cell, channels):
     revision = await service.patch_document({"cells": {cell: {"channels": channels}}})
-    return await wait_until(lambda: service.read_assignment(revision=revision))
+    result = await wait_until(lambda: service.read_assignment(revision=revision))
+    assert result.assignment[cell] in channels
+    return result
 
 
 @pytest.mark.parametrize("has_epoch", [False, True])
@@ -27,7 +29,7 @@ async def test_old_disk_gives_no_epoch_number_two_meanings(tmp_path, has_epoch):
             await solve_channels(await cooperative.start_agent("birch", "alder"), "south", [1])
             await cooperative.stop_agent("birch")
         await cooperative.copy_disk()
-        alder = await cooperative.start_agent("alder", "birch")
+        alder = await cooperative.start_agent("alder", "cedar")
         lost_epochs = [(await solve_channels(alder, "south", [channel])).epoch for channel in range(3)]
         await cooperative.stop_agent("alder")
         await cooperative.restore_disk()
@@ -41,8 +43,10 @@ async def test_old_disk_gives_no_epoch_number_two_meanings(tmp_path, has_epoch):
             with pytest.raises(EpochUnavailableError):
                 await birch.read_assignment(epoch=lost_epoch)
         alder = await cooperative.restart_agent("alder")
+        await alder.replace_document(create_document("alder", "birch"))
         _, channels = await wait_for_solution([alder, birch], after=epoch)
-        assert channels[0] != channels[1] and (await alder.read_assignment()).assignment["south"] == 2
+        assert channels[0] != channels[1]
+        assert (await alder.read_assignment(epoch=lost_epochs[-1])).assignment["south"] == 2
 
 
 @run_async
