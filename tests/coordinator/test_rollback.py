@@ -7,7 +7,13 @@ from chanmesh.coordinator.enrolment import join_cooperative
 from chanmesh.coordinator.epoch_floor import MAX_EPOCHS_PER_S, EpochFloor
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.net.pki import DAY_S
-from tests.coordinator.helpers import Cooperative, create_document, create_token, wait_for_solution, wait_until
+from tests.coordinator.helpers import (
+    Cooperative,
+    create_document,
+    create_token,
+    wait_for_solution,
+    wait_until,
+)
 from tests.net.helpers import run_async
 
 PAIRS = (("alder", "birch"), ("birch", "alder"))

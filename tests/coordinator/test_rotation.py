@@ -1,6 +1,10 @@
 """Rotation of the certificate authority, with members and replicas that miss parts of it."""
 
 import asyncio
+import json
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -126,3 +130,10 @@ def test_interrupted_promotion_loads_the_successor(tmp_path):
     pki.Authority(current, successor).save(tmp_path)
     (tmp_path / pki.AUTHORITY_KEY_FILE).write_bytes(pki.encode_key(successor.key))
     assert pki.Authority.load(tmp_path).certificate_pem == successor.certificate_pem
+
+
+def test_rotation_under_a_change_stream_on_real_processes():
+    command = [sys.executable, "-m", "benchmarks.rotation", "--operators=20", "--processes=1", "--duration=2"]
+    report = json.loads(subprocess.check_output(command, cwd=Path(__file__).parents[2]))
+    assert (report["authority_number"], report["max_offline_count"]) == (2, 0)
+    assert report["checked_relation_count"] > 0
