@@ -1,0 +1,65 @@
+"""What shortens the recovery from a failed or restarted replica."""
+
+from chanmesh.coordinator import balancing
+from chanmesh.coordinator.registry.etcd import EtcdLease, EtcdRegistry
+from chanmesh.protocol.control import Presence
+from tests.coordinator.helpers import Cooperative, wait_until
+from tests.net.helpers import run_async
+
+
+class LongLeaseCooperative(Cooperative):
+    def open_registry(self, index=0):
+        return EtcdRegistry(self._etcd.urls, self._etcd.tls_directory, f"{self.path}/", lease_ttl_s=3600)
+
+
+async def crash_leader(cooperative, monkeypatch):
+    """Stop the leader without releasing its lease, and return its index."""
+
+    async def keep_lease(lease):
+        pass
+
+    index = await cooperative.find_leader()
+    await wait_until(
+        lambda: all(replica.router.has_leader.is_set() for replica in cooperative.replicas.values())
+    )
+    with monkeypatch.context() as patch:
+        patch.setattr(EtcdLease, "release", keep_lease)
+        await cooperative.stop_replica(index)
+    return index
+
+
+@run_async
+async def test_follower_ends_the_lease_of_a_leader_that_has_exited(tmp_path, etcd, monkeypatch):
+    async with LongLeaseCooperative(tmp_path, 2, etcd) as cooperative:
+        index = await crash_leader(cooperative, monkeypatch)
+        assert await cooperative.find_leader() == 1 - index
+
+
+@run_async
+async def test_restarted_replica_ends_the_lease_of_its_previous_process(tmp_path, etcd, monkeypatch):
+    async with LongLeaseCooperative(tmp_path, 1, etcd) as cooperative:
+        await cooperative.start_replica(await crash_leader(cooperative, monkeypatch))
+        assert await cooperative.find_leader() == 0
+
+
+@run_async
+async def test_hosts_move_to_a_restarted_replica_without_going_offline(tmp_path, etcd, monkeypatch):
+    monkeypatch.setattr(balancing, "MIN_HOST_COUNT", 2)
+    async with Cooperative(tmp_path, 2, etcd) as cooperative:
+        await cooperative.stop_replica(1)
+        names = [f"op{index}" for index in range(16)]
+        for name in names:
+            await cooperative.connect_host(cooperative.provision(name))
+        observer = await cooperative.connect_host(
+            cooperative.provision("observer"), coordinators=cooperative.addresses
+        )
+        for name in names:
+            await observer.wait_for_entry(name, presence=Presence.ONLINE)
+        observer.changes.clear()
+        await cooperative.start_replica(1)
+        await wait_until(
+            lambda: sum(bool(host.sessions) for host in cooperative.replicas[1].router.hosts) >= 7
+        )
+        assert (await cooperative.client.get_status()).online_count == 17
+        assert observer.changes == []
+        assert observer.client.replica_address == cooperative.addresses[0]
