@@ -37,7 +37,7 @@ EAGER = replace(SearchOptions.textbook(), has_counting=True, counting_delay_s=0.
 
 
 def record_items(network):
-    """Return the growing list of (sender, receiver, stage, is request, claim), each after a wire round trip."""
+    """Return the growing list of (sender, receiver, stage, is request, claim), checked against the codec."""
     records = []
 
     def record_frame(sender, receiver, items):

@@ -84,6 +84,9 @@ class AttemptSearch:
             moved_cells = [cell for cell in backtracking.moved_cells if cell not in suggestion]
             failed_cells = [cell for dead_end in backtracking.new_dead_ends for cell in dead_end.exclusions]
             self._portfolio.record_activity(moved_cells, failed_cells, now)
+            if moved_cells and self._portfolio.resume_at > now:
+                # These moves paused backtracking, which postpones the dead ends that they lead to.
+                self._get_learner().record_dead_end(moved_cells, now)
             if self._learner is not None:
                 self._learner.step(now)
         return self._scope.outbox.take_output()
