@@ -5,7 +5,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from chanmesh.core.agent.step_review import StepReview
+from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 from chanmesh.model.parsing import apply_patch
 from chanmesh.search.derivation import LOG_PREFIX, Certificate, CountedCell, Derivation, decode_derivation
 from chanmesh.search.wire_types import Footprint, Nogood
@@ -20,11 +20,11 @@ def verify_step(network, derivation, premises):
     operator = derivation.nogood.author
     sharing = network.sharings[operator]
     declarations = {peer: network.sharings[peer].get_declaration(operator) for peer in sharing.declarations}
-    review = StepReview(sharing, declarations, ATTEMPT_TAG)
-    review.start_step(derivation, premises)
-    while (is_valid := review.continue_step()) is None:
+    verifier = ProofStepVerifier(sharing, declarations, ATTEMPT_TAG)
+    verifier.start_step(derivation, premises)
+    while (is_valid := verifier.continue_step()) is None:
         pass
-    return review.involvement if is_valid else None
+    return verifier.used if is_valid else None
 
 
 def refute_instance(instance):
@@ -90,8 +90,8 @@ def test_each_member_is_told_exactly_its_entries_in_the_clique():
     assert len(proof) == 6
     for derivation, premises in proof:
         operator = derivation.nogood.author
-        involvement = verify_step(network, derivation, premises)
-        names = involvement.rules | {name for _, name, _ in involvement.constraints}
+        used = verify_step(network, derivation, premises)
+        names = used.rules | {name for _, name, _ in used.constraints}
         assert names <= clique_entries
         assert len(names) == (11 if operator == owners[0] else 6)
 

@@ -11,7 +11,7 @@ from pysat.solvers import Solver
 
 from chanmesh.checkers.central_sat import Encoder
 from chanmesh.checkers.problem import build_problem
-from chanmesh.core.agent.links import derive_literal_key
+from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.learning.messages import CountingReply, CountingRequest, Stage
 from chanmesh.search.messages import SearchItem
@@ -125,7 +125,7 @@ def test_reply_is_true_whatever_the_request_conjectures():
                 for each in item.conjecture.cells
             ]
             return msgspec.structs.replace(
-                item, stage=Stage.PROOF, conjecture=CountingClaim(tuple(footprints), tuple(cells))
+                item, stage=Stage.CHANNELS, conjecture=CountingClaim(tuple(footprints), tuple(cells))
             )
 
         network.on_frame = lambda a, b, items, record=record_frame: record(a, b, [*map(distort_item, items)])
@@ -177,7 +177,7 @@ def test_relayed_items_stay_on_links_and_name_no_channel():
     assert network.start().run(30) == "unsatisfiable"
     assert all(receiver in network.sharings[sender].declarations for sender, receiver, *_ in records)
     relayed = [
-        claim for a, b, stage, _, claim in records if {a, b} == {"op0", "op9"} and stage is Stage.PROOF
+        claim for a, b, stage, _, claim in records if {a, b} == {"op0", "op9"} and stage is Stage.CHANNELS
     ]
     assert relayed and not any(cell.channels for claim in relayed for cell in claim.cells)
 
@@ -217,31 +217,13 @@ def test_count_survives_a_restart_of_a_member():
 
 
 def test_link_that_is_removed_during_the_last_round_justifies_no_refutation():
-    network, member, initiator = run_until_stage(Stage.PROOF, is_request=False)
+    network, member, initiator = run_until_stage(Stage.CHANNELS, is_request=False)
     network.engines[initiator].remove_link(member)
     network.engines[initiator].set_view = lambda peer, values: None
     network.on_frame = lambda sender, receiver, items: [
         item for item in items if isinstance(item, CountingReply) and receiver == initiator
     ]
     assert network.run(network.now + 2) != "unsatisfiable"
-
-
-@pytest.mark.parametrize(
-    "fields", [{"may_derive": lambda: False}, {"is_current": lambda peer: peer != "op5"}]
-)
-def test_no_refutation_rests_on_an_unconfirmed_attempt_or_link(fields):
-    network = SearchNetwork(build_clique([f"op{index}" for index in range(10)], 9), EAGER)
-    network.context_fields["op0"] = fields
-    records = record_items(network)
-    assert network.start().run(5) != "unsatisfiable"
-    assert any(stage is Stage.PROOF for _, _, stage, _, _ in records)
-
-
-def test_refutation_inherits_the_provisional_mark_of_a_member():
-    network = SearchNetwork(build_clique([f"op{index}" for index in range(10)], 9), EAGER)
-    network.context_fields["op3"] = {"is_provisional": True}
-    assert network.start().run(30) == "unsatisfiable"
-    assert network.refutation.provisional == ("op3",)
 
 
 @pytest.mark.parametrize(

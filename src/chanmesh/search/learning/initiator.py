@@ -127,14 +127,15 @@ class CliqueCount:
                 break
             answers = yield from self._ask_owners(conjectures, Stage.EXCLUSIONS, relay_count)
             previous_bounds, adjacency = bounds, _build_adjacency(answers, len(footprints))
-        for stage in (Stage.CHANNELS, Stage.PROOF):
+        while True:
             conjectures = self._add_channels(_build_conjectures(footprints, answers, bounds))
-            answers = yield from self._ask_owners(conjectures, stage, relay_count)
+            answers = yield from self._ask_owners(conjectures, Stage.CHANNELS, relay_count)
             if not (clique := self._find_clique(answers, _build_adjacency(answers, len(footprints)))):
                 return False
+            if len(clique.members) == len(bounds):
+                return self._derive_refutation(clique, answers)
+            # Claims about the clique alone keep other constraints out of the explanation.
             bounds = {index: bounds[index] for index in clique.members}
-        assert clique is not None
-        return (yield from self._derive_refutation(clique, answers))
 
     def _bound_cliques(
         self, footprints: Sequence[Footprint], statements: Statements, adjacency: Sequence[int]
@@ -200,8 +201,10 @@ class CliqueCount:
                     answers[index] = statement
         return answers
 
-    def _derive_refutation(self, clique: FullClique, answers: Statements) -> Task[bool]:
-        """Return whether the links behind `answers` are current and unchanged, and then log the proof."""
+    def _derive_refutation(self, clique: FullClique, answers: Statements) -> bool:
+        """Return whether the links behind `answers` are unchanged, and then log the proof."""
+        if any(self._graph.get_links(each) is not links for each, links in self._links.items()):
+            return False
         cells, premises, peers = [], {}, {}
         for index in clique.members:
             source, statement = self._members[index].source, answers[index]
@@ -212,11 +215,6 @@ class CliqueCount:
                 name, linked = source.cells[0].name, list_peers(statement, self._links[source])
             peers.update(dict.fromkeys(linked))
             cells.append(CountedCell(name, statement.footprint, statement.channels or ()))
-        is_current = yield from self._scheduler.wait_for_links(peers, self._scheduler.now + self._timeout_s)
-        if not is_current or any(
-            self._graph.get_links(each) is not links for each, links in self._links.items()
-        ):
-            return False
         certificate = Certificate(tuple(cells), clique.weights)
         self._scope.log_nogood((), list(premises.values()), peers, (), (certificate,))
         return True

@@ -20,9 +20,7 @@ class Stage(IntEnum):
     EXCLUSIONS = 1
     """The conjectured exclusions that hold."""
     CHANNELS = 2
-    """Also the conjectured channels, with those of the cell that they lack."""
-    PROOF = 3
-    """The same as a logged nogood, from current links."""
+    """Also the conjectured channels, with those of the cell that they lack. The answer is logged."""
 
 
 class CountingRequest(Struct, frozen=True, array_like=True, tag=40, gc=False):
@@ -39,7 +37,7 @@ class CountingRequest(Struct, frozen=True, array_like=True, tag=40, gc=False):
 class CountingReply(Struct, frozen=True, array_like=True, tag=41, gc=False):
     id: Counter
     nogood: Nogood
-    """Its `claim` is the answer. Before `Stage.PROOF` it is not logged, and is no premise."""
+    """Its `claim` is the answer. Before `Stage.CHANNELS` it is not logged, and is no premise."""
 
 
 LearningItem = CountingRequest | CountingReply

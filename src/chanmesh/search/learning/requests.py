@@ -3,7 +3,7 @@
 Nothing here is durable. A reply that a restart loses is a timeout, and a later dead end asks again.
 """
 
-from collections.abc import Generator, Iterable, Mapping
+from collections.abc import Generator, Mapping
 from typing import TypeVar
 
 from chanmesh.errors import PeerProtocolError
@@ -69,13 +69,3 @@ class RequestScheduler:
             yield
         del self._replies[request_id]
         return {peer: nogood for peer, nogood in replies.items() if nogood is not None}
-
-    def wait_for_links(self, peers: Iterable[Peer], deadline: float) -> Task[bool]:
-        """Return whether a nogood may be derived from the links to `peers`, at the latest at `deadline`."""
-        context, names = self._scope.context, [peer.name for peer in peers]
-        # A list, because each callback that returns false starts its exchange.
-        while not all([context.may_derive(), *map(context.is_current, names)]):
-            if self.now >= deadline:
-                return False
-            yield
-        return True

@@ -29,7 +29,6 @@ def answer_request(
     request: CountingRequest,
 ) -> Task[None]:
     """Send `sender` the part of the conjecture in `request` that holds."""
-    deadline = scheduler.now + request.timeout_s
     visible = graph.index_shared_vertices(sender)
     conjectures = {
         alias: each for alias, each in decode_claim(request.conjecture).items() if alias in visible
@@ -57,16 +56,13 @@ def answer_request(
     for peer, premise in premises.items():
         _merge_copies(statements, decode_claim(premise.claim), copies[peer])
         peers[peer] = None
-    is_proof = request.stage is Stage.PROOF
-    if is_proof and not (yield from scheduler.wait_for_links(peers, deadline)):
-        return
     if any(graph.get_links(visible[alias]) is not each for alias, each in links.items()):
         statements = {}
     for alias, statement in statements.items():
         if added := set(statement.channels or ()).difference(conjectures[alias].channels or ()):
             scope.disclosure.record_channels(sender, links[alias].aliases[alias].cell, added)
     claim = encode_claim(statements.values())
-    if is_proof and statements:
+    if request.stage is Stage.CHANNELS and statements:
         nogood = scope.log_nogood((), list(premises.values()), peers, (), claim=claim)
     else:
         nogood = Nogood(bytes(NOGOOD_ID_BYTES), scope.operator, (), claim=claim)

@@ -52,12 +52,9 @@ class ProofStepVerifier:
         self._atoms: dict[SealedLiteral, Atom] = {}
         self._constraints: dict[str, list[Entry]] = {}
         self._needed: set[Hashable] = set()
-        self._premises: dict[Hashable, Nogood] = {}
         self._is_well_formed = False
         self._direct_keys: list[Hashable] = []
         """The entries that the started step uses without the solver."""
-        self._named_cells: list[tuple[str, str]] = []
-        """The (neighbour, cell) of the readable aliases in the started step."""
 
     def _derive_key(self, peer: str) -> bytes:
         return derive_literal_key(self._sharing.get_declaration(peer), self.declarations[peer])
@@ -66,11 +63,6 @@ class ProofStepVerifier:
         """Return the neighbour that wrote `literal`, if it is about one of this operator's cells."""
         owner, token = literal
         return self._sealers.get(token[:PSEUDONYM_BYTES]) if owner == self._operator else None
-
-    def list_sealers(self, nogoods: Sequence[Nogood]) -> list[str]:
-        """Return the neighbours that wrote a literal of `nogoods` about one of this operator's cells."""
-        literals = (literal for nogood in nogoods for term in nogood.terms for literal in term)
-        return [sealer for sealer in dict.fromkeys(map(self._find_sealer, literals)) if sealer is not None]
 
     def _open_literal(self, literal: SealedLiteral) -> Atom:
         owner, token = literal
@@ -89,16 +81,19 @@ class ProofStepVerifier:
                 self._atoms[literal] = self._open_literal(literal)
         return [[self._atoms[literal] for literal in term] for term in nogood.terms]
 
-    def _open_aliases(self, peers: Iterable[str]) -> dict[bytes, tuple[str, str]]:
-        """Return the (neighbour, cell) of each alias on the links to `peers`."""
-        cells = {}
+    def _open_aliases(self, peers: Iterable[str], claims: Iterable[CountingClaim]) -> dict[bytes, str]:
+        """Return the cells of the aliases on the links to `peers`, and of those that `claims` equate."""
+        names = {}
         for peer in peers:
             key = self._derive_key(peer)
             for cell in self._sharing.get_declaration(peer).cells:
-                cells[derive_cell_alias(key, self._tag, self._operator, cell)] = (peer, cell)
+                names[derive_cell_alias(key, self._tag, self._operator, cell)] = cell
             for cell in self.declarations[peer].cells:
-                cells[derive_cell_alias(key, self._tag, peer, cell)] = (peer, f"{peer}/{cell}")
-        return cells
+                names[derive_cell_alias(key, self._tag, peer, cell)] = f"{peer}/{cell}"
+        for first, *copies in (cell.aliases for claim in claims for cell in claim.cells):
+            for alias in copies if first in names else ():
+                names.setdefault(alias, names[first])
+        return names
 
     def _list_constraints(self, peer: str) -> list[Entry]:
         """Return the constraints with `peer`, each with its cells in the order of its declarer."""
@@ -113,15 +108,16 @@ class ProofStepVerifier:
         return self._constraints[peer]
 
     def start_step(self, derivation: Derivation, premises: Sequence[Nogood]) -> None:
-        """Begin to check that the nogood of `derivation` follows from the verified `premises`."""
+        """Begin to check that the nogood of `derivation` follows from `premises`."""
         checker = self._checker
         peers = [peer for peer in derivation.peers if peer in self.declarations]
-        self._premises = {premise.id: premise for premise in premises if premise.claim is None}
-        for key, premise in self._premises.items():
-            checker.add_premise(key, [self._open_terms(premise)])
-        keys = [*checker.rule_keys, *self._premises]
+        keys = list(checker.rule_keys)
+        for premise in premises:
+            if premise.claim is None:
+                keys.append(premise.id)
+                checker.add_premise(premise.id, [self._open_terms(premise)])
         goals: list[Terms] = [self._open_terms(derivation.nogood)]
-        self._is_well_formed, self._direct_keys, self._named_cells = True, [], []
+        self._is_well_formed, self._direct_keys = True, []
         if is_count := derivation.nogood.claim is not None or bool(derivation.certificates):
             reduction, self._is_well_formed = self._reduce_count(derivation, premises, peers)
             goals, self._direct_keys = reduction.goals, list(reduction.used_keys)
@@ -139,15 +135,7 @@ class ProofStepVerifier:
     ) -> tuple[CountingReduction, bool]:
         """Return what remains of the claim or certificates in `derivation`, and whether the rest is valid."""
         claims = [premise.claim for premise in premises if premise.claim is not None]
-        opened = self._open_aliases(peers)
-        names = {alias: cell for alias, (_, cell) in opened.items()}
-        cells = [cell for claim in claims for cell in claim.cells]
-        for first, *copies in (cell.aliases for cell in cells):
-            for alias in copies if first in names else ():
-                names.setdefault(alias, names[first])
-        cells += derivation.nogood.claim.cells if derivation.nogood.claim else ()
-        aliases = (alias for cell in cells for alias in (*cell.aliases, *dict(cell.exclusions)))
-        self._named_cells = [opened[alias] for alias in aliases if alias in opened]
+        names = self._open_aliases(peers, claims)
         reduction = CountingReduction(
             self._checker.domains,
             chain(self._rules, *map(self._list_constraints, peers)),
@@ -174,13 +162,6 @@ class ProofStepVerifier:
                 if key not in self._needed:
                     self._needed.add(key)
                     self._record_use(key)
-            for peer, cell in self._named_cells:
-                # Where this operator used none of the constraints, the neighbour may have used any.
-                if cell in self._checker.domains and self._needed.isdisjoint(
-                    keys := self._list_keys(peer, cell)
-                ):
-                    for key in keys:
-                        self._record_use(key)
         return is_valid
 
     def _record_use(self, key: Hashable) -> None:
@@ -192,17 +173,3 @@ class ProofStepVerifier:
             case ("constraint", str(peer), str(name), bool(is_own), str(cell)):
                 used.constraints.add((peer, name, is_own))
                 used.cells.add(cell)
-            case bytes():
-                for literal in chain.from_iterable(self._premises[key].terms):
-                    self._record_literal(literal)
-
-    def _record_literal(self, literal: SealedLiteral) -> None:
-        """A neighbour derives a literal about a cell from the constraints that it has with that cell."""
-        sealer, atom = self._find_sealer(literal), self._atoms[literal]
-        if sealer is not None and isinstance(atom, Membership):
-            for key in self._list_keys(sealer, atom.cell):
-                self._record_use(key)
-
-    def _list_keys(self, peer: str, cell: str) -> list[Hashable]:
-        """Return the keys of the constraints between `peer` and the own `cell`."""
-        return [key for key, cells, _ in self._list_constraints(peer) if cell in cells]
