@@ -236,9 +236,12 @@ def test_link_that_is_removed_during_the_last_round_justifies_no_refutation():
     ],
 )
 def test_malformed_claim_is_refused(footprints, message):
-    network = SearchNetwork(build_clique(["a", "b"], 2)).start()
-    claim = CountingClaim(footprints, (CellClaim((bytes(ALIAS_BYTES),), 0, ()),))
-    reply = CountingReply(1, Nogood(bytes(16), "b", (), claim=claim))
-    for item in (CountingRequest(1, Stage.EXCLUSIONS, claim, 0, 1.0), reply):
-        with pytest.raises(PeerProtocolError, match=message):
-            network.engines["a"].receive("b", network.engines["b"].priority, [item])
+    encoded = msgspec.msgpack.encode((footprints, (CellClaim((bytes(ALIAS_BYTES),), 0, ()),)))
+    with pytest.raises(msgspec.ValidationError, match=message):
+        msgspec.msgpack.decode(encoded, type=CountingClaim)
+
+
+def test_reply_without_a_claim_is_refused():
+    engines = SearchNetwork(build_clique(["a", "b"], 2)).start().engines
+    with pytest.raises(PeerProtocolError, match="has no claim"):
+        engines["a"].receive("b", engines["b"].priority, [CountingReply(1, Nogood(bytes(16), "b", ()))])

@@ -62,6 +62,19 @@ class CountingClaim(Struct, frozen=True, array_like=True, gc=False):
     footprints: tuple[Footprint, ...]
     cells: tuple[CellClaim, ...]
 
+    def __post_init__(self) -> None:
+        """Refuse a malformed claim while it is decoded, in a search item or in the audit."""
+        kinds = {(footprint.width > 0, len(footprint.slots)) for footprint in self.footprints}
+        if len(kinds) > 1:
+            raise ValueError(f"footprints mix {len(kinds)} kinds; expected widths, or one slot count")
+        for slot in (slot for footprint in self.footprints for slot in footprint.slots):
+            if len(slot) % 2 or list(slot) != sorted(set(slot)):
+                raise ValueError("a slot is not an even number of increasing boundaries")
+        for cell in self.cells:
+            index = max([cell.footprint, *(each for _, each in cell.exclusions)])
+            if index >= len(self.footprints):
+                raise ValueError(f"a footprint index is {index}; expected below {len(self.footprints)}")
+
 
 class Nogood(Struct, frozen=True, array_like=True, gc=False):
     """No solution makes all `terms` true. With a `claim` it has no terms, and no solution violates that."""

@@ -12,7 +12,7 @@ from chanmesh.search.learning.aliases import AliasGraph
 from chanmesh.search.learning.conflict_graph import Vertex
 from chanmesh.search.learning.initiator import CliqueCount
 from chanmesh.search.learning.messages import MAX_TIMEOUT_S, CountingReply, LearningItem
-from chanmesh.search.learning.requests import RequestScheduler, Task, validate_claim
+from chanmesh.search.learning.requests import RequestScheduler, Task
 from chanmesh.search.learning.responder import answer_request
 from chanmesh.search.problem import Arc, Cell, Peer
 from chanmesh.search.scope import AttemptScope
@@ -44,7 +44,6 @@ class Learner:
         if isinstance(item, CountingReply):
             self._scheduler.receive_reply(sender, item)
         else:
-            validate_claim(item.conjecture)
             self._scheduler.add_task(answer_request(self._scope, self._graph, self._scheduler, sender, item))
 
     def update_link(self, peer: Peer) -> None:

@@ -17,21 +17,6 @@ Task = Generator[None, None, _Result]
 """A coroutine that yields to wait for the agent's next step."""
 
 
-def validate_claim(claim: CountingClaim | None) -> None:
-    """Raise `PeerProtocolError` unless `claim` has footprints of one kind, and valid indices into them."""
-    if claim is None:
-        raise PeerProtocolError("the nogood of a counting reply has no claim")
-    kinds = {(footprint.width > 0, len(footprint.slots)) for footprint in claim.footprints}
-    if len(kinds) > 1:
-        raise PeerProtocolError(f"footprints mix the (has width, slot count) pairs {sorted(kinds)}")
-    for slot in (slot for footprint in claim.footprints for slot in footprint.slots):
-        if len(slot) % 2 or list(slot) != sorted(set(slot)):
-            raise PeerProtocolError("a slot is not an even number of increasing boundaries")
-    for cell in claim.cells:
-        if (index := max([cell.footprint, *(each for _, each in cell.exclusions)])) >= len(claim.footprints):
-            raise PeerProtocolError(f"a footprint index is {index}; expected below {len(claim.footprints)}")
-
-
 class RequestScheduler:
     def __init__(self, scope: AttemptScope) -> None:
         self.now = 0.0
@@ -48,7 +33,8 @@ class RequestScheduler:
         self._tasks = [task for task in self._tasks if next(task, True) is None]
 
     def receive_reply(self, sender: Peer, reply: CountingReply) -> None:
-        validate_claim(reply.nogood.claim)
+        if reply.nogood.claim is None:
+            raise PeerProtocolError(f"the nogood of counting reply {reply.id} has no claim")
         if sender in (replies := self._replies.get(reply.id, {})):
             replies[sender] = reply.nogood
 
