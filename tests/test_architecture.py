@@ -11,7 +11,7 @@ SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "chanmesh"
 
 UTILITIES = {"backoff", "errors", "files", "limits", "versions"}
 FOUNDATION = UTILITIES | {"model"}
-CORE = FOUNDATION | {"protocol", "core.io", "core.options"}
+CORE = FOUNDATION | {"protocol", "core.io", "core.options", "core.timeline"}
 ALLOWED_IMPORTS = {
     **{name: set() for name in sorted(UTILITIES)},
     "logs": set(),
@@ -20,11 +20,12 @@ ALLOWED_IMPORTS = {
     "checkers": {"errors"},
     "testing.history": {"errors", "checkers"},
     "search": FOUNDATION,
-    "protocol": FOUNDATION | {"search.messages"},
+    "protocol": FOUNDATION | {"search.messages", "search.wire_types"},
+    "core.timeline": set(),
     "core.io": {"protocol"},
     "core.options": {"search.options"},
     "core.agent": CORE | {"search", "checkers.derivation_step", "checkers.counting_step"},
-    "core.leader": UTILITIES | {"protocol.control", "protocol.peer", "core.io", "core.options"},
+    "core.leader": UTILITIES | {"protocol.control", "protocol.peer", "core.io", "core.options", "core.timeline"},
     "net": FOUNDATION | {"protocol"},
     "client": FOUNDATION | {"net.http_client"},
     "testing.workloads": FOUNDATION | {"checkers"},
