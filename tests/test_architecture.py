@@ -25,7 +25,8 @@ ALLOWED_IMPORTS = {
     "core.io": {"protocol"},
     "core.options": {"search.options"},
     "core.agent": CORE | {"search", "checkers.derivation_step", "checkers.counting_step"},
-    "core.leader": UTILITIES | {"protocol.control", "protocol.peer", "core.io", "core.options", "core.timeline"},
+    "core.leader": UTILITIES
+    | {"protocol.control", "protocol.peer", "core.io", "core.options", "core.timeline"},
     "net": FOUNDATION | {"protocol"},
     "client": FOUNDATION | {"net.http_client"},
     "testing.workloads": FOUNDATION | {"checkers"},

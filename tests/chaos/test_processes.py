@@ -9,13 +9,13 @@ import pytest
 
 ACKNOWLEDGE_BEFORE_WRITE = """
 from chanmesh.agent.runner import AgentRunner
-from chanmesh.core.agent.transaction import Transaction
+from chanmesh.core.agent.storage.transaction import Transaction
 
 async def skip_sync(self):
     self.request_step()
 
 AgentRunner.wait_until_durable = skip_sync
-Transaction.require_sync = lambda self: None
+Transaction.require_sync = lambda self, delays_report=False: None
 """
 ANSWER_WITHOUT_READ_INDEX = """
 from chanmesh.agent.reads import establish_read
@@ -26,22 +26,25 @@ async def skip_read_index(runner, timeout_s):
 establish_read.__code__ = skip_read_index.__code__
 """
 DECIDE_WITHOUT_BALANCE = """
-from chanmesh.core.leader.tally import Tally
+from chanmesh.core.leader.attempts import OpenAttempt
+from chanmesh.core.leader.commit import CommitRule
 
-Tally.is_balanced = property(lambda self: not self.missing)
+def select_initiators(self):
+    return None if self.missing else {name: self.votes[name] for name in self.id.initiators}
+
+find_closed_set = OpenAttempt.find_closed_set
+OpenAttempt.find_closed_set = lambda self: (find_closed_set if self.id.is_global else select_initiators)(self)
+CommitRule.is_balanced = lambda self, votes: True
 """
-REFUTE_ON_NIGHTLY = """
-from chanmesh.core.leader import Leader
-from chanmesh.protocol.control import Refuted
+REFUTE_EVERY_CHANGE = """
+from chanmesh.core.leader.proofs import ProofTable
 
-try_decision = Leader._try_decision
+def find_pending(self):
+    syncs = {name: session.sync for name, session in self._sessions.sessions.items()}
+    return {name: sync.saved for name, sync in syncs.items() if sync.saved.number > sync.in_force > 0}
 
-def refute_nightly(self, tally, now):
-    if tally.record.kind != "nightly":
-        return try_decision(self, tally, now)
-    self._handle_refutation(tally, "op0", Refuted(tally.record.attempt, b"1", None, (), ()), now)
-
-Leader._try_decision = refute_nightly
+ProofTable._find_refuted = find_pending
+ProofTable.update_roles = lambda self, operator: setattr(self, "is_changed", True)
 """
 
 
@@ -78,7 +81,7 @@ def test_cold_solves_are_requested_while_the_coordinator_is_killed(tmp_path):
         (ACKNOWLEDGE_BEFORE_WRITE, ("--duration=3", "--fault=kill", "--fault-interval=0.5"), "P4"),
         (ANSWER_WITHOUT_READ_INDEX, ("--duration=2", "--fault=pause"), "P2"),
         (DECIDE_WITHOUT_BALANCE, ("--duration=2", "--fault=pause", "--rtt-ms=20", "--rate=50"), "P1"),
-        (REFUTE_ON_NIGHTLY, ("--duration=0.5", "--fault=pause"), "P3"),
+        (REFUTE_EVERY_CHANGE, ("--duration=0.5", "--fault=pause"), "P3"),
     ],
     ids=[
         "acknowledge_before_write",

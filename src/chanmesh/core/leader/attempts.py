@@ -31,6 +31,8 @@ class OpenAttempt:
     orphaned_at: float
     missing: dict[str, None]
     """The initiators that have no vote."""
+    voters: set[str] = field(default_factory=set)
+    """The operators that have had a vote."""
     is_announced: bool = False
     """The leader opened it, and tells its initiators to join."""
     confirmed: set[str] = field(default_factory=set)
@@ -132,6 +134,7 @@ class AttemptTable:
         attempt.votes[operator] = self._voted.setdefault(operator, {})[attempt] = vote
         attempt.digest_sum += int.from_bytes(vote.digest_sum)
         attempt.missing.pop(operator, None)
+        attempt.voters.add(operator)
 
     def withdraw_votes(self, operator: str, sync: Sync | None) -> None:
         """Drop the votes of `operator` that `sync` withdraws, or all of them if it is None."""

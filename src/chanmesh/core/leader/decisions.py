@@ -54,7 +54,7 @@ class AttemptDecider:
         self._undecided.update(dict.fromkeys(attempts.get_votes(operator)))
         for report in sync.proofs:
             if report.attempt in attempts.open:
-                self._handle_audit(attempts.open[report.attempt], operator, report)
+                self._handle_audit(attempts.open[report.attempt], operator, report, now)
 
     def handle_disconnection(self, operator: str, now: float) -> None:
         self._attempts.withdraw_votes(operator, None)
@@ -94,7 +94,7 @@ class AttemptDecider:
         attempt.listeners[operator] = None
         return attempt
 
-    def _handle_audit(self, attempt: OpenAttempt, operator: str, report: ProofReport) -> None:
+    def _handle_audit(self, attempt: OpenAttempt, operator: str, report: ProofReport, now: float) -> None:
         finished = self._audits.add_report(operator, report, FIRST_AUDIT_ROUND)
         if finished is None:
             return
@@ -102,6 +102,9 @@ class AttemptDecider:
             attempt.id.kind is AttemptKind.WHAT_IF
             or self._proofs.add_proof(attempt.id, finished.participants, finished.depth)
         )
+        if is_proved and attempt.id.kind is AttemptKind.FIRST:
+            epoch = self._registry.open_epoch()
+            epoch.kind, epoch.duration_s = "cold", now - attempt.opened_at
         name = "proof" if is_proved else "failed_audit" if finished.failed_at else "outdated_proof"
         self._counters[f"{name}_count"] += 1
         self.close_attempt(attempt, Outcome.REFUTED if is_proved else Outcome.ABORTED)
@@ -137,7 +140,9 @@ class AttemptDecider:
     def commit_attempts(self, now: float) -> float:
         """Commit every ready attempt, oldest first. Return when a reservation that delays one ends."""
         undecided, self._undecided = self._undecided, {}
-        wake_at = inf
+        wake_at, global_id = inf, self._registry.header.global_attempt
+        if global_id is not None and global_id.number in self._attempts.open:
+            self._reservations.reserve_global_attempt(self._attempts.open[global_id.number])
         for attempt in sorted(undecided, key=lambda each: each.opened_at):
             votes = attempt.find_closed_set()
             if not votes or not self._rule.is_balanced(votes) or not self._is_current(attempt, votes, now):
@@ -155,7 +160,7 @@ class AttemptDecider:
             for other in conflicting:
                 # So many ends of a global attempt or a join are in transit that it is never balanced.
                 is_wide = other.id.is_global or any(self._is_joining(other, n) for n in other.id.initiators)
-                if is_wide and not other.missing:
+                if is_wide and other.voters.issuperset(other.missing):
                     self._record_conflict(other, now)
         return wake_at
 

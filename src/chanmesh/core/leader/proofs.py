@@ -111,8 +111,10 @@ class ProofTable:
         """Bring the registry's refuted revisions up to date. Return the members whose proofs changed."""
         self.is_changed = False
         registry, refuted = self._registry, self._find_refuted()
-        for operator in [name for name in registry.refuted if name not in refuted]:
-            registry.set_refuted(operator, NO_REVISION, {})
+        # Until the first solve succeeds, its last refutation stays the latest epoch.
+        if registry.header.hold != "first":
+            for operator in [name for name in registry.refuted if name not in refuted]:
+                registry.set_refuted(operator, NO_REVISION, {})
         for operator, revision in refuted.items():
             if registry.refuted.get(operator) != revision:
                 sync = self._sessions.find_sync(operator)

@@ -23,6 +23,10 @@ class _Reservation:
     expires_at: float = float("-inf")
 
 
+def _get_order(attempt: OpenAttempt) -> tuple[bool, float]:
+    return not attempt.id.is_global, attempt.opened_at
+
+
 class ReservationTable:
     def __init__(self, attempts: AttemptTable, options: LeaderOptions) -> None:
         self._attempts = attempts
@@ -33,7 +37,9 @@ class ReservationTable:
         """Return the other attempts with a vote that committing `votes` would make stale."""
         if len(self._attempts.open) == 1:
             return []
-        return [other for other in dict.fromkeys(self._iterate_conflicting(votes)) if other is not attempt]
+        conflicting = dict.fromkeys(self._iterate_conflicting(votes))
+        conflicting.update(dict.fromkeys(other for other in self._reservations if other.id.is_global))
+        return [other for other in conflicting if other is not attempt]
 
     def _iterate_conflicting(self, votes: Mapping[str, Vote]) -> Iterator[OpenAttempt]:
         for operator, keys in iterate_writes(votes):
@@ -45,7 +51,7 @@ class ReservationTable:
         """Return until when an older one of `conflicting` holds `attempt` back, or None."""
         for other in conflicting:
             reservation = self._reservations.get(other)
-            if reservation and now < reservation.expires_at and other.opened_at < attempt.opened_at:
+            if reservation and now < reservation.expires_at and _get_order(other) < _get_order(attempt):
                 return reservation.expires_at
         return None
 
@@ -60,6 +66,12 @@ class ReservationTable:
         duration_s = min(max(options.reservation_s, 2 * reservation.duration_s), options.max_reservation_s)
         self._reservations[attempt] = _Reservation(0, duration_s, now + duration_s)
         return True
+
+    def reserve_global_attempt(self, attempt: OpenAttempt) -> None:
+        """Every commit conflicts with a global attempt, so it starts with a reservation."""
+        if attempt not in self._reservations:
+            duration_s = self._options.max_reservation_s
+            self._reservations[attempt] = _Reservation(0, duration_s, attempt.opened_at + 2 * duration_s)
 
     def remove_attempt(self, attempt: OpenAttempt) -> None:
         self._reservations.pop(attempt, None)

@@ -76,7 +76,7 @@ class SolveScheduler:
         if attempt.id != header.global_attempt:
             return
         header.global_attempt = None
-        self._silent = attempt.missing.keys() - attempt.progress.keys()
+        self._silent = attempt.missing.keys() - attempt.progress.keys() - attempt.voters
         self._retry_count = min(self._retry_count + 1, MAX_RETRY_COUNT) if outcome is Outcome.ABORTED else 0
         # If a rebuild fails, each member joins by itself, so that one member's problem stops nobody else.
         if outcome in (Outcome.SOLVED, Outcome.CANCELLED) or attempt.id.kind is AttemptKind.REBUILD:

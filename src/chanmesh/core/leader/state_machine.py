@@ -168,9 +168,10 @@ class Leader:
             self._run_maintenance(now)
         sessions.expire_unseen(now)
         wake_at = self._decider.commit_attempts(now)
+        hold = registry.header.hold
         for attempt, outcome in self._decider.take_closed():
             self._solves.on_attempt_closed(attempt, outcome)
-        if self._proofs.is_changed:
+        if self._proofs.is_changed or hold != registry.header.hold:
             self._decide_refutations(now)
         self._solves.open_global_attempt(now)
         wake_at = min(wake_at, self._advance_nightly(now))

@@ -217,10 +217,15 @@ class _Checker:
                 ] += 1
                 self.counts["fully_read_epoch_count"] += len(reports) == len(self._logs)
                 self.counts["checked_relation_count"] += len(problem.relations)
-                for message in check_solution(problem, reports):
+                known = {name: each for name, each in reports.items() if not self._is_recovering(name, each)}
+                for message in check_solution(problem, known):
                     yield Violation("P1", f"epoch {epoch}: {message}")
             if any(report.refuted for report in reports.values()):
                 yield from self._check_refutation(epoch, reports)
+
+    def _is_recovering(self, operator: str, report: Report) -> bool:
+        """Return whether `operator` may have a revision in force that it lost with its disk."""
+        return report.in_force is None and self._logs[operator].has_lost_disk(-math.inf, report.completed_at)
 
     def _check_refutation(self, epoch: int, reports: dict[str, Report]) -> Iterator[Violation]:
         decided_by = min(report.completed_at for report in reports.values())
