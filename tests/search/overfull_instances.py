@@ -1,6 +1,6 @@
 """Cliques with one cell too many, as (owners, domains, edges) for `random_instances.build_documents`."""
 
-from itertools import combinations
+from itertools import combinations, permutations
 
 from tests.search.random_instances import DIFFERENT, EQUAL
 
@@ -40,6 +40,24 @@ def build_mixed_widths(size, random):
     widths = [2 + index % 3 * 2 for index in range(size)]
     domains = [range(width // 2, sum(widths) - 1 - width // 2, 2) for width in widths]
     return _build_clique(domains, lambda a, b: build_separation((widths[a] + widths[b]) // 2))
+
+
+def build_guard_bands(size, random):
+    """The wider cell of each pair sets the separation."""
+    widths = [1 + index % 2 * 2 for index in range(size)]
+    domains = [range(sum(widths) - 3)] * size
+    return _build_clique(domains, lambda a, b: build_separation(max(widths[a], widths[b])))
+
+
+def build_allowed_tables(size, random):
+    """Each operator numbers the channels in its own way."""
+    domains = [random.sample(range(40), size - 1) for _ in range(size)]
+
+    def build_table(a, b):
+        rows = [[domains[a][x], domains[b][y]] for x, y in permutations(range(size - 1), 2)]
+        return {"type": "allowed", "tuples": rows}
+
+    return _build_clique(domains, build_table)
 
 
 def build_bonded_channels(size, random):
@@ -86,15 +104,24 @@ def build_foreign_copies(size, random):
     return owners, domains, edges
 
 
+def build_private_exclusions(size, random):
+    """Some exclusions are private rules, against an own cell that must equal the other member."""
+    owners, domains, edges = build_foreign_copies(size, random)
+    return [*owners[:size], *owners[1:4]], domains, edges
+
+
 OVERFULL_BUILDERS = [
     build_raster,
     build_unequal_lists,
     build_mixed_widths,
+    build_guard_bands,
+    build_allowed_tables,
     build_bonded_channels,
     build_mixed_bonding,
     build_several_cells,
     build_private_copies,
     build_foreign_copies,
+    build_private_exclusions,
 ]
 
 
@@ -110,6 +137,9 @@ def relax_instance(instance, random):
     elif definition["type"] == "forbidden":
         rows = [row for row in definition["tuples"] if random.random() < 0.8]
         edges[index] = (first, second, {**definition, "tuples": rows})
-    elif "distance" in definition:
+    elif definition["type"] == "allowed":
+        rows = [[x, y] for x in domains[first] for y in domains[second] if random.random() < 0.3]
+        edges[index] = (first, second, {**definition, "tuples": definition["tuples"] + rows})
+    else:
         edges[index] = (first, second, {**definition, "distance": abs(definition["distance"] - 1)})
     return owners, domains, edges

@@ -5,6 +5,7 @@ This module restates footprints on purpose, and searches for nothing: it shares 
 """
 
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from itertools import product
 from typing import NamedTuple
@@ -192,11 +193,15 @@ class CountingReduction:
                     channel - reach <= others.start and others.stop - 1 <= channel + reach
                     for channel, others in intervals
                 )
-            elif definition["type"] == "forbidden" and len(cells) == 2:
-                direction = 1 if cells[0] == first.cell else -1
-                pairs = {tuple(row[::direction]) for row in definition["tuples"]}
+            elif "tuples" in definition and len(cells) == 2:
+                listed: defaultdict[int, set[int]] = defaultdict(set)
+                for row in definition["tuples"]:
+                    listed[row[cells[0] != first.cell]].add(row[cells[0] == first.cell])
                 is_forbidden = all(
-                    (channel, other) in pairs for channel, others in intervals for other in others
+                    all(other in listed[channel] for other in others)
+                    if definition["type"] == "forbidden"
+                    else not any(other in others for other in listed[channel])
+                    for channel, others in intervals
                 )
             else:
                 continue

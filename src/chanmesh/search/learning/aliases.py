@@ -10,7 +10,7 @@ from chanmesh.search.sealing import derive_cell_alias
 
 
 class Neighbour(NamedTuple):
-    """A peer's cell. `arc` is one of the constraints that `edge` unites."""
+    """A peer's cell. `arc` is a constraint between it and the vertex, or an own cell that it must equal."""
 
     arc: Arc
     edge: Edge
@@ -27,6 +27,7 @@ class AliasGraph:
 
     def __init__(self, scope: AttemptScope) -> None:
         self._scope = scope
+        self._arc_neighbours: dict[Vertex, list[Neighbour]] = {}
         self._links: dict[Vertex, VertexLinks] = {}
 
     @cached_property
@@ -42,24 +43,46 @@ class AliasGraph:
         cells, operator = dict.fromkeys(arc.cell for arc in peer.arcs), self._scope.operator
         return {self._derive_alias(peer, operator, cell.name): self.vertices[cell] for cell in cells}
 
+    def _get_arc_neighbours(self, vertex: Vertex) -> list[Neighbour]:
+        if vertex not in self._arc_neighbours:
+            neighbours: dict[tuple[Peer, str], Neighbour] = {}
+            for arc in (arc for cell in vertex.cells for arc in cell.arcs if not arc.peer.is_offline):
+                new = Neighbour(arc, Edge(vertex.channels))
+                neighbours.setdefault((arc.peer, arc.peer_cell), new).edge.add_rule(arc.constraint, arc.index)
+            self._arc_neighbours[vertex] = list(neighbours.values())
+        return self._arc_neighbours[vertex]
+
     def get_links(self, vertex: Vertex) -> VertexLinks:
-        """Return the same object until a link of `vertex` changes."""
+        """Return the same object until a link that it depends on changes."""
         if vertex not in self._links:
-            aliases, neighbours = self._links[vertex] = VertexLinks({}, {})
-            for arc in (arc for cell in vertex.cells for arc in cell.arcs):
-                if arc.peer.name not in self._scope.context.offline:
-                    aliases[self._derive_alias(arc.peer, self._scope.operator, arc.cell.name)] = arc
-                    alias = self._derive_alias(arc.peer, arc.peer.name, arc.peer_cell)
-                    neighbour = neighbours.setdefault(alias, Neighbour(arc, Edge(vertex.channels)))
-                    neighbour.edge.add_rule(arc.constraint, arc.index)
+            neighbours = [
+                Neighbour(arc, edge)
+                for other, edge in vertex.edges.items()
+                for arc, tie in self._get_arc_neighbours(other)
+                if tie.is_equality
+            ]
+            neighbours += self._get_arc_neighbours(vertex)
+            arcs = (arc for cell in vertex.cells for arc in cell.arcs if not arc.peer.is_offline)
+            self._links[vertex] = VertexLinks(
+                {self._derive_alias(arc.peer, self._scope.operator, arc.cell.name): arc for arc in arcs},
+                {
+                    self._derive_alias(each.arc.peer, each.arc.peer.name, each.arc.peer_cell): each
+                    for each in neighbours
+                },
+            )
         return self._links[vertex]
 
     def update_link(self, peer: Peer) -> None:
-        """Forget the links of the vertices that had or now have a constraint with `peer`."""
-        if self._links:
+        """Forget the links that depend on the old or the new constraints with `peer`."""
+        if self._arc_neighbours:
             changed = {self.vertices[arc.cell] for arc in peer.arcs}
+            for vertex, neighbours in self._arc_neighbours.items():
+                if any(arc.peer is peer for arc, _ in neighbours):
+                    changed.add(vertex)
+            for vertex in changed:
+                self._arc_neighbours.pop(vertex, None)
             self._links = {
                 vertex: links
                 for vertex, links in self._links.items()
-                if vertex not in changed and all(arc.peer is not peer for arc in links.aliases.values())
+                if vertex not in changed and changed.isdisjoint(vertex.edges)
             }

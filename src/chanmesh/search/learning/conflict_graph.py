@@ -103,6 +103,8 @@ class Edge:
 
     @cached_property
     def is_equality(self) -> bool:
+        if any(self._separations):
+            return False
         return all(self.get_conflicts(each) == complement_set((each, each + 1)) for each in self._channels)
 
     def prevents_overlap(self, own: Footprint, other: Footprint) -> bool:

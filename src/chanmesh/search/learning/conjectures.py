@@ -26,13 +26,17 @@ def iterate_conjectures(channels: Sequence[int], edges: Sequence[Edge]) -> Itera
 
 
 def _guess_widths(edges: Sequence[Edge]) -> Iterator[list[Footprint]]:
-    """Take each distance as the own width: first for all cells, then with each neighbour at its widest."""
+    """Take each distance as the own width: first for all cells, then with each neighbour at its widest.
+
+    The last guess is that each distance is the neighbour's width, as when the wider cell of a pair decides.
+    """
     distances = [edge.distance for edge in edges]
     widths = sorted(set(distances) - {0})
     for width in widths:
         yield [Footprint(width if distance >= width else 0) for distance in (width, *distances)]
     for width in widths:
         yield [Footprint(min(max(0, 2 * distance - width), MAX_CHANNEL)) for distance in (width, *distances)]
+    yield [Footprint(distance) for distance in (min(widths, default=0), *distances)]
 
 
 def _guess_slots(channels: Sequence[int], edges: Sequence[Edge]) -> Iterator[list[Footprint]]:

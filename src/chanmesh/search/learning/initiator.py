@@ -91,13 +91,18 @@ class CliqueCount:
         """The answers of the last round."""
 
     def refute_clique(self) -> Task[None]:
-        if not self._links[self._vertex].neighbours:
+        if not self._links[self._vertex].aliases:
             return
         vertex, count = self._vertex, len(self._members)
         edges = [vertex.edges[each] for each in self._own.values() if each is not vertex]
         edges += [edge for _, edge in self._links[vertex].neighbours.values()]
         topologies: dict[int, tuple[Statements, list[int]]] = {}
         for footprints in iterate_conjectures(vertex.channels, edges):
+            if footprints[0].slots:
+                footprints = [
+                    each if self._may_show_channels(index) else NO_FOOTPRINT
+                    for index, each in enumerate(footprints)
+                ]
             demands = list(filter(None, map(compute_max_demand, footprints)))
             is_large = len(demands) >= self._scope.options.min_clique_size
             if not is_large or sum(demands) <= compute_capacity(footprints[0], vertex.channels):
@@ -110,6 +115,11 @@ class CliqueCount:
                 topologies[relay_count] = topology, _build_adjacency(topology, count)
             if (yield from self._test_conjecture(footprints, *topologies[relay_count], relay_count)):
                 return
+
+    def _may_show_channels(self, index: int) -> bool:
+        """Return whether the owner of candidate `index` receives the vertex's values."""
+        source = self._members[index].source
+        return isinstance(source, Vertex) or source.cell in self._vertex.cells
 
     def _test_conjecture(
         self, footprints: Sequence[Footprint], answers: Statements, adjacency: list[int], relay_count: int
@@ -164,7 +174,8 @@ class CliqueCount:
         result = {}
         for index, statement in statements.items():
             source = self._members[index].source
-            channels = self._vertex.channels if statement.footprint == statements[0].footprint else ()
+            is_padded = statement.footprint == statements[0].footprint and self._may_show_channels(index)
+            channels = self._vertex.channels if is_padded else ()
             if isinstance(source, Vertex):
                 channels += source.channels
             elif has_values and source.peer_channel is not None:
