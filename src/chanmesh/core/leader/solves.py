@@ -14,6 +14,9 @@ from chanmesh.core.options import MAX_RETRY_COUNT, LeaderOptions
 from chanmesh.protocol.control import ChangeState, Outcome, Presence
 from chanmesh.protocol.peer import AttemptId, AttemptKind
 
+OFFLINE_WAIT_FACTOR = 3
+"""A rebuild waits this many times as long while a known member is missing."""
+
 
 class SolveScheduler:
     def __init__(
@@ -99,7 +102,7 @@ class SolveScheduler:
         if header.hold == "rebuild":
             # An epoch of only the quickest members would report the constraints with all others as unbound.
             timeout_s = self._options.reconnect_timeout_s + SECONDS_PER_MEMBER * len(sessions.sessions)
-            if now < self._held_at + timeout_s:
+            if now < self._held_at + timeout_s * (OFFLINE_WAIT_FACTOR if sessions.list_offline() else 1):
                 return
         elif self._proofs.is_first_solve_refuted:
             return

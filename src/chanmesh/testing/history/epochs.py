@@ -31,6 +31,11 @@ class Report(NamedTuple):
         """The refuted version or else the one in force. None if the result is pending, which hides it."""
         return None if self.result["status"] == "pending" else self.refuted or self.in_force
 
+    @property
+    def is_covered(self) -> bool:
+        """False if the epoch lacks the channels that the agent has in force, as after a lost registry."""
+        return self.in_force is None or self.result["revision"] >= self.in_force.revision
+
 
 def check_solution(problem: Problem, reports: Mapping[str, Report]) -> Iterator[str]:
     """`problem` holds the documents in force. A constraint on an operator without a report is not checked."""
@@ -60,6 +65,8 @@ def check_solution(problem: Problem, reports: Mapping[str, Report]) -> Iterator[
             if name not in constraints:
                 yield f"{operator}: unbound names {name!r}, which is not one of its constraints"
             elif (neighbour := get_neighbour(constraints[name])) in reports and neighbour not in unverified:
+                if name in unbound and not reports[neighbour].is_covered:
+                    continue
                 state = (
                     "binds, but is reported as unbound" if name in unbound else "is unbound, but not listed"
                 )
