@@ -1,5 +1,7 @@
 """A coordinator that returns with an old disk or an old registry."""
 
+import time
+
 import pytest
 
 from chanmesh.coordinator.backup import read_backup, restore_backup
@@ -70,6 +72,17 @@ async def test_restore_keeps_an_offline_member_whose_key_was_replaced_since(tmp_
         await registry.close()
         await cooperative.start_replica()
         assert (await cooperative.get_member_states())["alder"] == "offline"
+
+
+@run_async
+async def test_copy_from_before_the_first_start_repeats_no_epoch(tmp_path, monkeypatch):
+    created_at = time.time() - 2 * DAY_S
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: created_at)
+        cooperative = Cooperative(tmp_path)
+    async with cooperative:
+        result = await solve_channels(await cooperative.start_agent("alder", "birch"), "south", [1])
+        assert result.epoch > 2 * DAY_S * MAX_EPOCHS_PER_S
 
 
 def test_floor_keeps_advancing_after_a_clock_was_ahead():

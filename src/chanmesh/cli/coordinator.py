@@ -37,7 +37,7 @@ from chanmesh.net.descriptors import raise_open_file_limit
 @add_api_options("127.0.0.1:7411")
 @add_etcd_options
 @add_setting("--nightly/--no-nightly", default=True, help="Start the scheduled nightly run while leading.")
-@add_setting("--hold", is_flag=True, help="For tests: open no attempt before the first requested solve.")
+@click.option("--hold", is_flag=True, hidden=True, help="For tests: decide nothing before the first `solve`.")
 @add_logging_options
 def coordinator_command(
     data_directory: Path,

@@ -13,6 +13,9 @@ from chanmesh.core.leader.rows import RESTORED_KEY
 
 logger = logging.getLogger(__name__)
 
+_MAX_NEW_REGISTRY_AGE_S = 86_400
+"""The empty registry of an older cooperative counts as lost, even without the file."""
+
 
 class EpochMarker:
     def __init__(self, path: Path) -> None:
@@ -22,10 +25,10 @@ class EpochMarker:
         except (OSError, ValueError):
             self._epoch = self._saved_epoch = 0
 
-    def mark_if_behind(self, stored: dict[str, bytes]) -> None:
+    def mark_if_behind(self, stored: dict[str, bytes], cooperative_age_s: float) -> None:
         """Mark the core's rows `stored` as restored if they lack an epoch that this replica committed."""
         stored_epoch = read_stored_epoch(stored)
-        if stored_epoch < self._epoch:
+        if stored_epoch < self._epoch or (not stored and cooperative_age_s > _MAX_NEW_REGISTRY_AGE_S):
             fields = {"registry_epoch": stored_epoch, "committed_epoch": self._epoch}
             logger.warning("the registry is behind; starting a new history", extra=fields)
             stored[RESTORED_KEY] = b"%d" % self._epoch

@@ -78,7 +78,7 @@ class Leadership:
         core_rows = {
             key[len(CORE_PREFIX) :]: row for key, row in stored.items() if key.startswith(CORE_PREFIX)
         }
-        epoch_marker.mark_if_behind(core_rows)
+        epoch_marker.mark_if_behind(core_rows, time.time() - authority.created_at)
         self._epoch_floor = EpochFloor(stored, self._writes, authority.created_at)
         self._minimum_epoch = self._epoch_floor.advance_past(read_stored_epoch(core_rows), time.time())
         self._started_at = time.monotonic()

@@ -10,8 +10,8 @@ from chanmesh.coordinator.api import CooperativeApi
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.registry.interface import Registry
 from chanmesh.coordinator.replica import Replica, ReplicaOptions
+from chanmesh.files import write_private_file
 from chanmesh.net.http_server import start_http_server
-from chanmesh.net.pki import write_private_file
 
 logger = logging.getLogger(__name__)
 

@@ -73,9 +73,5 @@ def confirm_action(consequence: str) -> None:
     click.confirm(f"{consequence}. Continue?", abort=True, err=True)
 
 
-def format_time(timestamp: float | None) -> str | None:
-    return None if timestamp is None else f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%d %H:%M:%S} UTC"
-
-
 def format_date(timestamp: float | None) -> str | None:
     return None if timestamp is None else f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%d}"

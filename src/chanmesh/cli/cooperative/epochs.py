@@ -9,9 +9,16 @@ import click
 import msgspec
 
 from chanmesh.cli.cooperative.attempts import print_attempts, print_changes
-from chanmesh.cli.cooperative.connection import confirm_action, format_time, pass_client
+from chanmesh.cli.cooperative.connection import confirm_action, pass_client
 from chanmesh.cli.cooperative.policy import describe_authority, describe_feature_level
-from chanmesh.cli.operator.output import format_count, format_names, print_json, print_line, print_table
+from chanmesh.cli.operator.output import (
+    format_count,
+    format_names,
+    format_time,
+    print_json,
+    print_line,
+    print_table,
+)
 from chanmesh.cli.parameters import add_json_option, create_timeout_option
 from chanmesh.coordinator.admin import CooperativeStatus
 from chanmesh.coordinator.api_client import CooperativeClient

@@ -5,8 +5,8 @@ from typing import get_args
 import click
 
 from chanmesh import limits
-from chanmesh.cli.cooperative.connection import format_date, format_time, pass_client
-from chanmesh.cli.operator.output import print_json, print_line, print_table
+from chanmesh.cli.cooperative.connection import format_date, pass_client
+from chanmesh.cli.operator.output import format_time, print_json, print_line, print_table
 from chanmesh.cli.parameters import NumberRange, add_json_option
 from chanmesh.coordinator.admin import DEFAULT_INVITATION_LIFETIME_S, Condition
 from chanmesh.coordinator.api_client import CooperativeClient

@@ -5,8 +5,8 @@ from typing import Literal
 
 import click
 
-from chanmesh.cli.cooperative.connection import format_time, pass_client
-from chanmesh.cli.operator.output import format_count, format_names, print_json, print_line
+from chanmesh.cli.cooperative.connection import pass_client
+from chanmesh.cli.operator.output import format_count, format_names, format_time, print_json, print_line
 from chanmesh.cli.parameters import EXISTING_FILE, add_json_option
 from chanmesh.cli.settings import ADDRESS
 from chanmesh.coordinator.admin import CooperativeStatus

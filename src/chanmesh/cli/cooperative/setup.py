@@ -8,10 +8,9 @@ import click
 from chanmesh.cli.cooperative.connection import (
     add_directory_option,
     add_etcd_options,
-    format_time,
     pass_client,
 )
-from chanmesh.cli.operator.output import print_line
+from chanmesh.cli.operator.output import format_time, print_line
 from chanmesh.cli.parameters import DIRECTORY, EXISTING_FILE, FILE
 from chanmesh.cli.settings import ADDRESS
 from chanmesh.coordinator.api_client import CooperativeClient
@@ -107,4 +106,4 @@ def restore_command(
 
     asyncio.run(restore_registry())
     print_line(f"Restored the registry of {format_time(backup.created_at)}. Open invitations were dropped.")
-    print_line("Start the replicas, then check `chanmesh cooperative members` for later revocations.")
+    print_line("Start the replicas, then check the settings and the band plan in `cooperative status`.")

@@ -9,7 +9,7 @@ from chanmesh.coordinator.registry.interface import Registry
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.coordinator.registry.threaded import ThreadedRegistry
 from chanmesh.errors import InputError
-from chanmesh.net.pki import write_private_file
+from chanmesh.files import write_private_file
 
 
 def open_registry(

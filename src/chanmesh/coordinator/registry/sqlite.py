@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Lease, RegistryError
 from chanmesh.errors import ChanmeshError
-from chanmesh.net.pki import sync_path
+from chanmesh.files import sync_path
 
 Value = TypeVar("Value")
 
