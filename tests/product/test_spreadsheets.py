@@ -162,8 +162,8 @@ def test_damaged_or_oversized_workbook_is_refused(monkeypatch):
     zipfile.ZipFile("empty.xlsx", "w").close()
     for name in ("short.xlsx", "empty.xlsx"):
         assert f"{name}: not a readable .xlsx workbook" in run_validate(name, 2).output
-    monkeypatch.setattr(limits, "MAX_WORKBOOK_FIELD_COUNT", 3)
-    assert "exceed the limit of 3 fields" in run_validate("planner.xlsx", 2).output
+    monkeypatch.setattr(limits, "MAX_SHEET_FIELD_COUNT", 3)
+    assert "exceeds the limit of 3 fields" in run_validate("planner.xlsx", 2).output
     monkeypatch.setattr(limits, "MAX_WORKBOOK_BYTES", 10_000)
     assert "unpacked; the limit is 10000" in run_validate("planner.xlsx", 2).output
 

@@ -211,10 +211,12 @@ def parse_channels(text: str, numbers: NumberFormat = CHANNEL_NUMBERS, field: st
         items = _split_items(text)
         numbers = replace(numbers, unit=_find_default_unit(items, numbers))
         channels: dict[int, None] = {}
+        listed_count = 0  # Includes repeats, to bound the time for overlapping ranges.
         for item in items:
-            expanded = _expand_item(item, numbers, is_literal)
-            channels.update(dict.fromkeys(islice(expanded, limits.MAX_CHANNEL_COUNT + 1)))
-            if len(channels) > limits.MAX_CHANNEL_COUNT:
+            expanded = list(islice(_expand_item(item, numbers, is_literal), limits.MAX_CHANNEL_COUNT + 1))
+            channels.update(dict.fromkeys(expanded))
+            listed_count += len(expanded)
+            if max(len(channels), listed_count // 4) > limits.MAX_CHANNEL_COUNT:
                 raise InputError(f"the limit is {limits.MAX_CHANNEL_COUNT} channels")
         if numbers.plan is not None:
             for channel in channels:

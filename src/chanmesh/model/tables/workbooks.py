@@ -6,9 +6,11 @@ import zipfile
 from collections.abc import Collection, Iterator
 from contextlib import closing
 from decimal import Decimal
+from functools import cache
 from typing import Any
 
 import openpyxl
+from openpyxl.cell.read_only import EMPTY_CELL
 
 from chanmesh import limits
 from chanmesh.errors import InputError
@@ -19,11 +21,10 @@ UNCALCULATED = "#UNCALCULATED!"
 """Stands for a formula without a saved value, in the form of a spreadsheet's error values."""
 
 
-def _format_cell(cell: Any, formula_cell: Any) -> str:
-    """Return the text of `cell`. `formula_cell` is the same cell, read with its formula."""
+def _format_cell(cell: Any) -> str:
     value = cell.value
     if value is None:
-        return UNCALCULATED if formula_cell.data_type == "f" and cell.data_type != "str" else ""
+        return ""
     if type(value) not in (int, float):
         return unescape_text(str(value))
     # A spreadsheet has 15 significant digits: 409.75 + 0.0125 is 409.7625 there.
@@ -32,11 +33,37 @@ def _format_cell(cell: Any, formula_cell: Any) -> str:
     return f"{number:,f}" if "#,#" in cell.number_format else f"{number:f}"
 
 
-def _read_sheet(sheet: Any, formula_sheet: Any) -> Iterator[tuple[int, list[str]]]:
-    for each in (sheet, formula_sheet):
-        each.reset_dimensions()  # Some programs save wrong dimensions, which would truncate the sheet.
-    for number, (cells, formula_cells) in enumerate(zip(sheet.rows, formula_sheet.rows, strict=True), 1):
-        yield number, list(map(_format_cell, cells, formula_cells))
+def _list_rows(sheet: Any) -> Iterator[tuple[Any, ...]]:
+    sheet.reset_dimensions()  # Some programs save wrong dimensions, which would truncate the sheet.
+    field_count = 0
+    for cells in sheet.rows:
+        field_count += len(cells) or 1
+        if field_count > limits.MAX_SHEET_FIELD_COUNT:
+            raise InputError(
+                f"sheet {sheet.title!r} exceeds the limit of {limits.MAX_SHEET_FIELD_COUNT} fields"
+            )
+        yield cells
+
+
+def _find_formulas(content: bytes, title: str) -> set[str]:
+    """Return the coordinates of the formulas of a sheet. openpyxl reads either formulas or values."""
+    with closing(openpyxl.load_workbook(io.BytesIO(content), read_only=True)) as workbook:
+        return {
+            cell.coordinate for row in _list_rows(workbook[title]) for cell in row if cell.data_type == "f"
+        }
+
+
+def _read_sheet(content: bytes, sheet: Any) -> Iterator[Record]:
+    get_formulas = cache(lambda: _find_formulas(content, sheet.title))
+
+    def is_uncalculated(cell: Any) -> bool:
+        is_blank = cell.value is None and cell is not EMPTY_CELL and cell.data_type != "str"
+        return is_blank and cell.coordinate in get_formulas()
+
+    for number, cells in enumerate(_list_rows(sheet), 1):
+        fields = [UNCALCULATED if is_uncalculated(cell) else _format_cell(cell) for cell in cells]
+        if any(fields):
+            yield number, fields
 
 
 def _read_sheets(content: bytes, sheet_names: Collection[str]) -> dict[str, list[Record]]:
@@ -44,25 +71,15 @@ def _read_sheets(content: bytes, sheet_names: Collection[str]) -> dict[str, list
         size = sum(member.file_size for member in archive.infolist())
     if size > limits.MAX_WORKBOOK_BYTES:
         raise InputError(f"the workbook has {size} bytes unpacked; the limit is {limits.MAX_WORKBOOK_BYTES}")
-    with (
-        closing(openpyxl.load_workbook(io.BytesIO(content), read_only=True, data_only=True)) as values,
-        closing(openpyxl.load_workbook(io.BytesIO(content), read_only=True)) as formulas,
-    ):
-        titles = [sheet.title for sheet in values.worksheets]
-        sheets: dict[str, list[Record]] = {}
-        field_count = 0
-        for name in dict.fromkeys(sheet_names or titles):
+    with closing(openpyxl.load_workbook(io.BytesIO(content), read_only=True, data_only=True)) as workbook:
+        titles = [sheet.title for sheet in workbook.worksheets]
+        if len(sheet_names or titles) > limits.MAX_SHEET_COUNT:
+            raise InputError(f"the limit is {limits.MAX_SHEET_COUNT} sheets; select some with --sheet")
+        for name in sheet_names:
             if name not in titles:
                 raise InputError(f"unknown sheet {format_value(name)}; the sheets are {format_value(titles)}")
-            for number, fields in _read_sheet(values[name], formulas[name]):
-                field_count += len(fields) or 1
-                if field_count > limits.MAX_WORKBOOK_FIELD_COUNT:
-                    raise InputError(
-                        f"the sheets exceed the limit of {limits.MAX_WORKBOOK_FIELD_COUNT} fields"
-                    )
-                if any(fields):
-                    sheets.setdefault(name, []).append((number, fields))
-        return sheets
+        sheets = {name: list(_read_sheet(content, workbook[name])) for name in sheet_names or titles}
+    return {name: records for name, records in sheets.items() if records}
 
 
 def read_workbook(content: bytes, sheet_names: Collection[str]) -> dict[str, list[Record]]:
