@@ -1,13 +1,10 @@
 """The cooperative's HTTP API, its metrics and its page."""
 
 import asyncio
-import os
 import re
-import shutil
 from pathlib import Path
 
 import aiohttp
-import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from chanmesh.agent.host import Host
@@ -17,7 +14,6 @@ from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.protocol.control import Vote
 from tests.coordinator.helpers import Cooperative, wait_for_solution, wait_until
 from tests.net.helpers import run_async
-from tests.product.test_page import start_browser, wait_for_text
 
 PROTECTED_ROUTES = [
     ("GET", "/v1/status"),
@@ -111,37 +107,6 @@ async def test_metrics_name_no_operator_and_cover_the_alert_rules(tmp_path):
     rules = (Path(__file__).parents[2] / "deploy/alerts.yml").read_text()
     names = set(re.findall(r"chanmesh_coordinator_\w+", rules))
     assert names and names <= samples.keys()
-
-
-@run_async
-async def test_page_shows_epochs_and_offline_members(tmp_path):
-    if not (shutil.which("chromium") and shutil.which("chromedriver")):
-        (pytest.fail if os.environ.get("CI") else pytest.skip)("chromium and chromedriver are not on PATH")
-
-    def check_page(url, token):
-        with start_browser() as browser:
-            browser.get(f"{url}/#token=wrong")
-            wait_for_text(browser, "#error", "refused")
-            wait_for_text(browser, "#login", "API token")
-            browser.find_element("id", "token").send_keys(token + "\n")
-            wait_for_text(browser, "#history", "unsatisfiable")
-            wait_for_text(browser, "#refuted", "alder")
-            wait_for_text(browser, "#offline", "cedar")
-            wait_for_text(browser, "#replicas", "leader")
-            browser.save_screenshot(tmp_path / "page.png")
-            assert "north" not in browser.page_source
-            assert not [entry for entry in browser.get_log("browser") if entry["source"] != "network"]
-
-    async with Cooperative(tmp_path) as cooperative:
-        services = [await cooperative.start_agent(*pair) for pair in (("alder", "birch"), ("birch", "alder"))]
-        await wait_for_solution(services)
-        cedar = await cooperative.start_agent("cedar", "dogwood")
-        await cedar.read_assignment(revision=1, timeout_s=60)
-        await cooperative.stop_agent("cedar")
-        for service in reversed(services):
-            revision = await service.patch_document({"cells": {"north": {"channels": [1]}}}, None, None)
-            await service.read_assignment(revision=revision, timeout_s=60)
-        await asyncio.to_thread(check_page, cooperative.client.url, cooperative.client.token)
 
 
 @run_async

@@ -15,7 +15,6 @@ from prometheus_client.parser import text_string_to_metric_families
 from chanmesh import limits
 from chanmesh.agent.api import create_application
 from chanmesh.agent.api.admission import Quota
-from chanmesh.agent.api.application import STATIC_FILES
 from chanmesh.agent.api.openapi import build_description
 from chanmesh.client import AgentClient, AgentUnreachableError, AuthenticationError, RateLimitError
 from chanmesh.errors import (
@@ -75,7 +74,7 @@ def test_description_is_valid_and_lists_every_route(url):
     served = send_request(url, "GET", "/openapi.json", token=None)[1]
     openapi_spec_validator.validate(served)
     routes = {(route.method, route.resource.canonical) for route in create_application({}).router.routes()}
-    public_paths = {*STATIC_FILES, "/openapi.json", ""}
+    public_paths = {"/", "/{name}", "/common/{name}", "/openapi.json", ""}
     assert {route for route in routes if route[0] != "HEAD" and route[1] not in public_paths} == set(
         OPERATIONS
     )
@@ -99,7 +98,11 @@ def test_every_operation_succeeds_with_the_token_only(url, backend, method, temp
     )  # fmt: skip
     backend.retunings = [Retuning(1, 1.5, "north", 2, 1, ("birch/k9",))]
     backend.disclosure = {"north": CellDisclosure(4, {"birch": 2})}
-    bodies = {"consent": {"decision": "accept", "constraints": []}, "what-if": {"document": DOCUMENT}}
+    bodies = {
+        "consent": {"decision": "accept", "constraints": []},
+        "what-if": {"document": DOCUMENT},
+        "channels": {"text": "1-3"},
+    }
     path = template.format(operator="alder")
     body = None if method == "GET" else bodies.get(path.rpartition("/")[2], DOCUMENT)
     foreign_tokens = ["token-of-birch"] if "{operator}" in template else []

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import time
-from importlib.resources import files
 from types import NoneType
 from typing import TypeVar
 
@@ -23,22 +22,12 @@ from chanmesh.model.parsing import decode_json
 from chanmesh.net.http_tokens import enable_signed_requests, is_authorized
 from chanmesh.net.rate_limit import RateLimit
 from chanmesh.net.responses import create_json_response, translate_errors
+from chanmesh.net.static_files import add_page_routes
 
 logger = logging.getLogger(__name__)
 
 Body = TypeVar("Body")
 
-_STATIC_FILES = {
-    "/": ("coordinator/static/status.html", "text/html"),
-    "/status.js": ("coordinator/static/status.js", "text/javascript"),
-    "/status.css": ("coordinator/static/status.css", "text/css"),
-    "/page.css": ("agent/api/static/page.css", "text/css"),
-}
-_STATIC_HEADERS = {
-    "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'",
-    "X-Content-Type-Options": "nosniff",
-    "Referrer-Policy": "no-referrer",
-}
 _METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
 
@@ -76,8 +65,7 @@ class CooperativeApi:
             application.router.add_route(method, path, self._require_token(handler))
         application.router.add_get("/healthz", self._check_health)
         application.router.add_get("/metrics", self._get_metrics)
-        for path in _STATIC_FILES:
-            application.router.add_get(path, self._get_static_file)
+        add_page_routes(application, "chanmesh.coordinator")
         return application
 
     def _require_token(self, handler: Handler) -> Handler:
@@ -183,11 +171,6 @@ class CooperativeApi:
         return web.Response(
             body=render_metrics(self._replica), headers={"Content-Type": _METRICS_CONTENT_TYPE}
         )
-
-    async def _get_static_file(self, request: web.Request) -> web.Response:
-        name, content_type = _STATIC_FILES[request.path]
-        text = files("chanmesh").joinpath(name).read_text(encoding="utf-8")
-        return web.Response(text=text, content_type=content_type, headers=_STATIC_HEADERS)
 
 
 async def _parse_body(request: web.Request, body_type: type[Body]) -> Body:

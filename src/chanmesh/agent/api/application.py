@@ -2,10 +2,8 @@
 
 from collections.abc import Callable, Mapping
 from functools import partial
-from importlib import resources
 
 from aiohttp import web
-from aiohttp.typedefs import Handler
 
 from chanmesh import limits
 from chanmesh.agent.api import documents
@@ -16,6 +14,7 @@ from chanmesh.agent.api.requests import check_query, parse_assignment_query
 from chanmesh.errors import UndecidedError
 from chanmesh.net.http_tokens import enable_signed_requests
 from chanmesh.net.responses import create_json_response, translate_errors
+from chanmesh.net.static_files import add_page_routes
 
 HostMetrics = Callable[[], Mapping[str, float]]
 
@@ -29,21 +28,6 @@ LOCAL_READS: dict[str, Callable[[Backend], object]] = {
     "disclosure": lambda service: service.get_disclosure(),
 }
 """The resources that need no registry."""
-
-# These files are the same for every operator and hold no data. The page's script sends the token.
-STATIC_FILES = {
-    "/": ("index.html", "text/html"),
-    "/page.css": ("page.css", "text/css"),
-    "/page.js": ("page.js", "text/javascript"),
-    "/graph.js": ("graph.js", "text/javascript"),
-}
-STATIC_HEADERS = {
-    "Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
-    "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
-    "X-Content-Type-Options": "nosniff",
-    "Referrer-Policy": "no-referrer",
-    "Cache-Control": "no-cache",
-}
 
 
 async def get_assignment(request: web.Request, operator: str, service: Backend) -> web.Response:
@@ -93,14 +77,6 @@ async def get_description(request: web.Request) -> web.Response:
     return create_json_response(build_description())
 
 
-def _create_static_handler(file_name: str, content_type: str) -> Handler:
-    async def get_file(request: web.Request) -> web.Response:
-        body = resources.files("chanmesh.agent.api").joinpath("static", file_name).read_bytes()
-        return web.Response(body=body, content_type=content_type, charset="utf-8", headers=STATIC_HEADERS)
-
-    return get_file
-
-
 def create_application(
     services: Mapping[str, Backend], get_host_metrics: HostMetrics = dict
 ) -> web.Application:
@@ -121,6 +97,7 @@ def create_application(
             web.post(f"{OPERATOR_PATH}/consent", protect(documents.decide_consent)),
             web.post(f"{OPERATOR_PATH}/revert", protect(documents.revert_document)),
             web.post(f"{OPERATOR_PATH}/what-if", protect(documents.run_what_if)),
+            web.post(f"{OPERATOR_PATH}/channels", protect(documents.convert_channels)),
             web.get(f"{OPERATOR_PATH}/explanation", protect(get_explanation)),
             *(
                 web.get(f"{OPERATOR_PATH}/{name}", protect(partial(get_local_state, read)))
@@ -131,7 +108,7 @@ def create_application(
             web.get("/metrics", serve_metrics),
             web.get("/healthz", partial(get_host_readiness, services)),
             web.get("/openapi.json", get_description),
-            *(web.get(path, _create_static_handler(*file)) for path, file in STATIC_FILES.items()),
         ]
     )
+    add_page_routes(application, "chanmesh.agent.api")
     return application

@@ -10,8 +10,10 @@ from chanmesh.agent.api.backend import Backend, Edit
 from chanmesh.agent.api.requests import check_query, parse_flag, parse_timeout, read_write_request
 from chanmesh.errors import ConflictError, InputError, RevisionMismatchError
 from chanmesh.model import consent
+from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Document
 from chanmesh.model.editing import CONSENT_SECTIONS
+from chanmesh.model.notation import NumberFormat, parse_channels
 from chanmesh.model.parsing import apply_patch, check_fields, parse_document, require_object
 from chanmesh.model.replies import ErrorReply, WriteReply
 from chanmesh.net.responses import create_json_response
@@ -43,9 +45,11 @@ def _parse_decision(data: object) -> Edit:
 
 def _parse_what_if(operator: str, data: object) -> Edit:
     fields = require_object(data, "the body")
-    check_fields(fields, ("document", "patch"))
+    check_fields(fields, ("document", "patch", "consent"))
     if len(fields) != 1:
-        raise InputError("expected exactly one of the fields 'document' and 'patch'")
+        raise InputError("expected exactly one of the fields 'document', 'patch' and 'consent'")
+    if "consent" in fields:
+        return _parse_decision(fields["consent"])
     return (
         _parse_patch(fields["patch"])
         if "patch" in fields
@@ -109,3 +113,18 @@ async def run_what_if(request: web.Request, operator: str, service: Backend) -> 
     is_local, timeout_s = parse_flag(request, "local"), parse_timeout(request) or DEFAULT_WHAT_IF_TIMEOUT_S
     edit = await (await read_write_request(request)).parse_body(partial(_parse_what_if, operator))
     return create_json_response(await service.run_what_if(edit, is_local, timeout_s))
+
+
+async def convert_channels(request: web.Request, operator: str, service: Backend) -> web.Response:
+    numbers = NumberFormat(service.get_band_plan())
+
+    def parse_text(data: object) -> list[int]:
+        fields = require_object(data, "the body")
+        check_fields(fields, ("text",))
+        if not isinstance(text := fields.get("text"), str):
+            raise InputError(f"text is {format_value(text)}; expected a string such as '1-5, 9'")
+        return parse_channels(text, numbers)
+
+    return create_json_response(
+        {"channels": await (await read_write_request(request)).parse_body(parse_text)}
+    )

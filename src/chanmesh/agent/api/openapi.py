@@ -139,13 +139,28 @@ def _describe_what_if(timeout: Json) -> Json:
         _describe_parameter("query", "local", _FLAG, "Ask no neighbour."),
         _describe_parameter("query", "timeout", timeout, "Seconds to search; default 30."),
     ]
-    properties = {"document": _refer_to(Document), "patch": {"type": "object"}}
+    properties = {
+        "document": _refer_to(Document),
+        "patch": {"type": "object"},
+        "consent": _refer_to(ConsentDecision),
+    }
     body = _describe_body(
         {"type": "object", "properties": properties, "minProperties": 1, "maxProperties": 1}
     )
     answer = _describe_response("What a save would do. Nothing was saved.", _refer_to(WhatIfResult))
     return _describe_operation(
         "runWhatIf", "Try a change", answer, (400, 408, 413), parameters=query, requestBody=body
+    )
+
+
+def _describe_conversion() -> Json:
+    body = _describe_body(
+        {"type": "object", "properties": {"text": {"type": "string"}}, "required": ["text"]}
+    )
+    channels = {"channels": {"type": "array", "items": _COUNTER}}
+    answer = _describe_response("The channel numbers.", {"type": "object", "properties": channels})
+    return _describe_operation(
+        "convertChannels", "Expand ranges and frequencies", answer, (400, 408, 413), requestBody=body
     )
 
 
@@ -182,6 +197,7 @@ def _describe_paths() -> Mapping[str, Json]:
     resources: dict[str, Json] = {
         **_describe_writes(),
         "what-if": {"post": _describe_what_if(timeout)},
+        "channels": {"post": _describe_conversion()},
         **{name: {"get": read} for name, read in reads.items()},
     }
     operator = [_describe_parameter("path", "operator", {"type": "string"}, "The operator's name.")]

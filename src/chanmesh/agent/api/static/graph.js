@@ -1,5 +1,7 @@
 // Draws an explanation as a layered graph: rules, own cells, constraints, neighbours' cells.
 
+import { describeCell, describeRelation, listConstraints } from "./entries.js";
+
 const LAYERS = [
   ["rule", "Your rules"],
   ["cell", "Your cells"],
@@ -11,22 +13,10 @@ const NODE_WIDTH = 200;
 const NODE_HEIGHT = 46;
 const ROW_HEIGHT = 58;
 const HEADING_HEIGHT = 26;
+const MAX_LABEL_LENGTH = 48;
+const MAX_ROW_COUNT = 12;
 
-export function formatChannels(channels) {
-  const runs = [];
-  for (const channel of [...channels].sort((a, b) => a - b)) {
-    if (runs.at(-1)?.at(-1) === channel - 1) runs.at(-1).push(channel);
-    else runs.push([channel]);
-  }
-  return runs.flatMap((run) => (run.length > 2 ? [`${run[0]}–${run.at(-1)}`] : run)).join(", ");
-}
-
-export function describeRelation({ type, cells, ...parameters }) {
-  const parts = Object.entries(parameters).map(([name, value]) =>
-    Array.isArray(value) ? `${value.length} ${name}` : `${name} ${value}`,
-  );
-  return [type, ...parts].join(", ");
-}
+const textContext = document.createElement("canvas").getContext("2d");
 
 function createShape(tag, attributes, ...children) {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -35,11 +25,21 @@ function createShape(tag, attributes, ...children) {
   return shape;
 }
 
-function truncateText(text, length) {
-  return text.length > length ? `${text.slice(0, length - 1)}…` : text;
+// Shorten `text` in the middle to the width of a node, because names often differ only at the end.
+function truncateText(text, fontSize) {
+  textContext.font = `${fontSize}px system-ui, sans-serif`;
+  const characters = [...text];
+  let count = Math.min(Math.floor(characters.length / 2), MAX_LABEL_LENGTH / 2);
+  for (; count > 0 && textContext.measureText(text).width > NODE_WIDTH - 24; count--) {
+    text = `${characters.slice(0, count).join("")}…${characters.slice(-count).join("")}`;
+  }
+  return text;
 }
 
-function buildGraph(explanation) {
+// A shortened number would read as another number.
+const formatDetail = (detail) => (truncateText(detail, 12) === detail ? detail : "see the table");
+
+function buildGraph(explanation, plan) {
   const layers = new Map(LAYERS.map(([kind]) => [kind, new Map()]));
   const edges = [];
   const addNode = (kind, key, label, detail) => {
@@ -50,31 +50,18 @@ function buildGraph(explanation) {
   const addCell = (name, detail = "") => addNode("cell", name, name, detail);
 
   for (const [name, cell] of Object.entries(explanation.cells)) {
-    addCell(name, `channels ${formatChannels(cell.channels)}`);
+    addCell(name, describeCell(cell, plan));
   }
   for (const [name, rule] of Object.entries(explanation.rules)) {
-    const node = addNode("rule", name, name, describeRelation(rule));
+    const node = addNode("rule", name, name, describeRelation(rule, plan));
     for (const cell of rule.cells) edges.push([node, addCell(cell)]);
   }
-  const constraints = [
-    ...Object.entries(explanation.constraints).map(([name, constraint]) => ({
-      label: name,
-      constraint,
-      cell: constraint.cells[0],
-      reference: constraint.cells[1],
-    })),
-    ...explanation.neighbour_constraints.map(({ operator, name, constraint }) => ({
-      label: `${name} (of ${operator})`,
-      constraint,
-      cell: constraint.cells[1].split("/").at(-1),
-      reference: `${operator}/${constraint.cells[0]}`,
-    })),
-  ];
+  const constraints = listConstraints(explanation);
   // Ordering each layer by the previous one avoids most crossings.
   const cellNames = [...layers.get("cell").keys()];
   constraints.sort((a, b) => cellNames.indexOf(a.cell) - cellNames.indexOf(b.cell));
   constraints.forEach(({ label, constraint, cell, reference }, index) => {
-    const node = addNode("constraint", index, label, describeRelation(constraint));
+    const node = addNode("constraint", index, label, describeRelation(constraint, plan));
     edges.push([addCell(cell), node], [node, addNode("neighbour", reference, reference, "neighbour's cell")]);
   });
   const linked = new Set(constraints.map(({ reference }) => reference.split("/")[0]));
@@ -84,12 +71,15 @@ function buildGraph(explanation) {
   return { layers, edges };
 }
 
-export function drawExplanation(explanation) {
-  const { layers, edges } = buildGraph(explanation);
-  const columns = LAYERS.map(([kind, heading]) => ({ heading, nodes: [...layers.get(kind).values()] })).filter(
-    ({ nodes }) => nodes.length,
-  );
+// Return the graph, or null if it is empty or too large to read.
+export function drawExplanation(explanation, plan) {
+  const { layers, edges } = buildGraph(explanation, plan);
+  const columns = LAYERS.map(([kind, heading]) => ({
+    heading,
+    nodes: [...layers.get(kind).values()],
+  })).filter(({ nodes }) => nodes.length);
   const rowCount = Math.max(0, ...columns.map(({ nodes }) => nodes.length));
+  if (!rowCount || rowCount > MAX_ROW_COUNT) return null;
   const svg = createShape("svg", {
     viewBox: `0 0 ${WIDTH} ${HEADING_HEIGHT + rowCount * ROW_HEIGHT}`,
     role: "img",
@@ -118,8 +108,8 @@ export function drawExplanation(explanation) {
         { class: kind, transform: `translate(${x},${y})` },
         createShape("title", {}, `${label}: ${detail}`),
         createShape("rect", box),
-        createShape("text", { y: -3 }, truncateText(label, 24)),
-        createShape("text", { y: 14, class: "detail" }, truncateText(detail, 28)),
+        createShape("text", { y: -3 }, truncateText(label, 14)),
+        createShape("text", { y: 14, class: "detail" }, formatDetail(detail)),
       ),
     );
   }

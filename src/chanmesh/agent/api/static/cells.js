@@ -1,0 +1,78 @@
+// The channels in force, and the history of retunings.
+
+import { createElement, createText, renderSection } from "./common/dom.js";
+import { compareNames, formatChannel, formatNames, formatTime } from "./common/format.js";
+import { createTable } from "./common/table.js";
+import { describeCell, formatChannels, getEntry } from "./entries.js";
+
+const MAX_CELL_ROW_COUNT = 100;
+
+const getChannelsInForce = (result) => result?.assignment ?? result?.in_force?.assignment ?? {};
+
+// A cell that the saved revision removes keeps its channel until that revision is in force.
+const listCellNames = ({ saved, result }) =>
+  Object.keys({ ...getChannelsInForce(result), ...saved.body.cells });
+
+export const createChannel = (channel, plan) =>
+  createText(channel == null ? "–" : formatChannel(channel, plan), "value");
+
+// Return the operators that see each cell's channel.
+function findAudiences({ cells, constraints = {}, accepted = {} }) {
+  const audiences = new Map(Object.entries(cells).map(([name, cell]) => [name, new Set(cell.shared_with)]));
+  for (const constraint of [...Object.values(constraints), ...Object.values(accepted)]) {
+    audiences.get(constraint.cells[0]).add(constraint.cells[1].split("/")[0]);
+  }
+  return audiences;
+}
+
+export function renderCells(state) {
+  const { saved, result, plan } = state;
+  const audiences = findAudiences(saved.body);
+  const buildRow = (name) => {
+    const [cell, channel] = [getEntry(saved.body.cells, name), getEntry(getChannelsInForce(result), name)];
+    const number = plan && channel !== undefined && createElement("small", "value", `channel ${channel}`);
+    const value = createElement("strong", "", createChannel(channel, plan), number);
+    if (!cell) return [name, value, createText("removed in the saved revision", "muted"), ""];
+    const lock = "locked" in cell && createElement("small", "", describeCell(cell, plan));
+    const audience = formatNames(audiences.get(name)) || createText("private", "muted");
+    return [
+      name,
+      value,
+      createElement("span", "phrase", formatChannels(cell.channels, plan), lock),
+      audience,
+    ];
+  };
+  renderSection("cells", "Cells and channels", [
+    createTable(listCellNames(state).sort(compareNames), {
+      header: ["Cell", "In force", "Can use", "Shared with"],
+      getKey: (name) => name,
+      getNames: (name) => [name, ...(audiences.get(name) ?? [])],
+      buildRow,
+      emptyText: "No cells yet. Load them with chanmesh apply.",
+      maxRowCount: MAX_CELL_ROW_COUNT,
+    }),
+  ]);
+}
+
+export function renderRetunings(state) {
+  const cellNames = new Set(listCellNames(state));
+  const retunings = (state.listings.retunings ?? [])
+    .filter(({ cell }) => cellNames.has(cell))
+    .sort((a, b) => b.epoch - a.epoch || compareNames(a.cell, b.cell));
+  renderSection("retunings", "Retunings", [
+    createTable(retunings, {
+      header: ["Cell", "From", "To", "Epoch", "Time", "Caused by"],
+      getKey: ({ epoch, cell }) => [epoch, cell],
+      getNames: ({ cell, causes }) => [cell, ...causes],
+      buildRow: (retuning) => [
+        retuning.cell,
+        createChannel(retuning.previous_channel, state.plan),
+        createChannel(retuning.channel, state.plan),
+        createText(retuning.epoch, "value"),
+        createText(formatTime(retuning.time), "phrase"),
+        formatNames(retuning.causes) || createText("your own document", "muted"),
+      ],
+      emptyText: "No cell has been retuned.",
+    }),
+  ]);
+}

@@ -1,0 +1,36 @@
+// Saves changes. The agent enforces the guards on consent, and the user confirms what it reports.
+
+import { LARGE_REQUEST } from "./state.js";
+
+// `change` has `description`, `method`, `resource`, and optionally `body` (JSON text) and the expected `revision`.
+export function saveChange(session, { description, method, resource, body, revision }, handleSave) {
+  return session.runWrite(description, async (client) => {
+    const send = (query) =>
+      client.sendRequest(method, resource + query, { body, revision, ...LARGE_REQUEST });
+    let reply;
+    try {
+      reply = await send("");
+    } catch (error) {
+      if (error.body?.code !== "consent_change") throw error;
+      const effects = error.body.changes.map(({ message }) => `This change ${message}.`);
+      if (!confirm(`${effects.join("\n")}\n\nSave it?`)) return null;
+      reply = await send("?force=true");
+    }
+    handleSave?.();
+    return `saved as revision ${reply.body.revision}`;
+  });
+}
+
+// The decision carries the terms that the page shows, so it cannot apply to a later edit by the neighbour.
+export function buildConsentChange(decision, { operator, name, constraint }) {
+  return {
+    description: `${decision === "accept" ? "Accepting" : "Declining"} ${name} of ${operator}`,
+    method: "POST",
+    resource: "consent",
+    body: JSON.stringify({ decision, constraints: [{ operator, name, constraint }] }),
+  };
+}
+
+export function buildPatchChange(description, body, revision) {
+  return { description, method: "PATCH", resource: "document", body, revision };
+}

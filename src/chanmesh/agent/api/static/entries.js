@@ -1,0 +1,61 @@
+// Text for the entries of a document. With a band plan, channels and distances are frequencies.
+
+import { formatChannel, formatCount, formatFrequency } from "./common/format.js";
+
+const MAX_LISTED_TUPLE_COUNT = 20;
+
+// A cell may be called "constructor".
+export const getEntry = (entries, name) =>
+  entries && Object.hasOwn(entries, name) ? entries[name] : undefined;
+
+export function formatChannels(channels, plan) {
+  const runs = [];
+  for (const channel of channels.toSorted((a, b) => a - b)) {
+    if (runs.at(-1)?.at(-1) === channel - 1) runs.at(-1).push(channel);
+    else runs.push([channel]);
+  }
+  const formatRun = (run) => {
+    const ends = (run.length > 2 ? [run[0], run.at(-1)] : run).map((channel) => formatChannel(channel, plan));
+    return ends.join(run.length > 2 ? "–" : ", ");
+  };
+  const text = runs.map(formatRun).join(", ");
+  return text.replace(/\s\w?Hz(?!$)/g, ""); // Only the last frequency keeps the unit.
+}
+
+export const describeCell = (cell, plan) =>
+  "locked" in cell
+    ? `locked to ${formatChannel(cell.locked, plan)}`
+    : `can use ${formatChannels(cell.channels, plan)}`;
+
+function formatTuples(tuples, plan) {
+  const formatTuple = (tuple) => `(${tuple.map((channel) => formatChannel(channel, plan)).join(", ")})`;
+  const hiddenCount = tuples.length - MAX_LISTED_TUPLE_COUNT;
+  const text = tuples.slice(0, MAX_LISTED_TUPLE_COUNT).map(formatTuple).join(" ") || "no tuples";
+  return hiddenCount > 0 ? `${text} and ${formatCount(hiddenCount, "more tuple")}` : text;
+}
+
+export function describeRelation({ type, cells, ...parameters }, plan) {
+  const parts = Object.entries(parameters).map(([name, value]) => {
+    if (name === "tuples") return formatTuples(value, plan);
+    return `${name} ${name === "distance" && plan ? formatFrequency(value * plan.unit_hz) : value}`;
+  });
+  return [type, ...parts].join(", ");
+}
+
+// Return the own and the neighbours' constraints of `explanation`, each with the own and the neighbour's cell.
+export function listConstraints(explanation) {
+  return [
+    ...Object.entries(explanation.constraints).map(([name, constraint]) => ({
+      label: name,
+      constraint,
+      cell: constraint.cells[0],
+      reference: constraint.cells[1],
+    })),
+    ...explanation.neighbour_constraints.map(({ operator, name, constraint }) => ({
+      label: `${name} (of ${operator})`,
+      constraint,
+      cell: constraint.cells[1].split("/").at(-1),
+      reference: `${operator}/${constraint.cells[0]}`,
+    })),
+  ];
+}

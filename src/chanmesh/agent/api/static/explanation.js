@@ -1,0 +1,51 @@
+// This operator's part in a contradiction: a table with full names and, if it is small, a graph.
+
+import { createNote, createText, renderSection } from "./common/dom.js";
+import { compareNames } from "./common/format.js";
+import { createTable } from "./common/table.js";
+import { describeCell, describeRelation, listConstraints } from "./entries.js";
+import { drawExplanation } from "./graph.js";
+
+function listRows(explanation, plan) {
+  const describeTerms = (relation, cells) => `${describeRelation(relation, plan)}, on ${cells.join(", ")}`;
+  return [
+    ...Object.entries(explanation.cells).map(([name, cell]) => ["cell", name, describeCell(cell, plan)]),
+    ...Object.entries(explanation.rules).map(([name, rule]) => [
+      "rule",
+      name,
+      describeTerms(rule, rule.cells),
+    ]),
+    ...listConstraints(explanation).map(({ label, constraint, cell, reference }) => {
+      const isOwn = constraint.cells[1] === reference;
+      return ["constraint", label, describeTerms(constraint, isOwn ? [cell, reference] : [reference, cell])];
+    }),
+  ];
+}
+
+// Return the elements that show `explanation`, which is null until the agent has one.
+export function createExplanation(explanation, plan) {
+  const warning =
+    !explanation?.is_complete && createNote("The trace is incomplete: entries may be missing.", "warning");
+  if (!explanation) return [warning];
+  const neighbours = explanation.neighbours.toSorted(compareNames);
+  return [
+    warning,
+    drawExplanation(explanation, plan),
+    createTable(listRows(explanation, plan), {
+      header: ["Entry", "Name", "Requirement"],
+      getKey: (row) => row,
+      buildRow: ([kind, name, terms]) => [createText(kind, "value"), name, createText(terms, "phrase")],
+      emptyText: `None of your entries ${explanation.is_complete ? "takes" : "is known to take"} part.`,
+    }),
+    neighbours.length > 0 && createNote(`Neighbours to call: ${neighbours.join(", ")}`, ""),
+  ];
+}
+
+export function renderExplanation({ result, explanation, plan }) {
+  const title = `Why revision ${result?.revision} is unsatisfiable`;
+  renderSection(
+    "explanation",
+    title,
+    result?.status === "unsatisfiable" && createExplanation(explanation, plan),
+  );
+}

@@ -1,0 +1,34 @@
+// Reads what the page shows from the agent.
+
+export const LARGE_REQUEST = { timeoutMs: 60000 };
+const MAX_LISTING_AGE_MS = 15000;
+
+// A hub's listings are large, so they are read again only if the status implies a change, or they are old.
+async function loadListings(client, status, previous) {
+  const key = JSON.stringify([status.saved_revision, status.retuned_epoch, status.consent_requests]);
+  if (previous?.key === key && Date.now() - previous.loadedAt < MAX_LISTING_AGE_MS) return previous;
+  const [neighbourConstraints, retunings, disclosure] = await Promise.all(
+    ["neighbour-constraints", "retunings", "disclosure"].map((name) =>
+      client.readOptional(name, LARGE_REQUEST),
+    ),
+  );
+  return { key, loadedAt: Date.now(), neighbourConstraints, retunings, disclosure };
+}
+
+// Resolve to the new state, or to `previous` if nothing has changed.
+export async function loadState(client, previous) {
+  // This read comes first, because it brings the status up to the latest epoch.
+  const result = await client.readOptional("assignment?timeout=2");
+  const status = await client.readResource("status");
+  const isDocumentCurrent = previous?.saved.revision === status.saved_revision;
+  const [saved, listings, explanation] = await Promise.all([
+    isDocumentCurrent ? previous.saved : client.sendRequest("GET", "document", LARGE_REQUEST),
+    loadListings(client, status, previous?.listings),
+    result?.status === "unsatisfiable" ? client.readOptional("explanation", LARGE_REQUEST) : null,
+  ]);
+  const key = JSON.stringify([result, { ...status, counters: null }, explanation]);
+  const isUnchanged = previous?.key === key && previous.saved === saved && previous.listings === listings;
+  return isUnchanged
+    ? previous
+    : { key, result, status, saved, listings, explanation, plan: status.band_plan };
+}

@@ -1,0 +1,120 @@
+// Tries a change before it is saved: first locally and, on request, with the neighbours.
+
+import { createChannel } from "./cells.js";
+import { buildPatchChange, saveChange } from "./changes.js";
+import { createButton, createElement, createNote, findElement, renderContent } from "./common/dom.js";
+import { compareNames, formatCount, formatNames } from "./common/format.js";
+import { createTable, requestRender } from "./common/table.js";
+import { getEntry } from "./entries.js";
+import { createExplanation } from "./explanation.js";
+import { LARGE_REQUEST } from "./state.js";
+
+const SEARCH_TIMEOUT_S = 30;
+
+// The latest what-if of each session: { change, answer, error }, each absent until it is known.
+const whatIfs = new WeakMap();
+
+function setWhatIf(session, whatIf) {
+  whatIfs.set(session, whatIf);
+  requestRender();
+}
+
+// `change` is a change as in changes.js, or a promise of one.
+export async function tryChange(session, change, isLocal = true) {
+  const whatIf = { isLocal };
+  setWhatIf(session, whatIf);
+  try {
+    const { resource, body } = (whatIf.change = await change);
+    const request = {
+      body: `{"${resource === "consent" ? "consent" : "patch"}": ${body}}`,
+      ...LARGE_REQUEST,
+    };
+    const query = `local=${isLocal}&timeout=${SEARCH_TIMEOUT_S}`;
+    whatIf.answer = (await session.client.sendRequest("POST", `what-if?${query}`, request)).body;
+  } catch (error) {
+    whatIf.error = error.message;
+  }
+  requestRender();
+  findElement("#what-if-answer").scrollIntoView({ block: "nearest" });
+}
+
+async function readForm(form, client, revision) {
+  const [cell, text, patch] = ["cell", "channels", "patch"].map((name) => form.elements[name].value.trim());
+  if (patch ? cell || text : !cell || !text)
+    throw new Error("expected either a cell and its channels, or a patch");
+  // The patch is sent as typed, so that the agent refuses a duplicate key.
+  if (patch) return buildPatchChange("The patch", patch, revision);
+  const { body } = await client.sendRequest("POST", "channels", { body: JSON.stringify({ text }) });
+  return buildPatchChange(
+    `Cell ${cell} with the channels ${text}`,
+    JSON.stringify({ cells: { [cell]: body } }),
+    revision,
+  );
+}
+
+function createVerdict({ change, answer }) {
+  const moves = `${Object.keys(answer.retuned ?? {}).length || "None"} of your cells would be retuned.`;
+  const neighbours = formatCount(answer.retuned_neighbour_count ?? 0, "neighbour");
+  const [text, className] = {
+    fits: [`fits as things are. ${moves}`, "success"],
+    retunes_neighbours: [`fits, but retunes ${neighbours}. ${moves}`, "warning"],
+    unsatisfiable: ["is unsatisfiable.", "failure"],
+    undecided: [`is undecided: ${answer.reason}.`, "warning"],
+  }[answer.status];
+  return createNote(`${change.description} ${text}`, className);
+}
+
+function createMoves({ assignment = {}, retuned }, { saved, plan }) {
+  const names = Object.keys(assignment).filter(
+    (name) => getEntry(retuned, name) || !getEntry(saved.body.cells, name),
+  );
+  if (!names.length) return null;
+  return createTable(names.sort(compareNames), {
+    header: ["Cell", "From", "To"],
+    getKey: (name) => [name],
+    buildRow: (name) => [
+      name,
+      createChannel(getEntry(retuned, name)?.[0], plan),
+      createChannel(assignment[name], plan),
+    ],
+  });
+}
+
+function createAnswer(whatIf, state, session) {
+  const { change, answer, error, isLocal } = whatIf;
+  if (error) return [createNote(`The change was not tried: ${error}.`, "failure")];
+  if (!answer) return [createNote(isLocal ? "Checking…" : "Asking the neighbours…")];
+  const discardAnswer = () => setWhatIf(session, null);
+  const saveTriedChange = () => {
+    if (answer.assignment || confirm(`This change is ${answer.status}. Save it?`)) {
+      saveChange(session, change, discardAnswer);
+    }
+  };
+  const askNeighbours = () => tryChange(session, change, false);
+  return [
+    createVerdict(whatIf),
+    ...(answer.explanation
+      ? createExplanation(answer.explanation, state.plan)
+      : [createMoves(answer, state)]),
+    answer.unbound &&
+      createNote(`Left out until a neighbour consents: ${formatNames(answer.unbound)}.`, "warning"),
+    ...(answer.consent_changes ?? []).map(({ message }) => createNote(`This change ${message}.`, "warning")),
+    createNote("Nothing is saved yet."),
+    createElement(
+      "div",
+      "buttons",
+      isLocal && answer.status === "undecided" && createButton("Ask the neighbours", askNeighbours),
+      createButton("Save", saveTriedChange),
+      createButton("Discard", discardAnswer),
+    ),
+  ];
+}
+
+export function renderWhatIf(state, session) {
+  findElement("#what-if form").onsubmit = (event) => {
+    event.preventDefault();
+    tryChange(session, readForm(event.target, session.client, state.saved.revision));
+  };
+  const whatIf = whatIfs.get(session);
+  renderContent("what-if-answer", ...(whatIf ? createAnswer(whatIf, state, session) : []));
+}

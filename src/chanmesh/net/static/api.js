@@ -1,0 +1,79 @@
+// Requests to the server, each with a timeout. They are signed as http_auth.py defines.
+
+const DEFAULT_TIMEOUT_MS = 5000;
+
+export class ApiError extends Error {
+  constructor(status, body) {
+    super(body.error);
+    this.status = status;
+    this.body = body;
+  }
+}
+
+async function computeMac(token, ...fields) {
+  const encoder = new TextEncoder();
+  const algorithm = { name: "HMAC", hash: "SHA-256" };
+  const key = await crypto.subtle.importKey("raw", encoder.encode(token), algorithm, false, ["sign"]);
+  const mac = await crypto.subtle.sign("HMAC", key, encoder.encode(fields.join("\n")));
+  return Array.from(new Uint8Array(mac), (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+export class ApiClient {
+  #prefix;
+  #token;
+  #instance = "";
+
+  constructor(prefix, token) {
+    this.#prefix = prefix;
+    this.#token = token;
+  }
+
+  async #sendAuthorized(url, options, canRetry = true) {
+    const send = (Authorization) =>
+      fetch(url, { ...options, headers: { ...options.headers, Authorization } });
+    // Browsers offer HMAC only on loopback and over HTTPS.
+    if (!crypto.subtle) return send(`Bearer ${encodeURI(this.#token)}`);
+    const [instance, nonce] = [this.#instance, crypto.randomUUID()];
+    const path = `/${decodeURIComponent(url.split("?")[0])}`;
+    const credentials = `${nonce}.${await computeMac(this.#token, "request", instance, nonce, options.method, path)}`;
+    const response = await send(`Signed ${credentials}`);
+    if (response.status === 401) {
+      this.#instance = response.headers.get("Chanmesh-Instance");
+      return canRetry && this.#instance !== instance ? this.#sendAuthorized(url, options, false) : response;
+    }
+    const proof = `proof=${await computeMac(this.#token, "response", credentials)}`;
+    if (response.headers.get("Authentication-Info") !== proof) {
+      throw new Error(`the reply (HTTP ${response.status}) is from a server that does not have the token`);
+    }
+    return response;
+  }
+
+  // Resolve to { body, revision }. The option `body` is JSON text, and `revision` becomes If-Match.
+  async sendRequest(method, resource, { body, revision, timeoutMs = DEFAULT_TIMEOUT_MS } = {}) {
+    const headers = { "Content-Type": "application/json" };
+    if (revision !== undefined) headers["If-Match"] = `"${revision}"`;
+    const options = { method, headers, body, cache: "no-store", signal: AbortSignal.timeout(timeoutMs) };
+    try {
+      const response = await this.#sendAuthorized(this.#prefix + resource, options);
+      const reply = await response.json();
+      if (!response.ok) throw new ApiError(response.status, reply);
+      return { body: reply, revision: Number(response.headers.get("ETag")?.match(/\d+/)) };
+    } catch (error) {
+      throw options.signal.aborted ? new Error(`no reply within ${timeoutMs / 1000} s`) : error;
+    }
+  }
+
+  async readResource(resource, options) {
+    return (await this.sendRequest("GET", resource, options)).body;
+  }
+
+  // Resolve to null if the server has no answer to give.
+  async readOptional(resource, options) {
+    try {
+      return await this.readResource(resource, options);
+    } catch (error) {
+      if (error.status === 404 || error.status === 503) return null;
+      throw error;
+    }
+  }
+}

@@ -1,0 +1,33 @@
+"""Serves a web page's files. They hold no data, so they need no token."""
+
+from importlib.resources import files
+
+from aiohttp import web
+
+_CONTENT_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript"}
+_HEADERS = {
+    "Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
+    "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-cache",
+}
+_FILE_NAME = r"{name:[a-z-]{1,32}\.(?:css|js)}"
+
+
+def add_page_routes(application: web.Application, package: str) -> None:
+    """Serve the directory `static` of `package` at the root, and the modules of both pages at /common."""
+
+    async def get_file(request: web.Request) -> web.Response:
+        name = request.match_info.get("name", "index.html")
+        path = files("chanmesh.net" if request.path.startswith("/common/") else package) / "static" / name
+        if not path.is_file():
+            raise web.HTTPNotFound
+        content_type = _CONTENT_TYPES[name.rpartition(".")[2]]
+        return web.Response(
+            body=path.read_bytes(), content_type=content_type, charset="utf-8", headers=_HEADERS
+        )
+
+    application.add_routes(
+        web.get(path, get_file) for path in ("/", f"/{_FILE_NAME}", f"/common/{_FILE_NAME}")
+    )
