@@ -23,6 +23,10 @@ withdraw would then go on sharing unknowingly, so the agent refuses with 409. Om
 instead, because every file from before an `accept` omits them. Withdrawals are in the store and not in the document, so that a
 saved document is exactly the patched one. They are lost with the disk.
 
+After a lost disk the agent has no links, so it cannot tell what an old file unbinds. It warns and saves, because a refusal would
+block the documented recovery. The neighbours still hold the accepted terms, and a rejoin could adopt them. That needs a revision
+that the operator did not save, and is not built.
+
 ## Feeds
 
 `?after=N` returned the latest epoch, so a channel that moved twice was seen once, and a pending revision withheld everything.

@@ -72,6 +72,10 @@ class MemoryBackend:
         channels = self.results[-1].channels
         return None if channels is None else InForce(self.in_force[0], channels)
 
+    @property
+    def has_lost_revisions(self):
+        return self.get_status().lost_revisions is not None
+
     async def get_document(self):
         return self.revision, self.document
 

@@ -1,7 +1,12 @@
 """An operator whose agent starts again with an empty store."""
 
+import shutil
+import subprocess
+import sys
+import time
 from pathlib import Path
 
+from chanmesh.client import RETRY_INTERVAL_S
 from tests.product.live import poll_until
 
 
@@ -78,3 +83,21 @@ def test_rejoined_operator_is_told_which_neighbour_it_could_not_verify(live):
         "--wait --timeout 30", 5, **sections
     )
     assert "birch has been offline" in alder.run_command("set x --locked 2 --dry-run --local", exit_code=4)
+
+
+def test_running_watch_follows_an_agent_that_is_restored_on_another_port(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [7]}})
+    command = [sys.executable, "-m", "chanmesh", "watch", "--json", f"--data-dir={alder.directory}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as watch:
+        try:
+            assert '"x":7' in watch.stdout.readline()
+            alder.stop_agent()
+            alder.run_command("backup last.backup")
+            shutil.rmtree(alder.directory)
+            time.sleep(3 * RETRY_INTERVAL_S)
+            alder.run_command("restore last.backup")
+            alder.start_agent()
+            alder.run_command("add cell x --channels 8 --replace")
+            assert any('"x":8' in line for line in watch.stdout)
+        finally:
+            watch.kill()

@@ -23,6 +23,7 @@ from chanmesh.agent.store import (
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.errors import ConflictError, InputError
+from chanmesh.files import sync_path, write_private_file
 from chanmesh.net import pki
 
 # The identity file is last, because it marks a directory as enrolled.
@@ -49,9 +50,9 @@ def _copy_database(source: sqlite3.Connection, path: Path) -> Iterator[tuple[sql
 
 
 def _publish_file(temporary_path: Path, path: Path) -> None:
-    pki.sync_path(temporary_path)
+    sync_path(temporary_path)
     temporary_path.replace(path)
-    pki.sync_path(path.parent)
+    sync_path(path.parent)
 
 
 def _load_agent(connection: sqlite3.Connection, path: Path) -> Agent:
@@ -149,12 +150,12 @@ def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: b
                 # In this order, a crash leaves no store, never one without its log.
                 directory.store_path.unlink(missing_ok=True)
                 remove_wal_files(directory.store_path)
-                pki.sync_path(directory.path)
+                sync_path(directory.path)
                 _publish_file(temporary_path, directory.store_path)
             for path, content in contents:
                 if not path.exists():
-                    pki.write_private_file(path, content)
-            pki.sync_path(directory.path.absolute().parent)
+                    write_private_file(path, content)
+            sync_path(directory.path.absolute().parent)
         except (sqlite3.Error, OSError) as error:
             raise StorageError(f"cannot restore into {directory.path}: {error}") from error
     return operator

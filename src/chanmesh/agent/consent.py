@@ -137,7 +137,8 @@ def _find_unbindings(
                 if not have_same_terms(kept.get(name), terms) and kept.get(name) != declared[name]:
                     cell = split_reference(terms.cells[1])[1]
                     reported.add((peer, cell))
-                    yield f"unbinds constraint {name!r} of {peer} on {cell!r}"
+                    suffix = " in favour of other terms" if name in kept else ""
+                    yield f"unbinds constraint {name!r} of {peer} on {cell!r}{suffix}"
     for peer, cell, name in sorted(lost) if is_strict else ():
         if cell in new.cells and (peer, cell) not in reported:
             yield (

@@ -7,7 +7,8 @@ from pathlib import Path
 import msgspec
 
 from chanmesh.errors import InputError
-from chanmesh.net.pki import IDENTITY_FILE, Credentials, write_private_file
+from chanmesh.files import write_private_file
+from chanmesh.net.pki import IDENTITY_FILE, Credentials
 
 _MIN_TOKEN_LENGTH = 16
 

@@ -48,9 +48,11 @@ def _describe_stale_links(core: Agent) -> str:
         return "the agent is not up to date with the coordinator"
     if core.in_force is None:
         return "no revision is in force, so the neighbours' channels are not known"
-    if unverified := core.get_result().unverified:
-        return f"{unverified[0]} has been offline since this agent lost its disk"
-    return ""
+    try:
+        unverified = core.get_result().unverified
+    except UndecidedError as error:
+        return str(error)
+    return f"{unverified[0]} has been offline since this agent lost its disk" if unverified else ""
 
 
 class AgentService:
@@ -67,6 +69,15 @@ class AgentService:
     @property
     def is_ready(self) -> bool:
         return self._runner.core is not None and self._runner.core.is_ready
+
+    @property
+    def has_lost_revisions(self) -> bool:
+        core = self._runner.get_core()
+        try:
+            core.get_result()  # Far cheaper than the status of a hub.
+        except UndecidedError:
+            return core.get_status().lost_revisions is not None
+        return False
 
     @property
     def counters(self) -> dict[str, int]:

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from chanmesh.errors import ChanmeshError, ConflictError
-from chanmesh.net.pki import sync_path
+from chanmesh.files import sync_path
 
 APPLICATION_ID = 0x43484D41
 STORE_VERSION = 2

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from chanmesh.core.agent import Link
-from chanmesh.core.agent.link.binding import bind_constraints, find_unbound
+from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.model.channel_sets import ChannelSet, has_channel, unite_sets
 from chanmesh.model.document import Document
@@ -14,23 +14,25 @@ from chanmesh.model.feasibility import Contradiction, find_start_values, solve_d
 from chanmesh.model.what_if import WhatIfResult
 
 
-def _restrict_domains(index: DeclarationIndex, links: Mapping[str, Link]) -> dict[str, list[int]]:
-    """Return, for each constrained cell, the channels that fit the neighbours' committed values."""
+def _apply_links(index: DeclarationIndex, links: Mapping[str, Link]) -> tuple[dict[str, list[int]], set[str]]:
+    """Return each constrained cell's channels that fit the neighbours' values, and the unbound own names."""
     conflicts: dict[str, set[ChannelSet]] = {}
+    declared = index.document.constraints
+    unbound = set(declared)
     for peer, own in index.declarations.items():
         if (link := links.get(peer)) is None:
             continue
-        peer_values = dict(zip(link.peer.declaration.cells, link.peer.values, strict=True))
-        for bound in bind_constraints(own, link.peer.declaration):
-            value = peer_values[bound.peer_cell]
-            excluded = bound.constraint.get_conflicts(0 if bound.is_own else 1, (value, value))
-            conflicts.setdefault(bound.own_cell, set()).add(excluded)
+        for own_cell, peer_cell, terms, name, is_own in bind_constraints(own, link.peer.declaration):
+            value = link.peer.values[link.peer.declaration.cells.index(peer_cell)]
+            conflicts.setdefault(own_cell, set()).add(terms.get_conflicts(0 if is_own else 1, (value, value)))
+            if is_own and terms == declared[name]:
+                unbound.remove(name)
     domains = {}
     for cell, sets in conflicts.items():
         excluded = unite_sets(list(sets))
         domain = index.document.cells[cell].domain
         domains[cell] = [channel for channel in domain if not has_channel(excluded, channel)]
-    return domains
+    return domains, unbound
 
 
 def add_retunings(result: WhatIfResult, document: Document, values: Mapping[str, int]) -> WhatIfResult:
@@ -56,13 +58,9 @@ def answer_locally(
     A `doubt` is the reason why `links` may be out of date. A document with neighbours then cannot fit.
     """
     index = DeclarationIndex(document, b"")
-    unbound = [
-        name
-        for peer, own in index.declarations.items()
-        for name, _ in find_unbound(own, links[peer].peer.declaration if peer in links else None)
-    ]
+    domains, unbound = _apply_links(index, links)
     result = WhatIfResult("undecided", unbound=tuple(sorted(unbound)), is_local=True)
-    start, domains = find_start_values(document, values), _restrict_domains(index, links)
+    start = find_start_values(document, values)
     outcome = solve_document(document, start, domains)
     if outcome is None:
         return replace(result, reason="the rules are too hard for the local check")

@@ -88,6 +88,13 @@ def keep_consent(document: Document, saved: Document, sections: Collection[str])
     return replace(document, accepted=accepted, declined=declined)
 
 
+def describe_recovery(document: Document) -> str:
+    """Return what replacing lost revisions by `document` can cost. The agent has no links to tell exactly."""
+    warning = "The agent lost revisions. Constraints that this document does not consent to become unbound."
+    names = [name for name, cell in document.cells.items() if cell.current is None and len(cell.domain) > 1]
+    return f"{warning} Cells without `current` may be retuned: {', '.join(names)}." if names else warning
+
+
 def share_cell(document: Document, cell: str, operators: Iterable[str]) -> Document:
     require_entry(document, "cells", cell)
     shared_with = [*document.cells[cell].shared_with, *operators]

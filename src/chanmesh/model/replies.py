@@ -5,9 +5,11 @@ from msgspec import Struct
 from chanmesh.model.consent import ConsentChange
 
 
-class WriteReply(Struct, frozen=True):
+class WriteReply(Struct, frozen=True, omit_defaults=True):
     operator: str
     revision: int
+    warning: str = ""
+    """Set if the write replaced lost revisions."""
 
 
 class ErrorReply(Struct, frozen=True, omit_defaults=True):

@@ -67,11 +67,13 @@ async def _write_document(
     edit = parse_edit if isinstance(parse_edit, Edit) else await write.parse_body(parse_edit)
     if is_forced:
         edit = edit._replace(confirmed=consent.CHANGE_KINDS)
+    is_recovery = edit.is_replacement and service.has_lost_revisions
     try:
         revision = await service.edit_document(edit, write.if_match, write.idempotency)
     except consent.ConsentChangeError as error:
         return create_json_response(ErrorReply(str(error), "consent_change", error.changes), 409)
-    return create_json_response(WriteReply(operator, revision), revision=revision)
+    warning = consent.describe_recovery((await service.get_document())[1]) if is_recovery else ""
+    return create_json_response(WriteReply(operator, revision, warning), revision=revision)
 
 
 async def get_document(request: web.Request, operator: str, service: Backend) -> web.Response:

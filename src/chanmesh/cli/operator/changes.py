@@ -28,7 +28,7 @@ from chanmesh.cli.operator.verdicts import (
 from chanmesh.cli.parameters import Command, add_json_option
 from chanmesh.client import POLL_TIMEOUT_S, AgentClient
 from chanmesh.errors import ExitCode, RevisionMismatchError
-from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError
+from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError, describe_recovery
 from chanmesh.model.document import Document
 from chanmesh.model.editing import Patch, create_patch, get_section
 
@@ -134,13 +134,6 @@ def _ask_to_save(warning: str) -> bool:
     return is_interactive() and click.confirm(f"{escape_controls(warning)} Save it?", err=True)
 
 
-def _describe_recovery(document: Document) -> str:
-    """Return what replacing a lost store by `document` can cost."""
-    warning = "The agent lost revisions. Constraints that this document does not consent to become unbound."
-    names = [name for name, cell in document.cells.items() if cell.current is None and len(cell.domain) > 1]
-    return f"{warning} Cells without `current` may be retuned: {format_names(names)}." if names else warning
-
-
 async def _save_change(
     client: AgentClient, change: _Change, options: ChangeOptions, confirmed: tuple[ChangeKind, ...]
 ) -> tuple[int, tuple[ConsentChange, ...]]:
@@ -154,7 +147,7 @@ async def _save_change(
         return await client.patch_document(change.patch, if_match=change.revision, force=is_forced)
 
     if change.is_replacement and (await client.get_status()).lost_revisions:
-        warning = _describe_recovery(change.new)
+        warning = describe_recovery(change.new)
         if options.is_forced or not is_interactive():
             print_line(warning, is_error=True)
         elif not _ask_to_save(warning):

@@ -58,7 +58,7 @@ def find_endpoint(data_directory: Path, url: str | None, operator: str | None, t
     owner = directory.read_operator()
     if operator and operator != owner:
         raise InputError(f"{path} belongs to the operator {owner!r}, not to {operator!r}")
-    find_url = None if url else functools.partial(_read_api_url, directory)
+    find_url = None if url else functools.partial(_follow_api_url, directory)
     return Endpoint(url or _read_api_url(directory), owner, token or directory.read_token(), find_url)
 
 
@@ -74,6 +74,14 @@ def _read_api_url(directory: OperatorDirectory) -> str:
             "For an agent in another container, pass --url"
         ) from None
     return url
+
+
+def _follow_api_url(directory: OperatorDirectory) -> str:
+    """For a running command, a missing file is an outage: the directory may be in the middle of a restore."""
+    try:
+        return _read_api_url(directory)
+    except InputError as error:
+        raise AgentUnreachableError(str(error)) from None
 
 
 def pass_endpoint(command: Command) -> Command:

@@ -1,5 +1,6 @@
 """Tables for people and JSON for scripts. Names are printed as text, never as markup or escape sequences."""
 
+import shutil
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC, datetime
@@ -15,7 +16,8 @@ from chanmesh.model.result import ChannelChanges, ConsentRequest, Result, Retuni
 from chanmesh.model.rules import Rule
 
 MAX_LISTED_NAME_COUNT = 20
-UNLIMITED_WIDTH = 100_000
+MAX_WRAPPED_ROW_COUNT = 200
+"""rich takes about 1 ms for each row."""
 
 
 def escape_controls(text: str) -> str:
@@ -44,15 +46,33 @@ def format_names(names: Sequence[str]) -> str:
 
 
 def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    """A table that is wider than the terminal has its columns wrapped, unless it is long."""
     # Imported on demand: scripts that pass --json start faster without rich.
+    from rich.cells import cell_len
+
+    lines = [[name.upper() for name in header]]
+    lines += (["-" if value is None else escape_controls(str(value)) for value in row] for row in rows)
+    widths = [max(map(cell_len, column)) + 2 for column in zip(*lines, strict=True)]
+    is_too_wide = sys.stdout.isatty() and sum(widths) - 2 > shutil.get_terminal_size().columns
+    if is_too_wide and len(lines) <= MAX_WRAPPED_ROW_COUNT:
+        _print_wrapped_table(lines)
+        return
+    padded = (
+        (text + " " * (width - cell_len(text)) for text, width in zip(line, widths, strict=True))
+        for line in lines
+    )
+    click.echo("\n".join("".join(texts).rstrip() for texts in padded))
+
+
+def _print_wrapped_table(lines: Sequence[Sequence[str]]) -> None:
     from rich.console import Console
     from rich.table import Column, Table
     from rich.text import Text
 
-    table = Table(*(Column(name.upper(), overflow="fold") for name in header), box=None, pad_edge=False)
-    for row in rows:
-        table.add_row(*(Text("-" if value is None else escape_controls(str(value))) for value in row))
-    Console(width=None if sys.stdout.isatty() else UNLIMITED_WIDTH).print(table)
+    table = Table(*(Column(name, overflow="fold") for name in lines[0]), box=None, pad_edge=False)
+    for line in lines[1:]:
+        table.add_row(*map(Text, line))
+    Console().print(table)
 
 
 def _describe_verdict(result: Result) -> str:
