@@ -195,9 +195,8 @@ class Agent:
             self._replayer.accept_replacement(number)
         if is_replacement and not self._attempts.incarnation:
             self._has_unchecked_replacement = True
-        self._context.peers.watch_peers(
-            committed.get_index(self._revisions.saved).find_changed_peers(committed.index)
-        )
+        if not committed.is_in_force:
+            self._context.peers.watch_peers(committed.get_index(self._revisions.saved).declarations)
         self._change.update_state(self._auditor.list_owned_notices())
         return number
 

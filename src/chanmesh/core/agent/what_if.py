@@ -51,7 +51,7 @@ class WhatIfTable:
             self._attempts.leave_attempt(what_if.attempt.id.number)
 
     def start_attempts(self, now: float) -> None:
-        context, committed = self._context, self._context.committed
+        committed = self._context.committed
         for what_if in self.what_ifs.values():
             if what_if.result is None and what_if.attempt is None and not self._take_token(now):
                 reason = f"the limit of {MAX_WINDOW_COUNT} what-ifs in {WINDOW_S:g} s is reached"
@@ -60,7 +60,6 @@ class WhatIfTable:
             is_open = what_if.attempt is not None and what_if.attempt.id.number in self._attempts.open
             if what_if.result is None and not is_open and committed.is_in_force:
                 index = DeclarationIndex(what_if.document, committed.header.secret, committed.index)
-                context.peers.watch_peers(index.find_changed_peers(committed.index))
                 arguments = (committed.header.in_force, what_if.retry_count, now, index)
                 what_if.attempt = self._attempts.start_attempt(AttemptKind.WHAT_IF, *arguments)
 

@@ -80,7 +80,8 @@ class LinkOverlay:
             self.update_links(index.declarations | committed.links)
             return
         relayed_bytes = 0
-        for peer in index.find_changed_peers(committed.index):
+        self._context.peers.watch_peers(changed := index.find_changed_peers(committed.index))
+        for peer in changed:
             relayed_bytes += len(encode(index.get_declaration(peer)))
             self.open_link(peer).is_oversized = relayed_bytes > MAX_RELAYED_BYTES
         oversized = [peer for peer, link in self.links.items() if link.is_oversized]

@@ -43,7 +43,7 @@ class RevisionLog:
         self._identifiers[number] = self.saved.identifier
         self._documents[number] = document
         self._transaction.put(f"revision/{format_number(number)}", self.saved.identifier)
-        self._transaction.put(f"document/{format_number(number)}", document)
+        self._transaction.put_immutable(f"document/{format_number(number)}", document)
         if idempotency is not None:
             self._requests[idempotency[0]] = (idempotency[1], number)
             self._transaction.put(f"idempotency/{format_number(number)}", idempotency)
@@ -66,7 +66,7 @@ class RevisionLog:
         for number, document in self._documents.items():
             if (converted := convert(document)) is not document:
                 self._documents[number] = converted
-                self._transaction.put(f"document/{format_number(number)}", converted)
+                self._transaction.put_immutable(f"document/{format_number(number)}", converted)
 
     @property
     def has_older_documents(self) -> bool:

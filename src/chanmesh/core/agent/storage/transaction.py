@@ -11,11 +11,12 @@ T = TypeVar("T")
 
 
 class Transaction:
-    __slots__ = ("_deleted_prefixes", "_writes", "delays_report", "needs_sync", "store")
+    __slots__ = ("_deleted_prefixes", "_unencoded", "_writes", "delays_report", "needs_sync", "store")
 
     def __init__(self, store: StoreReader) -> None:
         self.store = store
         self._writes: dict[str, bytes | None] = {}
+        self._unencoded: dict[str, object] = {}
         self._deleted_prefixes: list[str] = []
         self.needs_sync = False
         self.delays_report = False
@@ -33,10 +34,15 @@ class Transaction:
     def put(self, key: str, row: object) -> None:
         self._writes[key] = encode(row)
 
+    def put_immutable(self, key: str, row: object) -> None:
+        """Like `put`, but a row that the same step deletes is never encoded."""
+        self._unencoded[key] = row
+
     def put_bytes(self, key: str, data: bytes | None) -> None:
         self._writes[key] = data
 
     def delete(self, key: str) -> None:
+        self._unencoded.pop(key, None)
         self._writes[key] = None
 
     def delete_prefix(self, prefix: str) -> None:
@@ -50,6 +56,8 @@ class Transaction:
     def move_to(self, output: AgentOutput) -> None:
         output.needs_sync, self.needs_sync = self.needs_sync, False
         self.delays_report = False
+        while self._unencoded:
+            self.put(*self._unencoded.popitem())
         if self._writes:
             output.writes, self._writes = self._writes, {}
         if self._deleted_prefixes:
