@@ -7,6 +7,7 @@ and a store in memory. The replicas and the three etcd members are real processe
 
 import asyncio
 import contextlib
+import ctypes
 import gc
 import json
 import logging
@@ -56,6 +57,10 @@ class SingleAgentHost(ControlListener):
         self.client.watch(watched)
         self._save_channels([1, 2])
 
+    @property
+    def is_ready(self) -> bool:
+        return self._agent.is_ready
+
     def submit_change(self) -> None:
         """Log the time now, and again with the latency when an epoch covers the change."""
         now = time.monotonic()
@@ -97,7 +102,14 @@ class SingleAgentHost(ControlListener):
             )
 
 
-def run_worker(directory: Path, indexes: range, operator_count: int, change_rate: float) -> None:
+def run_worker(
+    directory: Path, indexes: range, operator_count: int, change_rate: float, ready_count: ctypes.c_int
+) -> None:
+    async def count_ready_agents(hosts: list[SingleAgentHost]) -> None:
+        while True:
+            ready_count.value = sum(host.is_ready for host in hosts)
+            await asyncio.sleep(0.1)
+
     async def run_agents(change_log: TextIO) -> None:
         cooperative = CooperativeDirectory(directory / "replica0")
         authority, addresses = cooperative.load_authority(), cooperative.read_addresses()
@@ -113,11 +125,12 @@ def run_worker(directory: Path, indexes: range, operator_count: int, change_rate
         for host in hosts:
             host.client.start("127.0.0.1:1")
             await asyncio.sleep(0)
+        counting = asyncio.create_task(count_ready_agents(hosts))
         generator = Random(indexes.start)
         while change_rate:
             await asyncio.sleep(generator.expovariate(change_rate))
             generator.choice(hosts).submit_change()
-        await asyncio.Event().wait()
+        await counting
 
     logging.disable(logging.WARNING)
     raise_open_file_limit()
@@ -128,6 +141,7 @@ def run_worker(directory: Path, indexes: range, operator_count: int, change_rate
 class ControlPlane:
     def __init__(self, directory: Path, replica_count: int, stack: contextlib.ExitStack) -> None:
         self._directory, self._stack = directory, stack
+        self._ready_counts: list[ctypes.c_int] = []
         self.etcd = LocalEtcdCluster(directory)
         stack.callback(self.etcd.stop)
         self.etcd.start()
@@ -158,11 +172,16 @@ class ControlPlane:
         uvloop.run(asyncio.wait_for(ready, 60))
         for index in range(worker_count):
             indexes = range(index, operator_count, worker_count)
-            arguments = (self._directory, indexes, operator_count, change_rate / worker_count)
+            self._ready_counts.append(ready_count := multiprocessing.RawValue(ctypes.c_int))
+            arguments = (self._directory, indexes, operator_count, change_rate / worker_count, ready_count)
             worker = multiprocessing.get_context("spawn").Process(target=run_worker, args=arguments)
             worker.start()
             self._stack.callback(worker.join)
             self._stack.callback(worker.kill)
+
+    def count_ready_agents(self) -> int:
+        """Return how many agents the leader has answered. Unlike a status, this costs the leader nothing."""
+        return sum(ready_count.value for ready_count in self._ready_counts)
 
     def read_changes(self) -> dict[float, float | None]:
         """Return the time at which an epoch covered each change, by the time of its submission."""

@@ -30,6 +30,8 @@ OUTAGE_S = 10.0
 EARLY_REPLICA_COUNT = 2
 STAGGER_S = 5.0
 SETTLING_S = 3.0
+DETECTION_S = 0.2
+"""An agent may still report an epoch of the old leader for this long."""
 
 
 def kill_replica(plane: ControlPlane, address: str) -> None:
@@ -62,19 +64,21 @@ async def measure_fault(plane: ControlPlane, fault: str, operator_count: int) ->
             if fault == "staggered" and index == EARLY_REPLICA_COUNT:
                 await asyncio.sleep(STAGGER_S)
             plane.start_replica(address)
-    await plane.wait_for_status(lambda status: status.leader in plane.replicas)
-    elected_at = time.monotonic()
-    status = await plane.wait_for_status(lambda status: status.online_count == operator_count)
+    await asyncio.sleep(DETECTION_S)
+    while plane.count_ready_agents() < operator_count or not any(
+        end and end > started_at + DETECTION_S for end in plane.read_changes().values()
+    ):
+        await asyncio.sleep(0.1)
     online_at = time.monotonic()
     while True:
         changes = {start: end for start, end in plane.read_changes().items() if start < online_at}
         if None not in changes.values():
             break
         await asyncio.sleep(0.2)
-    affected = {start: end for start, end in changes.items() if end > started_at + 0.1}
+    affected = {start: end for start, end in changes.items() if end > started_at + DETECTION_S}
+    status = await plane.wait_for_status(lambda status: status.online_count == operator_count)
     print_measurement(
         fault,
-        elected_s=elected_at - started_at,
         first_epoch_s=min(affected.values()) - started_at,
         all_sessions_s=online_at - started_at,
         backlog_s=max(affected.values()) - started_at,

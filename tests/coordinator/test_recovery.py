@@ -54,7 +54,7 @@ async def test_hosts_move_to_a_restarted_replica_without_going_offline(tmp_path,
             cooperative.provision("observer"), coordinators=cooperative.addresses
         )
         for name in names:
-            await observer.wait_for_entry(name, presence=Presence.ONLINE)
+            await observer.wait_for_entry(name, presence=Presence.JOINING)
         observer.changes.clear()
         await cooperative.start_replica(1)
         await wait_until(

@@ -100,6 +100,20 @@ async def test_relay_carries_only_ciphertext(network, open_port):
 
 
 @run_async
+async def test_congested_circuit_drops_frames_and_reports_when_it_drains(network):
+    with network:
+        await add_relay(network)
+        left, right = await connect_nat_pair(network)
+        for _ in range(60):
+            left.mesh.send("a", "b", bytes(1 << 20))
+        assert left.get_metric("peer_dropped_message_count")
+        await wait_until(lambda: left.reconnections)
+        left.mesh.send("a", "b", b"last")
+        await wait_until(lambda: ("a", "b", b"last") in right.messages)
+        assert left.get_metric("peer_handshake_count") == 1
+
+
+@run_async
 async def test_pair_moves_to_the_other_relay_without_a_leader(network):
     with network:
         relays = [await add_relay(network) for _ in range(2)]

@@ -229,7 +229,8 @@ class Connection(asyncio.Protocol):
         options = self._options
         if not self.is_established:
             self._ping_ticks += 1
-            if self._ping_ticks > options.handshake_timeout_s:
+            has_answer = self._is_input_queued and self._has_started_handshake
+            if self._ping_ticks > options.handshake_timeout_s and not has_answer:
                 self.close(f"no handshake within {options.handshake_timeout_s} s")
         elif self._ping_ticks:
             self._ping_ticks += 1
@@ -324,6 +325,7 @@ class Connection(asyncio.Protocol):
         if self._check_certificate is not None:
             self._check_certificate(self.peer_certificate)
         self._is_handshaking = False
+        self._ping_ticks = 0  # The key exchange is paid for, so the preface gets a timeout of its own.
         preface = encode_preface(self._options.service)
         self._queue_write(len(preface), preface)
         return True

@@ -6,6 +6,7 @@ Messages may be lost. `MeshListener.on_peer_reconnected` follows whenever the me
 """
 
 import asyncio
+import contextlib
 import logging
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
@@ -74,7 +75,9 @@ class Mesh:
         self._listener = listener
         self._options = options
         self._relay_client = RelayClient(identity, listener.list_relays)
-        self._environment = ConnectorEnvironment(identity, options, self._identify_peer, self._relay_client)
+        self._environment = ConnectorEnvironment(
+            identity, options, self._identify_peer, self._check_build, self._relay_client
+        )
         self._metrics = self._environment.metrics
         self._server = Listener(
             identity.context,
@@ -203,8 +206,9 @@ class Mesh:
         """Refuse hosts that do not support `level` from now on."""
         self._feature_level = level
         for host in self._hosts.values():
-            if host.connection is not None and host.connection.peer_build.max_level < level:
-                host.disconnect(f"the peer does not support feature level {level}")
+            if host.connection is not None:
+                with contextlib.suppress(ConnectionError):
+                    self._check_build(host.connection)
 
     # peer_host.PeerHostListener
 
@@ -287,10 +291,16 @@ class Mesh:
             raise pki.CertificateError(f"the certificate of {identity.name!r} was revoked")
         return identity
 
-    def _accept_connection(self, connection: Connection) -> None:
+    def _check_build(self, connection: Connection) -> None:
         if connection.peer_build.max_level < self._feature_level:
-            self._metrics["peer_refused_connection_count"] += 1
             connection.close(f"the peer does not support feature level {self._feature_level}")
+            raise ConnectionError(connection.close_reason)
+
+    def _accept_connection(self, connection: Connection) -> None:
+        try:
+            self._check_build(connection)
+        except ConnectionError:
+            self._metrics["peer_refused_connection_count"] += 1
             return
         identity = pki.parse_identity(connection.peer_certificate)
         if identity.name not in self._entries:

@@ -102,6 +102,7 @@ class _RelayLink:
             self._record_failure(describe_error(error))
         else:
             self.error = ""
+            self.connection.on_tick = self._update_flow_control
             self.connection.start(self._handle_frame, self._handle_close)
 
     def _check_certificate(self, certificate: bytes) -> None:
@@ -112,6 +113,10 @@ class _RelayLink:
         frame_type, circuit_id, payload = frames.decode_frame(frame)
         if (circuit := self.circuits.get(circuit_id)) is not None:
             circuit.handle_frame(frame_type, payload)
+
+    def _update_flow_control(self) -> None:
+        for circuit in list(self.circuits.values()):
+            circuit.update_flow_control()
 
     def _handle_close(self) -> None:
         assert self.connection is not None
