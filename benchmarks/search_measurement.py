@@ -50,7 +50,7 @@ class SearchObserver(Observer):
         for key, row in output.writes.items():
             if "/state/nogood/" in key:
                 rows = (row, driver.store.get(key))
-                new_count, old_count = (len(decode_nogood_row(key, each)) if each else 0 for each in rows)
+                new_count, old_count = (len(decode_nogood_row(each)) if each else 0 for each in rows)
                 self.stored_counts[operator] += new_count - old_count
             elif row is not None and f"/{LOG_PREFIX}" in key:
                 self.log_byte_counts[operator] += len(row)

@@ -24,7 +24,8 @@ ALLOWED_IMPORTS = {
     "core.timeline": set(),
     "core.io": {"protocol"},
     "core.options": {"search.options"},
-    "core.agent": CORE | {"search", "checkers.derivation_step", "checkers.counting_step"},
+    "core.agent": CORE
+    | {"search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
     "core.leader": UTILITIES
     | {"protocol.control", "protocol.peer", "core.io", "core.options", "core.timeline"},
     "net": FOUNDATION | {"protocol"},

@@ -2,19 +2,24 @@
 
 import heapq
 from collections import Counter, defaultdict
+from dataclasses import replace
 from hashlib import blake2b
 from itertools import count
 from random import Random
 
 from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.agent.links import derive_literal_key
+from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import AttemptContext
-from chanmesh.search.options import SearchOptions
+from chanmesh.search.options import SearchOptions, SpaceOptions
 
 ATTEMPT_TAG = b"attempt"
 HOP_S = 0.05
+BACKTRACKING_ONLY = SearchOptions(
+    has_counting=False, spaces=SpaceOptions(count=0), local_search=SearchOptions.textbook().local_search
+)
+EAGER_SPACES = replace(BACKTRACKING_ONLY, spaces=SpaceOptions(delay_s=0, min_dead_end_count=1))
 
 
 def create_context(**fields):
@@ -158,14 +163,23 @@ class SearchNetwork:
                 return "deadlock"
             if self._events[0][0] > timeout_s:
                 return "timeout"
-            at, _, operator, frame = heapq.heappop(self._events)
-            self.now = max(at, self.now)
-            if frame is not None:
-                self._deliver_frame(operator, *frame)
-            elif self._step_times.get(operator, float("inf")) <= at:
-                del self._step_times[operator]
-                self._step_engine(operator)
+            self._handle_event()
         return "unsatisfiable"
+
+    def run_until_idle(self, timeout_s):
+        """Go on past a solution, and return whether all frames and timers end before `timeout_s`."""
+        while self._events and self._events[0][0] <= timeout_s:
+            self._handle_event()
+        return not self._events
+
+    def _handle_event(self):
+        at, _, operator, frame = heapq.heappop(self._events)
+        self.now = max(at, self.now)
+        if frame is not None:
+            self._deliver_frame(operator, *frame)
+        elif self._step_times.get(operator, float("inf")) <= at:
+            del self._step_times[operator]
+            self._step_engine(operator)
 
     def _deliver_frame(self, operator, sender, priority, view, items):
         engine = self.engines.get(operator) or self._join_attempt(operator)

@@ -6,7 +6,7 @@ import msgspec
 
 from chanmesh.checkers.central_sat import solve_with_cadical
 from chanmesh.checkers.problem import build_problem
-from chanmesh.core.agent.step_review import StepReview
+from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 from chanmesh.model.parsing import parse_document
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from tests.search.network import ATTEMPT_TAG
@@ -90,7 +90,7 @@ def check_derivations(network):
         declarations = {
             peer: network.sharings[peer].get_declaration(operator) for peer in sharing.declarations
         }
-        reviews[operator] = StepReview(sharing, declarations, ATTEMPT_TAG)
+        reviews[operator] = ProofStepVerifier(sharing, declarations, ATTEMPT_TAG)
     for derivation in derivations.values():
         premises = [derivations[LOG_PREFIX + premise.id.hex()].nogood for premise in derivation.premises]
         review = reviews[derivation.nogood.author]

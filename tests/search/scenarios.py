@@ -5,6 +5,10 @@ from random import Random
 
 from chanmesh.model.document import Cell, Document, split_reference
 from chanmesh.model.rules import Separation
+from chanmesh.search.engine import SearchEngine
+from chanmesh.search.interface import BoundConstraint
+from chanmesh.search.options import SearchOptions
+from tests.search.network import create_context
 
 
 def build_documents(domains, edges):
@@ -35,6 +39,18 @@ def build_planted_colouring(seed, operator_count, cells_per_operator, colour_cou
     }
     pairs = [pair for pair in combinations(colours, 2) if colours[pair[0]] != colours[pair[1]]]
     return build_documents(dict.fromkeys(colours, range(colour_count)), random.sample(pairs, edge_count))
+
+
+def start_engine(cells, rules=None, committed=None, peer_channel=0, peer_priority=(20, 1)):
+    """Cell x differs from the cell of a neighbour, which is higher by default."""
+    engine = SearchEngine("a", SearchOptions(), seed=0)
+    engine.set_document(Document("a", cells, rules or {}))
+    engine.set_link("b", [BoundConstraint("x", "x", Separation(("x", "b/x"), 1), "k", True)], bytes(32))
+    engine.set_view("b", {"x": peer_channel})
+    engine.begin_attempt(create_context(preferred=committed or {}), 0.0)
+    engine.receive("b", peer_priority, [])
+    engine.step(0.0)
+    return engine
 
 
 def assert_solution(documents, values):

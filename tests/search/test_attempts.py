@@ -3,7 +3,6 @@
 import pytest
 
 from chanmesh.errors import PeerProtocolError
-from chanmesh.search.derivation import format_log_key
 from chanmesh.search.options import SearchOptions
 from tests.search.network import SearchNetwork
 from tests.search.scenarios import assert_solution, build_documents, build_planted_colouring
@@ -25,7 +24,7 @@ def test_a_planted_colouring_is_solved(options, seed):
 
 
 def test_a_seed_determines_the_run():
-    documents = build_planted_colouring(3, 15, 4, 3, 140)
+    documents = build_planted_colouring(3, 10, 3, 3, 70)
     first, second = (SearchNetwork(documents, seed=7).start() for _ in range(2))
     assert first.run() == second.run() == "solved"
     assert (first.now, first.frame_count, first.rows) == (second.now, second.frame_count, second.rows)
@@ -66,20 +65,4 @@ def test_a_malformed_priority_is_refused_and_the_search_goes_on(priority):
     network = SearchNetwork(build_odd_wheel(3)).start()
     with pytest.raises(PeerProtocolError, match="priority"):
         network.engines["centre"].receive("op0", priority, [])
-    assert network.run() == "unsatisfiable"
-
-
-def test_literal_is_resolved_only_once_the_link_to_its_sealer_is_current():
-    documents = build_documents({"a/c": (1,), "b/c": (1,)}, [("a/c", "b/c")])
-    network = SearchNetwork(documents).start()
-    assert network.run() == "unsatisfiable"
-    (refuter,) = [
-        name for name, rows in network.rows.items() if format_log_key(network.refutation[0]) in rows
-    ]
-    network, current = SearchNetwork(documents), set()
-    network.context_fields[refuter] = {"is_current": current.__contains__}
-    assert network.start().run(timeout_s=10) in ("deadlock", "timeout")
-    assert network.get_total("nogood_count") == 1
-    current.update("ab")
-    network.schedule_step(refuter)
     assert network.run() == "unsatisfiable"

@@ -2,7 +2,7 @@
 
 import pytest
 
-from chanmesh.core.agent.links import derive_literal_key
+from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Allowed, Offset, Separation
 from chanmesh.search.abt.messages import Backtrack

@@ -8,26 +8,13 @@ from msgspec.structs import replace
 
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Separation
-from chanmesh.search.engine import SearchEngine
-from chanmesh.search.interface import BoundConstraint
 from chanmesh.search.options import SearchOptions
 from chanmesh.testing.workloads.generate import generate_workload
-from tests.search.network import SearchNetwork, create_context
+from tests.search.network import EAGER_SPACES, SearchNetwork
 from tests.search.random_instances import assert_central_verdict, build_cycle, build_near_clique
+from tests.search.scenarios import start_engine
 
 SEPARATED = {"r": Separation(("x", "y"), 1)}
-
-
-def start_engine(cells, rules=None, committed=None, peer_channel=0):
-    """Cell x differs from the cell of a higher neighbour."""
-    engine = SearchEngine("a", SearchOptions(), seed=0)
-    engine.set_document(Document("a", cells, rules or {}))
-    engine.set_link("b", [BoundConstraint("x", "x", Separation(("x", "b/x"), 1), "k", True)], bytes(32))
-    engine.set_view("b", {"x": peer_channel})
-    engine.begin_attempt(create_context(preferred=committed or {}), 0.0)
-    engine.receive("b", (20, 1), [])
-    engine.step(0.0)
-    return engine
 
 
 def test_only_cells_that_the_attempt_has_not_moved_follow_the_committed_channels():
@@ -64,7 +51,7 @@ def test_the_verdict_is_that_of_the_last_documents(build_instance):
     totals = Counter()
     for seed in range(60):
         random = Random(seed)
-        network = SearchNetwork(build_instance(random), seed=seed).start()
+        network = SearchNetwork(build_instance(random), EAGER_SPACES if seed % 2 else None, seed).start()
         for _ in range(6):
             if network.run(network.now + 0.1 + random.random() / 2) == "unsatisfiable":
                 break

@@ -1,7 +1,7 @@
-"""One agent's search in one attempt: backtracking, with learning and the local searches beside it.
+"""One agent's search in one attempt: backtracking, with counting, spaces and local searches beside it.
 
-Data flows one way in each step. The local searches may suggest values to backtracking, and backtracking
-reports its dead ends to learning.
+Data flows one way in each step. The local searches and the spaces may suggest values to backtracking, and
+backtracking then reports its moves and dead ends to all three.
 """
 
 from collections.abc import Mapping, Sequence
@@ -14,8 +14,10 @@ from chanmesh.search.heuristics.portfolio import Portfolio
 from chanmesh.search.interface import Priority, SearchOutput
 from chanmesh.search.learning.learner import Learner
 from chanmesh.search.messages import SearchItem
-from chanmesh.search.problem import Peer
+from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
+from chanmesh.search.spaces.messages import SpaceItem
+from chanmesh.search.spaces.region import Region
 
 
 class AttemptSearch:
@@ -24,6 +26,9 @@ class AttemptSearch:
         self._backtracking = Backtracking(scope)
         self._learner: Learner | None = None
         self._portfolio = Portfolio(scope)
+        self._region: Region | None = None
+        self._resume_at = 0.0
+        """Backtracking rests until then, in favour of the spaces."""
 
     @property
     def priority(self) -> Priority:
@@ -39,13 +44,18 @@ class AttemptSearch:
             self._learner = Learner(self._scope)
         return self._learner
 
+    def _get_region(self) -> Region:
+        if self._region is None:
+            self._region = Region(self._scope)
+        return self._region
+
     def update_link(self, peer: Peer) -> None:
         self._scope.learn_priority(peer.name, ())
         if self._scope.keyring.update_link(peer):
             self._backtracking.invalidate_masks()
-        if self._learner is not None:
-            self._learner.update_link(peer)
-        self._portfolio.update_link(peer)
+        for component in (self._learner, self._portfolio, self._region):
+            if component is not None:
+                component.update_link(peer)
 
     def rebase(self, committed: Mapping[str, int], has_new_cells: bool) -> None:
         """`has_new_cells` says that cells, domains or rules changed."""
@@ -53,12 +63,14 @@ class AttemptSearch:
             self._scope.update_cells()
             self._backtracking.invalidate_masks()
             self._learner = None
+            if self._region is not None:
+                self._region.update_cells()
         self._backtracking.follow_committed(committed)
         self._portfolio.rebase()
 
     def reset_peer(self, name: str) -> None:
         peer = self._scope.learn_priority(name, ())
-        for component in (self._backtracking, self._portfolio):
+        for component in (self._backtracking, self._portfolio, self._region):
             if component is not None:
                 component.reset_peer(peer)
 
@@ -71,25 +83,36 @@ class AttemptSearch:
                 self._backtracking.receive_item(peer, item)
             elif isinstance(item, HeuristicItem):
                 self._portfolio.receive_item(peer, item)
+            elif isinstance(item, SpaceItem):
+                self._get_region().receive_item(peer, item)
             else:
                 self._get_learner().receive_item(peer, item)
 
     def step(self, now: float) -> SearchOutput:
-        backtracking = self._backtracking
-        suggestion = {} if self._scope.is_refuted else self._portfolio.step(now)
-        backtracking.step(now, suggestion, self._portfolio.resume_at)
-        if not self._scope.is_refuted:
-            for dead_end in backtracking.new_dead_ends:
-                self._get_learner().record_dead_end(list(dead_end.exclusions), now)
-            moved_cells = [cell for cell in backtracking.moved_cells if cell not in suggestion]
-            failed_cells = [cell for dead_end in backtracking.new_dead_ends for cell in dead_end.exclusions]
-            self._portfolio.record_activity(moved_cells, failed_cells, now)
-            if moved_cells and self._portfolio.resume_at > now:
-                # These moves paused backtracking, which postpones the dead ends that they lead to.
-                self._get_learner().record_dead_end(moved_cells, now)
-            if self._learner is not None:
-                self._learner.step(now)
-        return self._scope.outbox.take_output()
+        scope, portfolio = self._scope, self._portfolio
+        if not scope.is_refuted:
+            suggestion = portfolio.step(now)
+            if self._region is not None and (solution := self._region.step(now)):
+                suggestion, self._resume_at = solution, now + scope.options.spaces.pause_s
+            self._backtracking.step(now, suggestion, max(self._resume_at, portfolio.resume_at))
+            if not scope.is_refuted:
+                self._report_activity(
+                    [cell for cell in self._backtracking.moved_cells if cell not in suggestion], now
+                )
+        return scope.outbox.take_output()
+
+    def _report_activity(self, moved_cells: list[Cell], now: float) -> None:
+        """Tell the other searches of backtracking's dead ends, and that it chose to move `moved_cells`."""
+        failed_cells = [cell for dead_end in self._backtracking.new_dead_ends for cell in dead_end.exclusions]
+        self._portfolio.record_activity(moved_cells, failed_cells, now)
+        if failed_cells and self._get_region().record_dead_end(failed_cells, now):
+            self._resume_at = now + self._scope.options.spaces.pause_s
+        if self._portfolio.resume_at > now:
+            failed_cells += moved_cells  # The pause postpones the dead ends that these moves lead to.
+        if failed_cells:
+            self._get_learner().record_dead_end(failed_cells, now)
+        if self._learner is not None:
+            self._learner.step(now)
 
     def close(self) -> None:
         self._scope.close()

@@ -51,12 +51,23 @@ class Certificate(Struct, frozen=True, array_like=True, gc=False):
     """(unit, weight) pairs."""
 
 
+class Codebook(Struct, frozen=True, array_like=True, gc=False):
+    """Code i of `handle` stands for `channels[i]` of `cell`. The owner only ever appends to `channels`."""
+
+    owner: str
+    handle: bytes
+    cell: str
+    channels: tuple[int, ...]
+
+
 class Derivation(Struct, frozen=True, array_like=True, gc=False):
     nogood: Nogood
     premises: tuple[Premise, ...]
     peers: tuple[str, ...]
-    """The neighbours whose constraints were used. Their links were current."""
+    """The neighbours whose constraints were used."""
     certificates: tuple[Certificate, ...] = ()
+    codebooks: tuple[Codebook, ...] = ()
+    """In a step of the concurrent spaces: the meaning of the coded literals that it needs to read."""
 
     def compute_id(self, attempt_tag: bytes) -> bytes:
         """Return the id that `nogood` must have."""

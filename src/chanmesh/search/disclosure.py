@@ -15,12 +15,21 @@ class DisclosureBudget:
         self._outbox = outbox
         self._dead_ends_per_channel = dead_ends_per_channel
         self._dead_end_counts: Counter[str] = Counter()
+        self._cell_dead_end_counts: Counter[Cell] = Counter()
         self._disclosed: dict[tuple[str, str], set[int]] = {}
         """The channels that were charged to the budget, by (peer, own cell)."""
 
     def record_dead_end(self, peers: Iterable[Peer]) -> None:
         """Count one dead end, of this agent or of the peer, on the link to each of `peers`."""
         self._dead_end_counts.update(peer.name for peer in peers)
+
+    def record_cell_nogoods(self, cell: Cell, count: int) -> None:
+        """Add `count` dead ends that the own `cell` had or caused."""
+        self._cell_dead_end_counts[cell] += count
+
+    def get_value_limit(self, cell: Cell) -> int:
+        """Return how many distinct channels `cell` may take by choice in the concurrent spaces."""
+        return 1 + self._cell_dead_end_counts[cell] // self._dead_ends_per_channel
 
     def get_dead_end_count(self, peer: Peer) -> int:
         return self._dead_end_counts[peer.name]

@@ -18,7 +18,6 @@ _COUNTER_NAMES = (
     "dead_end_count",
     "evicted_nogood_count",
     "forwarded_nogood_count",
-    "inherited_nogood_count",
     "lane_join_count",
     "move_count",
     "nogood_count",
@@ -26,7 +25,9 @@ _COUNTER_NAMES = (
     "promotion_count",
     "solver_call_count",
     "solver_count",
-    "unconfirmed_dead_end_count",
+    "space_adoption_count",
+    "space_member_count",
+    "space_nogood_count",
 )
 
 

@@ -5,7 +5,7 @@ what changed and not the agent's degree. The core owns links, the exchange of ca
 delivery and votes. The search owns the choice of values, nogoods and priorities.
 """
 
-from collections.abc import Callable, Hashable, Mapping, Sequence, Set
+from collections.abc import Hashable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -14,12 +14,6 @@ from chanmesh.model.rules import Constraint
 from chanmesh.search.messages import SearchItem
 
 Priority = tuple[int, ...]
-
-NOGOOD_PREFIX = "nogood/"
-CONTACT_PREFIX = "contact/"
-DEAD_END_COUNT_KEY = "dead-end-count"
-INHERITED_PREFIXES = (NOGOOD_PREFIX, CONTACT_PREFIX, DEAD_END_COUNT_KEY)
-"""The rows that last for a generation, like the derivation log. All others end with their attempt."""
 
 
 class BoundConstraint(NamedTuple):
@@ -36,7 +30,7 @@ class BoundConstraint(NamedTuple):
 @dataclass(frozen=True, slots=True)
 class AttemptContext:
     tag: bytes
-    """Unique to the attempt's generation and equal at all agents: associated data for sealed literals."""
+    """Unique to the attempt and equal at all agents: associated data for sealed literals."""
     is_cold: bool
     """The search starts from no values, and views are unknown until each peer sends its values."""
     preferred: Mapping[str, int]
@@ -44,30 +38,14 @@ class AttemptContext:
     offline: Set[str]
     """Peers fixed at their view for the whole attempt. Nothing is sent to them or received from them."""
     saved: Mapping[str, bytes]
-    """After a restart: the surviving rows of this attempt, except those whose key starts with "log/"."""
-    is_provisional: bool = False
-    """This agent joined below its saved revision, so its nogoods list it as provisional."""
-    may_derive: Callable[[], bool] = lambda: True
-    """Whether the leader has confirmed the attempt to this agent. No nogood is derived before."""
-    is_current: Callable[[str], bool] = lambda _: True
-    """Whether the link to a peer may justify a nogood. It stays true once true.
-
-    Both callbacks start the exchange that makes them true when they return false, and the core steps the
-    search again when it completes. Call them only when a nogood is needed.
-    """
-    inherited: Mapping[str, bytes] | None = None
-    """In a generation's later attempts: its rows with `INHERITED_PREFIXES`, which `saved` then omits.
-
-    The problem may have changed since they were written, so the core takes no empty nogood on trust.
-    """
+    """After a restart: this attempt's surviving rows, except those whose key starts with "log/"."""
 
 
 class Refutation(NamedTuple):
-    """An empty nogood. With `offline` operators it means blocked, not unsatisfiable."""
+    """An empty nogood, which the core audits. With `offline` operators it means blocked."""
 
     nogood_id: bytes
     offline: tuple[str, ...] = ()
-    provisional: tuple[str, ...] = ()
 
 
 @dataclass(slots=True)

@@ -1,7 +1,5 @@
 """The ciphers of one agent's links in one attempt, created when a literal first needs them."""
 
-from collections.abc import Iterable
-
 from chanmesh.model.channel_sets import ChannelSet
 from chanmesh.search.problem import Cell, LocalProblem, Peer
 from chanmesh.search.sealing import (
@@ -11,7 +9,7 @@ from chanmesh.search.sealing import (
     derive_pseudonym,
     hash_cell_name,
 )
-from chanmesh.search.wire_types import Nogood, SealedLiteral
+from chanmesh.search.wire_types import SealedLiteral
 
 _CACHE_LIMIT = 20_000
 
@@ -71,17 +69,6 @@ class Keyring:
         if cell is None or cell not in [arc.cell for arc in sealer.arcs]:
             return 0  # The cell may no longer be shared with the sealer, who would learn from the truths.
         return cell.compute_mask(literal.channels) << cell.offset
-
-    def list_sealers(self, nogoods: Iterable[Nogood]) -> list[Peer]:
-        """Return the neighbours that wrote the opened literals of `nogoods` about own cells."""
-        pseudonyms = {
-            token[:PSEUDONYM_BYTES]: None
-            for nogood in nogoods
-            for term in nogood.terms
-            for owner, token in term
-            if owner == self._operator
-        }
-        return [self._openers[pseudonym][1] for pseudonym in pseudonyms if pseudonym in self._openers]
 
     def update_link(self, peer: Peer) -> bool:
         """Take the new key and arcs of `peer`, and return whether `open_token` may now give other results."""

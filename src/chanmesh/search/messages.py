@@ -3,8 +3,9 @@
 from chanmesh.search.abt.messages import Backtrack, BacktrackingItem
 from chanmesh.search.heuristics.messages import HeuristicItem
 from chanmesh.search.learning.messages import LearningItem
+from chanmesh.search.spaces.messages import SpaceItem
 from chanmesh.search.wire_types import Nogood, NogoodId, SealedLiteral
 
 __all__ = ["Backtrack", "Nogood", "NogoodId", "SealedLiteral", "SearchItem"]
 
-SearchItem = BacktrackingItem | HeuristicItem | LearningItem
+SearchItem = BacktrackingItem | HeuristicItem | LearningItem | SpaceItem

@@ -41,6 +41,55 @@ class LocalSearchOptions:
 
 
 @dataclass(frozen=True, slots=True)
+class SpaceOptions:
+    """The concurrent spaces. A comparison is in journal/search-spaces.md."""
+
+    count: int = 128
+    """At most 256, and 0 is off. 32 take twice the time, with half the nogoods and more frames."""
+    min_dead_end_count: int = 4
+    delay_s: float = 1.5
+    """A cell joins after that many dead ends over this long, so that easy searches start no spaces."""
+    pause_s: float = 1.0
+    """The candidate's search rests this long after an adoption, and after a dead end of members alone."""
+    tick_s: float = 0.04
+    """Just under a one-way delay. Half of it saves a tenth of the time, for 1.8 times the frames."""
+    full_speed_region_size: int = 250
+    max_region_size: int = 2_000
+    """A region larger than a town ticks less often, and stops at a size where only local search works."""
+    lateness_factor: float = 2.0
+    """A tick that runs late postpones the next by this multiple, so that the spaces yield a busy CPU."""
+    max_update_period: int = 8
+    period_rank_ratio: int = 3
+    """A cell with 1/(this * n) of the top activity is updated every n ticks. It saves 3/4 of the frames."""
+    heartbeat_s: float = 0.5
+    heartbeat_increment_s: float = 0.05
+    max_heartbeat_s: float = 8.0
+    """The order changes at each heartbeat: often at first, and then about every 3% of the time spent."""
+    activity_decay_factor: float = 0.7
+    """At each heartbeat. 0.4 to 0.9 differ by less than two seeds do."""
+    author_activity_factor: float = 2.0
+    """A nogood of n literals adds 2^-n to the activity of its cells, and this multiple to its author's."""
+    initial_activity: float = 0.05
+    max_initial_degree: int = 40
+    """A new member starts with that activity for each of this many constraints, so a hub is not first."""
+    conservative_fraction: float = 0.125
+    """The spaces that keep committed channels where they can. They come first in the selection."""
+    avoiding_fraction: float = 0.5
+    """The spaces that avoid conflicts with frozen cells. The others spread evenly, for a refutation."""
+    region_radius: int = 8
+    """The hops within which agents agree on a space. It is more than a town's diameter."""
+    max_adoption_count: int = 16
+    """For each agent. Any bound keeps the candidate's search complete."""
+    max_solver_call_count: int = 8
+    """The spaces that one tick checks against private rules, which bounds the step's time."""
+    max_nogood_age: int = 2
+    short_nogood_length: int = 4
+    """A longer nogood goes after that many unused heartbeats. Keeping all saves no time."""
+    max_nogood_count: int = 3_000
+    """For each member: about 3 MiB, and 2 ms for each update."""
+
+
+@dataclass(frozen=True, slots=True)
 class SearchOptions:
     cold_start_window_s: float = 0.5
     """In a cold solve, an agent chooses its first values at a random time within this window."""
@@ -68,6 +117,7 @@ class SearchOptions:
     """The nodes of one branch and bound for an overfull clique, which bound the step's time."""
     max_unpinned_nogoods: int = 2_000
     """Above this, half of the nogoods that completeness does not need are evicted."""
+    spaces: SpaceOptions = SpaceOptions()
     local_search: LocalSearchOptions = LocalSearchOptions()
 
     @classmethod
@@ -78,6 +128,7 @@ class SearchOptions:
             max_level=0,
             max_restorations=0,
             has_value_sets=False,
+            spaces=SpaceOptions(count=0),
             max_nogoods_per_dead_end=1,
             has_counting=False,
             local_search=LocalSearchOptions(start_activity=inf),

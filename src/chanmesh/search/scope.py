@@ -4,7 +4,14 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
-from chanmesh.search.derivation import Certificate, Derivation, Premise, compute_nogood_id, format_log_key
+from chanmesh.search.derivation import (
+    Certificate,
+    Codebook,
+    Derivation,
+    Premise,
+    compute_nogood_id,
+    format_log_key,
+)
 from chanmesh.search.disclosure import DisclosureBudget
 from chanmesh.search.interface import AttemptContext, Priority, Refutation
 from chanmesh.search.keyring import Keyring
@@ -92,6 +99,7 @@ class AttemptScope:
         offline: Iterable[str],
         certificates: tuple[Certificate, ...] = (),
         claim: CountingClaim | None = None,
+        codebooks: tuple[Codebook, ...] = (),
     ) -> Nogood:
         """Log that `terms` or `claim` follow from `premises` and the links to `peers`.
 
@@ -99,19 +107,16 @@ class AttemptScope:
         """
         self.counters["nogood_count"] += 1
         self.counters["counting_nogood_count"] += bool(certificates)
-        provisional = {name for premise in premises for name in premise.provisional}
-        if self.context.is_provisional:
-            provisional.add(self.operator)
         references = tuple([Premise(premise.id, premise.author) for premise in premises])
         nogood_id = compute_nogood_id(self.context.tag, self.operator, terms, references, claim)
-        nogood = Nogood(
-            nogood_id, self.operator, terms, tuple(sorted(offline)), tuple(sorted(provisional)), claim
+        nogood = Nogood(nogood_id, self.operator, terms, tuple(sorted(offline)), claim)
+        derivation = Derivation(
+            nogood, references, tuple([peer.name for peer in peers]), certificates, codebooks
         )
-        derivation = Derivation(nogood, references, tuple([peer.name for peer in peers]), certificates)
         self.outbox.output.writes[format_log_key(nogood_id)] = msgspec.msgpack.encode(derivation)
         if nogood.is_empty:
             self.is_refuted = True
-            self.outbox.output.refutation = Refutation(nogood_id, nogood.offline, nogood.provisional)
+            self.outbox.output.refutation = Refutation(nogood_id, nogood.offline)
         return nogood
 
     def get_layout(self) -> Layout:

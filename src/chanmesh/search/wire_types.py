@@ -9,6 +9,8 @@ from chanmesh import limits
 TOKEN_BYTES = 88
 NOGOOD_ID_BYTES = 16
 ALIAS_BYTES = 12
+HANDLE_BYTES = 8
+MAX_CODE_COUNT = 512
 
 OperatorName = Annotated[str, Meta(min_length=1, max_length=limits.MAX_OPERATOR_NAME_LENGTH)]
 OperatorNames = Annotated[tuple[OperatorName, ...], Meta(max_length=limits.MAX_NOGOOD_TERM_COUNT)]
@@ -20,8 +22,15 @@ Counter = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Bitmap = Annotated[bytes, Meta(max_length=limits.MAX_SUBSCRIPTION_COUNT // 8)]
 """Little-endian: bit i belongs to entry i."""
 
-SealedLiteral = tuple[OperatorName, Token]
-"""(owner, token): "a cell of the owner has a channel in a set", readable by the owner and the sealer only."""
+Handle = Annotated[bytes, Meta(min_length=HANDLE_BYTES, max_length=HANDLE_BYTES)]
+"""The random name of a cell in the concurrent spaces."""
+
+SealedLiteral = tuple[OperatorName, Annotated[bytes, Meta(min_length=HANDLE_BYTES, max_length=TOKEN_BYTES)]]
+"""(owner, token): "a cell of the owner has a channel in a set".
+
+A `Token` is readable by the owner and the sealer only. A shorter one is *coded*: a handle and a bitmap of
+codes, readable by the operators that have a constraint on the cell.
+"""
 SealedTerm = Annotated[
     tuple[SealedLiteral, ...], Meta(min_length=1, max_length=limits.MAX_TERM_LITERAL_COUNT)
 ]
@@ -85,14 +94,23 @@ class Nogood(Struct, frozen=True, array_like=True, gc=False):
     terms: Annotated[tuple[SealedTerm, ...], Meta(max_length=limits.MAX_NOGOOD_TERM_COUNT)]
     offline: OperatorNames = ()
     """The claim holds only while these operators keep their values."""
-    provisional: OperatorNames = ()
-    """The claim rests on revisions that these operators have already replaced."""
     claim: CountingClaim | None = None
 
     @property
     def is_empty(self) -> bool:
         """Whether it excludes every assignment."""
         return not self.terms and self.claim is None
+
+
+def encode_coded_token(handle: bytes, codes: int) -> bytes:
+    return handle + encode_bitmap(codes)
+
+
+def decode_coded_token(token: bytes) -> tuple[bytes, int] | None:
+    """Return the handle and the mask of codes, or None if `token` is not coded."""
+    if len(token) > HANDLE_BYTES + MAX_CODE_COUNT // 8:
+        return None
+    return token[:HANDLE_BYTES], decode_bitmap(token[HANDLE_BYTES:])
 
 
 def encode_bitmap(bits: int) -> bytes:

@@ -36,14 +36,12 @@ from chanmesh.search.abt.messages import (
     Subscribe,
 )
 from chanmesh.search.abt.resolution import resolve_dead_end
-from chanmesh.search.interface import DEAD_END_COUNT_KEY
 from chanmesh.search.local_solver.ejection_chain import Repair
 from chanmesh.search.local_solver.restrictions import Reason, Restrictions
 from chanmesh.search.local_solver.sat import Core
 from chanmesh.search.priority import UNKNOWN_PRIORITY, compute_level
 from chanmesh.search.problem import Arc, Cell, Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.wire_types import Nogood
 
 _PROGRESS_KEY = "progress"
 _MAX_STEP_SOLVER_CALL_COUNT = 2
@@ -76,8 +74,6 @@ class Backtracking:
         progress = _Progress(0, {})
         if _PROGRESS_KEY in context.saved:
             progress = msgspec.msgpack.decode(context.saved[_PROGRESS_KEY], type=_Progress)
-        elif context.inherited and DEAD_END_COUNT_KEY in context.inherited:
-            progress.dead_end_count = msgspec.msgpack.decode(context.inherited[DEAD_END_COUNT_KEY], type=int)
         scope.dead_end_count = progress.dead_end_count
         self._raise_priority()
         self._decided_rank = scope.rank
@@ -141,13 +137,6 @@ class Backtracking:
             self._exchange.resubscribe(peer)
             self._resend_nogoods(peer)
 
-    def broadcast_nogood(self, nogood: Nogood) -> None:
-        """Send a logged nogood about other agents to each of them."""
-        names = dict.fromkeys(owner for term in nogood.terms for owner, _ in term)
-        owners = [self._scope.learn_priority(name, ()) for name in names]
-        for owner in owners:
-            self._get_exchange().send_nogood(owner, nogood, owners)
-
     def step(self, now: float, suggestion: Mapping[Cell, int], resume_at: float) -> None:
         """Take the values of `suggestion`, and decide unless `now` is before `resume_at`."""
         scope, problem = self._scope, self._problem
@@ -187,11 +176,8 @@ class Backtracking:
         return self._may_delay_start
 
     def _run_backtracking(self, now: float) -> None:
-        scope, had_exchange = self._scope, self._exchange is not None
+        scope = self._scope
         self._decide(now)
-        if scope.context.inherited and not had_exchange and self._exchange and not scope.is_refuted:
-            # Inherited nogoods load at the first dead end, so that they cannot disturb a change without one.
-            self._decide(now)
         self._raise_priority()
         while scope.rank != self._decided_rank and not scope.is_refuted:
             self._apply_promotion()
@@ -346,11 +332,6 @@ class Backtracking:
         scope, exchange = self._scope, self._get_exchange()
         peers = dict.fromkeys(arc.peer for arc in dead_end.arcs if not arc.peer.is_offline)
         premises = [stored.nogood for stored in dead_end.premises]
-        # A list, because each callback that returns false starts its exchange.
-        links = [*peers, *scope.keyring.list_sealers(premises)]
-        if not all([scope.context.may_derive(), *(scope.context.is_current(peer.name) for peer in links)]):
-            scope.counters["unconfirmed_dead_end_count"] += 1
-            return
         self._dead_ends.append(dead_end)
         for stored in dead_end.premises:
             exchange.store.mark_used(stored)
@@ -368,5 +349,3 @@ class Backtracking:
             if len(terms) > 1:
                 self.new_dead_ends.append(dead_end)
                 scope.dead_end_count += 1
-            if not scope.context.is_cold:
-                scope.outbox.output.writes[DEAD_END_COUNT_KEY] = msgspec.msgpack.encode(scope.dead_end_count)

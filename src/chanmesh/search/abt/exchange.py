@@ -11,19 +11,19 @@ from chanmesh.search.abt.messages import Backtrack, Eviction, LiteralValues, Sub
 from chanmesh.search.abt.nogood_rows import NogoodRows
 from chanmesh.search.abt.store import NogoodStore, StoredNogood
 from chanmesh.search.abt.subscriptions import Publisher, Subscriber
-from chanmesh.search.interface import CONTACT_PREFIX, AttemptContext
+from chanmesh.search.interface import AttemptContext
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.wire_types import Nogood, SealedTerm
+from chanmesh.search.wire_types import TOKEN_BYTES, Nogood, SealedTerm
 
+CONTACT_PREFIX = "contact/"
 _CONTACTS_PER_QUOTA = 256
 _MAX_SENT_COUNT = 4_096
 
 
 def has_exchange_rows(context: AttemptContext) -> bool:
     """Whether the agent restarted in this attempt, and may have had contacts before."""
-    rows = (*context.saved, *(context.inherited or ())) if context.saved else ()
-    return any(key.startswith(CONTACT_PREFIX) for key in rows)
+    return any(key.startswith(CONTACT_PREFIX) for key in context.saved)
 
 
 def _build_backtrack(nogood: Nogood, owners: Iterable[Peer]) -> Backtrack:
@@ -59,8 +59,6 @@ class NogoodExchange:
         self._has_forgotten = False
         """Whether deduplication was reset since the last forwarding."""
         self._rows = NogoodRows(scope.outbox)
-        if context.inherited:
-            self._inherit_rows(context.inherited)
         for item in self._rows.load_nogoods(context.saved):
             self._store_nogood(item, None)
         for contact in self._load_contacts(context.saved):
@@ -71,22 +69,6 @@ class NogoodExchange:
     def _load_contacts(self, rows: Mapping[str, bytes]) -> list[Peer]:
         keys = sorted(key for key in rows if key.startswith(CONTACT_PREFIX))
         return [self._scope.learn_priority(key.removeprefix(CONTACT_PREFIX), ()) for key in keys]
-
-    def _inherit_rows(self, rows: Mapping[str, bytes]) -> None:
-        """Priorities, truths and offline operators' values hold for one attempt only.
-
-        Each literal is assumed false, so that an owner who makes it true answers, with its priority.
-        """
-        dropped_ids = []
-        for item in self._rows.load_nogoods(rows):
-            if item.nogood.offline:
-                dropped_ids.append(item.nogood.id)
-            else:
-                self._scope.counters["inherited_nogood_count"] += 1
-                self._store_nogood(Backtrack(item.nogood, {}), None, is_assumed_true=False)
-        self._remove_rows(dropped_ids)
-        for contact in self._load_contacts(rows):
-            self._send_eviction(contact)  # It loads its own nogoods, so the search resumes within a few hops.
 
     def _remove_rows(self, nogood_ids: list[bytes]) -> None:
         for nogood_id in self._rows.remove_nogoods(nogood_ids):
@@ -117,7 +99,7 @@ class NogoodExchange:
         for literal in self._subscriber.find_flipped_literals(sender, item):
             self.store.set_truth(literal, not literal.is_true)
 
-    def _store_nogood(self, item: Backtrack, sender: Peer | None, is_assumed_true: bool = True) -> bool:
+    def _store_nogood(self, item: Backtrack, sender: Peer | None) -> bool:
         """Return whether the nogood is new, so that it needs a row."""
         nogood, store, scope = item.nogood, self.store, self._scope
         for name, priority in item.priorities.items():
@@ -127,8 +109,8 @@ class NogoodExchange:
                 scope.learn_priority(name, priority)
         if nogood.id in store.nogoods:
             return False
-        if any(len(term) != 1 for term in nogood.terms):
-            raise PeerProtocolError(f"nogood {nogood.id.hex()} has a term with several literals")
+        if any(len(term) != 1 or len(term[0][1]) != TOKEN_BYTES for term in nogood.terms):
+            raise PeerProtocolError(f"nogood {nogood.id.hex()} has a term that is not one sealed literal")
         own_tokens = [token for ((owner, token),) in nogood.terms if owner == scope.operator]
         if not own_tokens:
             raise PeerProtocolError(f"nogood {nogood.id.hex()} has no literal about {scope.operator}")
@@ -138,7 +120,7 @@ class NogoodExchange:
                 owner = scope.learn_priority(sealed[0], ())
                 if self._subscriber.get_count(owner) >= limits.MAX_SUBSCRIPTION_COUNT:
                     raise PeerProtocolError(f"nogood {nogood.id.hex()} exceeds the subscription limit")
-                literals.append(store.get_literal(sealed, owner, is_assumed_true))
+                literals.append(store.get_literal(sealed, owner))
         clause = tuple([scope.keyring.open_token(token, sender) for token in own_tokens])
         store.add_nogood(StoredNogood(nogood, literals, own_tokens, clause))
         return True

@@ -9,19 +9,12 @@ from collections.abc import Iterator, Mapping
 import msgspec
 
 from chanmesh.search.abt.messages import Backtrack
-from chanmesh.search.interface import NOGOOD_PREFIX
 from chanmesh.search.outbox import Outbox
 
-_BATCH_PREFIX = NOGOOD_PREFIX + "batch/"
+NOGOOD_PREFIX = "nogood/"
 _MAX_BATCH_SIZE = 32
 _encode = msgspec.msgpack.Encoder().encode
-_ROW_DECODERS = (msgspec.msgpack.Decoder(Backtrack), msgspec.msgpack.Decoder(list[Backtrack]))
-
-
-def decode_nogood_row(key: str, row: bytes) -> list[Backtrack]:
-    """Protocol version 1 stored each nogood alone, under its id."""
-    single_decoder, batch_decoder = _ROW_DECODERS
-    return batch_decoder.decode(row) if _BATCH_PREFIX in key else [single_decoder.decode(row)]
+decode_nogood_row = msgspec.msgpack.Decoder(list[Backtrack]).decode
 
 
 class NogoodRows:
@@ -37,18 +30,17 @@ class NogoodRows:
     def load_nogoods(self, rows: Mapping[str, bytes]) -> Iterator[Backtrack]:
         for key, row in sorted(rows.items()):
             if key.startswith(NOGOOD_PREFIX):
-                items = decode_nogood_row(key, row)
+                items = decode_nogood_row(row)
                 self._ids[key] = [item.nogood.id for item in items]
                 self._keys.update(dict.fromkeys(self._ids[key], key))
-                if key.startswith(_BATCH_PREFIX):
-                    self._last_number = int(key.removeprefix(_BATCH_PREFIX))
+                self._last_number = int(key.removeprefix(NOGOOD_PREFIX))
                 yield from items
 
     def add_nogood(self, item: Backtrack) -> None:
         writes = self._outbox.output.writes
         if writes.get(self._last_key) is None or len(self._last_batch) >= _MAX_BATCH_SIZE:
             self._last_number += 1
-            self._last_key, self._last_batch = f"{_BATCH_PREFIX}{self._last_number:010d}", []
+            self._last_key, self._last_batch = f"{NOGOOD_PREFIX}{self._last_number:010d}", []
             self._ids[self._last_key] = []
         self._ids[self._last_key].append(item.nogood.id)
         self._keys[item.nogood.id] = self._last_key

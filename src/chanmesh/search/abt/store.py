@@ -67,12 +67,12 @@ class NogoodStore:
         self._on_new_literal = on_new_literal
         self._own_rank = self._state = self._clock = 0
 
-    def get_literal(self, sealed: SealedLiteral, owner: Peer, is_assumed_true: bool) -> Literal:
-        """Return the literal of `sealed`. A known literal keeps its truth."""
+    def get_literal(self, sealed: SealedLiteral, owner: Peer) -> Literal:
+        """Return the literal of `sealed`. A new one is true until its owner corrects that."""
         known = self.literals.setdefault(owner, {})
         literal = known.get(sealed[1])
         if literal is None:
-            literal = known[sealed[1]] = Literal(sealed, owner, is_assumed_true)
+            literal = known[sealed[1]] = Literal(sealed, owner, True)
             self._on_new_literal(literal)
         return literal
 

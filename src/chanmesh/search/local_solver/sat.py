@@ -36,6 +36,21 @@ class Core(NamedTuple):
     certificates: tuple[Certificate, ...] = ()
 
 
+class Probe(NamedTuple):
+    """Both fields are empty after a timeout."""
+
+    values: dict[Cell, int]
+    """With a solution: the valid channels in it of each requested cell."""
+    core: int | None
+    """Without a solution: a subset of the excluded channels that has none either."""
+
+
+def _read_mask(model: Sequence[int], cell: Cell) -> int:
+    """Any true variable of a cell is valid, since only exclusive cells occur unnegated in other clauses."""
+    row = model[cell.offset : cell.offset + len(cell.channels)]
+    return sum([1 << index for index, literal in enumerate(row) if literal > 0])
+
+
 class LocalSolver:
     def __init__(self, problem: LocalProblem, layout: Layout, options: SearchOptions) -> None:
         self._options = options
@@ -137,14 +152,13 @@ class LocalSolver:
     def _get_core(self) -> set[int]:
         return set(self._solver.get_core() or ())
 
-    def is_infeasible(self, excluded: int, clauses: Sequence[Clause] = ()) -> bool:
-        """Whether a short search proves that the rules and `clauses` need a channel of `excluded`."""
-        if self.is_exhausted:
-            return False
-        if len(self._selectors) > _MAX_SELECTOR_COUNT and not self.is_interrupted and clauses:
-            self._load_rules()
-        assumptions = [*(-bit - 1 for bit in iterate_bits(excluded)), *map(self._get_selector, clauses)]
-        return self._run(assumptions, _PROBE_CONFLICT_COUNT) is False
+    def probe(self, excluded: int, cells: Sequence[Cell] = ()) -> Probe:
+        """Search briefly for a solution of the rules without the channels of the wide mask `excluded`."""
+        result = self._run([-bit - 1 for bit in iterate_bits(excluded)], _PROBE_CONFLICT_COUNT)
+        if result is False:
+            return Probe({}, sum([1 << -literal - 1 for literal in self._get_core()]))
+        model = self._solver.get_model() if result and cells else None
+        return Probe({cell: _read_mask(model, cell) for cell in cells} if model else {}, None)
 
     def solve(self, restrictions: Restrictions, values: Mapping[Cell, int]) -> dict[Cell, int] | Core | None:
         """Return values near `values`, or a core, or None if the slice ended first."""
@@ -234,10 +248,8 @@ class LocalSolver:
                 break
             core = self._get_core()
             kept.remove(next(literal for literal in reversed(kept) if literal in core))
-        # Any true variable of a cell is valid, since only exclusive cells occur unnegated in other clauses.
         solution = {}
         for cell, value in values.items():
-            row = model[cell.offset : cell.offset + len(cell.channels)]
-            mask = sum([1 << index for index, literal in enumerate(row) if literal > 0])
+            mask = _read_mask(model, cell)
             solution[cell] = value if value & mask else mask & -mask
         return solution

@@ -1,10 +1,12 @@
 """Opens an agent's logged derivation steps for the independent checker, and collects what they used."""
 
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from functools import lru_cache
 from itertools import chain
 
 from msgspec import to_builtins
 
+from chanmesh.checkers.coded_step import CodedNogood, ReadableNogood, reduce_coded_step
 from chanmesh.checkers.counting_step import CellFacts, CountingReduction, Entry, Occupant
 from chanmesh.checkers.derivation_step import Atom, Membership, StepChecker, Terms
 from chanmesh.core.agent.audit.unsat_core import UsedEntries
@@ -14,7 +16,7 @@ from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.search.derivation import Derivation, open_literal
 from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym
-from chanmesh.search.wire_types import CountingClaim, Nogood, SealedLiteral
+from chanmesh.search.wire_types import CountingClaim, Nogood, SealedLiteral, SealedTerm, decode_coded_token
 
 
 def _open_claim(claim: CountingClaim, names: Mapping[bytes, str]) -> Iterator[CellFacts]:
@@ -28,6 +30,17 @@ def _open_claim(claim: CountingClaim, names: Mapping[bytes, str]) -> Iterator[Ce
         occupant, *copies = dict.fromkeys(open_occupant(alias, cell.footprint) for alias in cell.aliases)
         excluded = [open_occupant(*exclusion) for exclusion in cell.exclusions]
         yield CellFacts(occupant, [copy.cell for copy in copies], excluded, cell.channels)
+
+
+def _open_codes(nogood: Nogood) -> CodedNogood:
+    return list(map(_open_coded_term, nogood.terms))
+
+
+@lru_cache(maxsize=4_096)
+def _open_coded_term(term: SealedTerm) -> tuple[Hashable, int]:
+    """A term that is not one coded literal is a handle of its own, which no codebook has."""
+    decoded = decode_coded_token(term[0][1]) if len(term) == 1 else None
+    return (term, 1) if decoded is None else ((term[0][0], decoded[0]), decoded[1])
 
 
 class ProofStepVerifier:
@@ -112,11 +125,18 @@ class ProofStepVerifier:
         checker = self._checker
         peers = [peer for peer in derivation.peers if peer in self.declarations]
         keys = list(checker.rule_keys)
-        for premise in premises:
-            if premise.claim is None:
-                keys.append(premise.id)
-                checker.add_premise(premise.id, [self._open_terms(premise)])
-        goals: list[Terms] = [self._open_terms(derivation.nogood)]
+        goal: Terms
+        opened: Mapping[Hashable, Terms]
+        if derivation.codebooks:
+            goal, reduced = self._reduce_codes(derivation, premises)
+            opened = {terms: terms for terms in reduced}
+        else:
+            goal = self._open_terms(derivation.nogood)
+            opened = {premise.id: self._open_terms(premise) for premise in premises if premise.claim is None}
+        for key, terms in opened.items():
+            keys.append(key)
+            checker.add_premise(key, [terms])
+        goals: list[Terms] = [goal]
         self._is_well_formed, self._direct_keys = True, []
         if is_count := derivation.nogood.claim is not None or bool(derivation.certificates):
             reduction, self._is_well_formed = self._reduce_count(derivation, premises, peers)
@@ -129,6 +149,19 @@ class ProofStepVerifier:
             checker.add_constraint(key, own_cell, peer_cell, definition, is_own_first)
             keys.append(key)
         checker.start_step(goals, keys, is_count)
+
+    def _reduce_codes(
+        self, derivation: Derivation, premises: Sequence[Nogood]
+    ) -> tuple[ReadableNogood, tuple[ReadableNogood, ...]]:
+        """Return the conclusion and the premises of a step of the concurrent spaces, without handles."""
+        codebooks: dict[Hashable, tuple[str, tuple[int, ...]]] = {}
+        for codebook in derivation.codebooks:
+            cell = codebook.cell if codebook.owner == self._operator else f"{codebook.owner}/{codebook.cell}"
+            codebooks[codebook.owner, codebook.handle] = (cell, codebook.channels)
+            if cell in self._checker.domains:
+                self.used.cells.add(cell)
+        coded = [_open_codes(premise) for premise in premises if premise.claim is None]
+        return reduce_coded_step(_open_codes(derivation.nogood), coded, codebooks)
 
     def _reduce_count(
         self, derivation: Derivation, premises: Sequence[Nogood], peers: Sequence[str]

@@ -1,0 +1,204 @@
+"""ABT's add-link for the spaces: the variables that this agent follows, and the followers of its own.
+
+A subscription is soft state. It is sent whole at every heartbeat, and an owner answers a handle that it does
+not know, so the two ends agree again soon after either has lost its state.
+"""
+
+from collections.abc import Iterable
+
+from chanmesh import limits
+from chanmesh.errors import PeerProtocolError
+from chanmesh.search.derivation import Codebook
+from chanmesh.search.problem import Peer
+from chanmesh.search.scope import AttemptScope
+from chanmesh.search.spaces.member import Member
+from chanmesh.search.spaces.messages import MAX_ACTIVITY, SpaceSubscription, SpaceValues, encode_spaces
+from chanmesh.search.spaces.variable import Literal, Variable
+from chanmesh.search.wire_types import SealedTerm, decode_coded_token
+
+
+class Directory:
+    def __init__(self, scope: AttemptScope) -> None:
+        self.neighbours: dict[tuple[str, str], Variable] = {}
+        """The other operators' member cells that are shared with this one, by (owner, cell)."""
+        self.has_new_neighbours = False
+        self.has_new_ranks = False
+        self.removed: set[Variable] = set()
+        """The variables whose owners no longer have them."""
+        self._scope = scope
+        self._variables: dict[tuple[str, bytes], Variable] = {}
+        self._literals: dict[SealedTerm, Literal] = {}
+        self._received: dict[Variable, SpaceValues] = {}
+        self._followed: dict[str, dict[Variable, int]] = {}
+        """By owner: the lowest rank of an own member that depends on each variable."""
+        self._unsent_owners: dict[str, None] = {}
+        self._members: dict[bytes, Member] = {}
+        self._followers: dict[Member, dict[Peer, int]] = {}
+        self._outdated: dict[Member, dict[Peer, int]] = {}
+        """The agents that must be sent a member's values, each with the tick at which that is due."""
+        self._sent_code_counts: dict[tuple[Member, Peer], int] = {}
+
+    def get_variable(self, owner: str, handle: bytes) -> Variable:
+        variable = self._variables.get((owner, handle))
+        if variable is None:
+            if len(self._variables) >= limits.MAX_NOGOOD_TERM_COUNT:
+                raise PeerProtocolError(f"more than {limits.MAX_NOGOOD_TERM_COUNT} handles in one attempt")
+            variable = self._variables[owner, handle] = Variable(owner, handle, len(self._variables))
+            if owner == self._scope.operator:
+                self.removed.add(variable)  # Until `add_member`: it may be from before a restart.
+        return variable
+
+    def get_literal(self, term: SealedTerm) -> Literal:
+        literal = self._literals.get(term)
+        if literal is None:
+            if len(term) != 1 or (decoded := decode_coded_token(term[0][1])) is None:
+                raise PeerProtocolError("a term of SpaceNogoods is not one coded literal")
+            literal = self._literals[term] = self.get_variable(term[0][0], decoded[0]).get_literal(decoded[1])
+        return literal
+
+    def add_member(self, member: Member) -> None:
+        self._members[member.variable.handle] = member
+        self.removed.discard(member.variable)
+        self._followers[member], self.has_new_neighbours = {}, True
+        self._outdated[member] = {arc.peer: 0 for arc in member.cell.arcs}
+
+    def remove_member(self, member: Member) -> None:
+        del self._members[member.variable.handle], self._followers[member], self._outdated[member]
+        self.removed.add(member.variable)
+        self.has_new_ranks = True
+
+    def announce_members(self, peer: Peer) -> bool:
+        """Send `peer` the members that it has constraints with, and return whether there are any."""
+        members = [member for member in self._outdated if any(arc.cell is member.cell for arc in peer.arcs)]
+        for member in members:
+            self._outdated[member][peer] = 0
+        return bool(members)
+
+    def receive_values(self, sender: Peer, item: SpaceValues) -> None:
+        variable = self.get_variable(sender.name, item.handle)
+        if not item.rank:
+            self.removed.add(variable)
+            self.neighbours = {key: each for key, each in self.neighbours.items() if each is not variable}
+            self.has_new_ranks = self.has_new_neighbours = True
+            return
+        if item.cell:
+            known = variable.codebook
+            if known is not None and (known.cell, known.channels) != (
+                item.cell,
+                item.channels[: len(known.channels)],
+            ):
+                return  # Items arrive at least once, so this is an old one again.
+            variable.codebook = Codebook(sender.name, item.handle, item.cell, item.channels)
+            if known is None:
+                self.neighbours[sender.name, item.cell], self.has_new_neighbours = variable, True
+        if item.rank != variable.rank:
+            # The first rank of a variable matters only if a nogood is at the wrong member.
+            self.has_new_ranks |= variable.rank > 0 or any(
+                item.rank < member.variable.rank for member in self._followers
+            )
+            variable.rank = item.rank
+        self._received[variable] = item
+
+    def apply_values(self) -> None:
+        """Evaluate the literals of the variables whose values have arrived since the last call."""
+        for variable, item in self._received.items():
+            variable.set_values(list(map(int.from_bytes, item.values)), int.from_bytes(item.dead_ends))
+        self._received = {}
+        if self.has_new_ranks:
+            highest_rank = max([variable.rank for variable in self._variables.values()])
+            for member in self._followers:
+                member.period = self._compute_period(member.variable.rank, highest_rank)
+
+    def receive_subscription(self, sender: Peer, item: SpaceSubscription) -> None:
+        previous = {member: followers.pop(sender, None) for member, followers in self._followers.items()}
+        for handle, rank, nogood_count, activity in item.entries:
+            if (member := self._members.get(handle)) is None:
+                self._scope.outbox.send_item(sender, handle, SpaceValues(handle, 0))
+                continue
+            member.variable.activity = min(member.variable.activity + activity, MAX_ACTIVITY)
+            self._scope.disclosure.record_cell_nogoods(member.cell, nogood_count)
+            self._followers[member][sender] = rank
+            if (previous_rank := previous[member]) is None or rank < member.variable.rank <= previous_rank:
+                self._outdated[member][sender] = 0
+
+    def follow_variable(self, variable: Variable, rank: int) -> None:
+        """An own member of `rank` depends on `variable`."""
+        if variable.owner != self._scope.operator:
+            followed = self._followed.setdefault(variable.owner, {})
+            if variable not in followed or rank < followed[variable]:
+                followed[variable], self._unsent_owners[variable.owner] = rank, None
+
+    def renew_subscriptions(self) -> None:
+        """Follow exactly the variables, and keep exactly the literals, that the members' reasons name."""
+        self._unsent_owners, self._followed, self._literals = dict.fromkeys(self._followed), {}, {}
+        for variable in self._variables.values():
+            variable.literals = {}
+        for member in self._members.values():
+            literals = dict.fromkeys([literal for reason in member.reasons for literal in reason.literals])
+            for literal in literals:
+                literal.variable.literals[literal.codes] = literal
+            for variable in dict.fromkeys([*member.relations, *(literal.variable for literal in literals)]):
+                self.follow_variable(variable, member.variable.rank)
+        for variable in self._variables.values():
+            if variable.owner != self._scope.operator and variable not in self._followed.get(
+                variable.owner, ()
+            ):
+                variable.rank = 0
+                variable.set_values([], 0)
+
+    def announce_ranks(self) -> None:
+        self.has_new_ranks = True
+        for member, followers in self._followers.items():
+            self._outdated[member].update(dict.fromkeys(followers, 0))
+
+    def _compute_period(self, rank: int, higher_rank: int) -> int:
+        """Return the ticks between two updates of a cell of `rank`: an inactive cell rarely has a use."""
+        options = self._scope.options.spaces
+        return max(1, min(options.max_update_period, higher_rank // (options.period_rank_ratio * rank + 1)))
+
+    def send_items(self, changed_members: Iterable[Member], tick: int) -> bool:
+        """Send the subscriptions and values that are due. Return whether any values have to wait."""
+        scope = self._scope
+        for owner in self._unsent_owners:
+            followed = self._followed.get(owner, {})
+            entries = [
+                (variable.handle, rank, variable.nogood_count, variable.activity)
+                for variable, rank in followed.items()
+            ]
+            for variable in followed:
+                variable.nogood_count, variable.activity = 0, 0.0
+            if not (peer := scope.learn_priority(owner, ())).is_offline:
+                scope.outbox.send_item(peer, "space-subscription", SpaceSubscription(entries))
+        self._unsent_owners = {}
+        for member in changed_members:
+            rank, outdated = member.variable.rank, self._outdated[member]
+            for peer, lowest_rank in self._followers[member].items():
+                if lowest_rank < rank and peer not in outdated:
+                    outdated[peer] = tick + self._compute_period(lowest_rank, rank) - 1
+        for member, outdated in self._outdated.items():
+            if due := [peer for peer, due_tick in outdated.items() if due_tick <= tick]:
+                self._send_values(member, due)
+                for peer in due:
+                    del outdated[peer]
+        return any(self._outdated.values())
+
+    def _send_values(self, member: Member, receivers: Iterable[Peer]) -> None:
+        scope, variable, codebook = self._scope, member.variable, member.variable.codebook
+        assert codebook is not None
+        fields = (
+            variable.handle,
+            variable.rank,
+            list(map(encode_spaces, variable.values)),
+            encode_spaces(variable.dead_ends),
+        )
+        coded = SpaceValues(*fields)
+        for peer in receivers:
+            if peer.is_offline:
+                continue
+            item = coded
+            if any([arc.cell is member.cell for arc in peer.arcs]):  # noqa: C419 (a generator is slower)
+                item = SpaceValues(*fields, codebook.cell, codebook.channels)
+                if self._sent_code_counts.get((member, peer)) != len(codebook.channels):
+                    self._sent_code_counts[member, peer] = len(codebook.channels)
+                    scope.disclosure.record_channels(peer, member.cell, codebook.channels)
+            scope.outbox.send_item(peer, variable.handle, item)

@@ -1,0 +1,254 @@
+"""Backtracking for one own member cell, in all spaces at once.
+
+It differs from textbook ABT in one rule, which avoids work below a dead end. The cell takes a value only in
+the spaces in which all its higher neighbours have one, or in which a single channel is left.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
+from math import sqrt
+from random import Random
+
+from chanmesh.search.derivation import Codebook
+from chanmesh.search.options import SpaceOptions
+from chanmesh.search.problem import Cell, iterate_bits
+from chanmesh.search.spaces.messages import MAX_SPACE_COUNT
+from chanmesh.search.spaces.reasons import Reason, Relation, choose_reasons, resolve_reasons
+from chanmesh.search.spaces.variable import Literal, Variable
+from chanmesh.search.wire_types import MAX_CODE_COUNT
+
+_TIE_BREAK_BITS = 20
+_ACTIVITY_SCALE = 2**12
+"""With `MAX_ACTIVITY` and the tie break, a rank fits 63 bits."""
+
+
+def _intersect_literals(literals: Sequence[Literal], spaces: int) -> int:
+    for literal in literals:
+        spaces &= literal.spaces
+    return spaces
+
+
+class Member:
+    def __init__(self, cell: Cell, variable: Variable, options: SpaceOptions, random: Random) -> None:
+        self.cell = cell
+        self.channels = cell.channels
+        """The domain under which it joined. A rebase that replaces it ends the membership."""
+        self.variable = variable
+        self.relations: dict[Variable, Relation] = {}
+        self.siblings: dict[Variable, None] = {}
+        """The own members that it is tied to through other cells or wider rules."""
+        self.reasons: list[Reason] = []
+        """Those that do not come from `relations`."""
+        self.indices: list[int] = []
+        """The index in the domain of each code."""
+        self.costly_mask = 0
+        """The channels that conflict with frozen cells."""
+        self.period = 1
+        """The least number of ticks between two updates."""
+        self.next_tick = 0
+        self.is_outdated = True
+        self.stable = 0
+        """The spaces in which the last update kept its value."""
+        self._options = options
+        self._all_spaces = (1 << options.count) - 1
+        self._random = random
+        self._active: list[tuple[int, Reason]] = []
+        """The reasons that hold in any space, each with those spaces."""
+        self._outstanding: list[list[Literal]] = []
+        """The nogoods that it has sent and that are still violated."""
+        self._derived: set[tuple[Literal, ...]] = set()
+        self._unexplained = self._restarted = self._code_limit = 0
+        self._masks: dict[int, int] = {}
+        variable.codebook = Codebook(variable.owner, variable.handle, cell.name, ())
+        self._update_rank(
+            options.initial_activity * min(len(cell.arcs) + len(cell.rules), options.max_initial_degree)
+        )
+
+    def _update_rank(self, activity: float) -> None:
+        """The cells that many short nogoods name come first, and among those the ones with few channels."""
+        variable, score = self.variable, int(activity * _ACTIVITY_SCALE / sqrt(len(self.channels)))
+        variable.rank = 1 + score << _TIE_BREAK_BITS | int.from_bytes(variable.handle) % 2**_TIE_BREAK_BITS
+        variable.activity = activity * self._options.activity_decay_factor
+
+    def begin_heartbeat(self, heartbeat: int, promising_space: int) -> None:
+        """Take a new rank, evict unused reasons, and derive again the nogoods that a holder may have lost."""
+        options = self._options
+        self._update_rank(self.variable.activity)
+        self._outstanding, self._derived, self._masks = [], set(), {}
+        self.reasons = [
+            reason
+            for reason in self.reasons
+            if reason.last_used >= heartbeat - options.max_nogood_age
+            or len(reason.literals) < options.short_nogood_length
+        ]
+        if len(self.reasons) > options.max_nogood_count:
+            self.reasons.sort(key=lambda reason: len(reason.literals) - reason.last_used)
+            del self.reasons[options.max_nogood_count :]
+        if self._code_limit < len(self.channels):
+            self._restarted = (
+                self._all_spaces & ~promising_space
+            )  # It chose among fewer channels than it may now.
+
+    def link_variables(
+        self, neighbours: Mapping[tuple[str, str], Variable], members: Mapping[Cell, "Member"]
+    ) -> None:
+        """Replace `relations` by those to other operators' `neighbours` and to the own `members`."""
+        cell, relations = self.cell, self.relations
+        relations.clear()
+        for arc in cell.arcs:
+            if (variable := neighbours.get((arc.peer.name, arc.peer_cell))) is not None:
+                relations.setdefault(variable, Relation(variable, arc.peer)).functions.append(
+                    arc.compute_mask
+                )
+        for rule_index, (_, index, cells) in enumerate(cell.rules):
+            if len(cells) == 2 and (other := members.get(cells[1 - index])) is not None:
+                relation = relations.setdefault(other.variable, Relation(other.variable, None))
+                relation.functions.append(partial(cell.get_rule_mask, rule_index))
+
+    def convert_codes(self, codes: int) -> int:
+        """Return the mask of the channels of `codes`."""
+        codes &= (1 << len(self.indices)) - 1
+        if codes not in self._masks:
+            self._masks[codes] = sum([1 << self.indices[code] for code in iterate_bits(codes)])
+        return self._masks[codes]
+
+    def convert_mask(self, mask: int) -> int:
+        """Return the codes of the channels of `mask` that have one."""
+        return sum([1 << code for code, index in enumerate(self.indices) if mask >> index & 1])
+
+    def get_value(self, space: int) -> int:
+        """Return the mask of its channel in the one-bit set `space`, or 0 without one."""
+        for index, spaces in zip(self.indices, self.variable.values, strict=True):
+            if spaces & space:
+                return 1 << index
+        return 0
+
+    def update_values(self, code_limit: int, heartbeat: int) -> int:
+        """Replace the values that higher cells exclude, and return the spaces that changed.
+
+        Only a space without another choice takes a new channel once the cell has `code_limit` codes.
+        """
+        variable = self.variable
+        ready, below_dead_end = self._all_spaces, 0
+        active = self._active = []
+        for other, relation in self.relations.items():
+            if other.rank > variable.rank:
+                ready &= other.assigned
+                below_dead_end |= other.dead_ends
+                if len(relation.reasons) < len(other.values):
+                    relation.add_new_codes()
+                active += [pair for pair in zip(other.values, relation.reasons, strict=False) if pair[0]]
+        for other in self.siblings:
+            if other.rank > variable.rank:
+                ready &= other.assigned
+                below_dead_end |= other.dead_ends
+        for reason in self.reasons:
+            spaces = self._all_spaces
+            for literal in reason.literals:
+                if not (spaces := spaces & literal.spaces):
+                    break
+            else:
+                reason.last_used = heartbeat
+                if not reason.rank:
+                    reason.update_rank()
+                active.append((spaces, reason))
+        free = self._compute_free_spaces()
+        has_one = has_two = 0
+        for spaces in free:
+            has_two |= has_one & spaces
+            has_one |= spaces
+        assigned = has_one & (ready | ~has_two)
+        keepable = assigned & ~self._restarted
+        if self._restarted:
+            self._restarted, self._code_limit = 0, code_limit
+        values = [
+            spaces & free[index] & keepable
+            for index, spaces in zip(self.indices, variable.values, strict=True)
+        ]
+        kept = self.stable = sum(values)
+        if assigned != kept:
+            self._choose_values(values, assigned & ~kept, free, code_limit)
+        dead_ends = self._all_spaces & ~has_one
+        self._unexplained = dead_ends & ~below_dead_end
+        changed = (assigned | variable.assigned) & ~kept | dead_ends ^ variable.dead_ends
+        self.is_outdated = changed != 0  # The next update finds those spaces stable.
+        if changed:
+            variable.set_values(values, dead_ends)
+        return changed
+
+    def _compute_free_spaces(self) -> list[int]:
+        """Return, for each channel, the spaces in which no reason excludes it."""
+        by_mask: dict[int, int] = {}
+        for spaces, reason in self._active:
+            by_mask[reason.mask] = by_mask.get(reason.mask, 0) | spaces
+        blocked = [0] * len(self.channels)
+        for mask, spaces in by_mask.items():
+            while mask:
+                index = mask.bit_length() - 1
+                mask ^= 1 << index
+                blocked[index] |= spaces
+        return [self._all_spaces & ~spaces for spaces in blocked]
+
+    def _choose_values(self, values: list[int], pending: int, free: list[int], code_limit: int) -> None:
+        """Give each of the `pending` spaces a free channel: a random one of the first tier that has any."""
+        cell, random = self.cell, self._random
+        used = self.convert_codes(-1) | cell.value
+        unused = [index for index in iterate_bits(cell.full_mask & ~used) if free[index] & pending]
+        for index in random.sample(unused, max(0, min(len(unused), code_limit - used.bit_count()))):
+            used |= 1 << index
+        conservative, avoiding = (
+            (1 << int(self._options.count * fraction)) - 1
+            for fraction in (self._options.conservative_fraction, self._options.avoiding_fraction)
+        )
+        if initial := cell.initial_value or cell.value:
+            pending ^= self._assign_spaces(values, initial.bit_length() - 1, pending & conservative, free)
+        later, pending, cheap = pending & ~avoiding, pending & avoiding, ~self.costly_mask
+        for tier, is_for_all in ((used & cheap, False), (cheap, False), (used, True), (cell.full_mask, True)):
+            if is_for_all:
+                pending, later = pending | later, 0
+            if not pending:
+                continue
+            indices = [index for index in iterate_bits(tier & cell.full_mask) if free[index] & pending]
+            random.shuffle(indices)
+            # Each pass offers a channel to a larger fraction of the spaces, so that all get similar shares.
+            for halving_count in (3, 1, 0) if not tier & ~used else (0,):
+                for index in indices:
+                    if spaces := pending & free[index]:
+                        for _ in range(halving_count):
+                            spaces &= random.getrandbits(MAX_SPACE_COUNT)
+                        pending ^= self._assign_spaces(values, index, spaces, free)
+
+    def _assign_spaces(self, values: list[int], index: int, spaces: int, free: list[int]) -> int:
+        """Give the channel at `index` to those of `spaces` in which it is free, and return them."""
+        if not (spaces := spaces & free[index]):
+            return 0
+        if index not in self.indices:
+            if len(self.indices) == MAX_CODE_COUNT:
+                return 0
+            self.indices.append(index)
+            values.append(0)
+            variable, channels = self.variable, tuple([self.channels[each] for each in self.indices])
+            variable.codebook = Codebook(variable.owner, variable.handle, self.cell.name, channels)
+        values[self.indices.index(index)] |= spaces
+        return spaces
+
+    def derive_nogoods(self) -> Iterator[tuple[list[Literal], list[Reason]]]:
+        """Yield the literals, the lowest first, and the reasons of a nogood for each unanswered dead end."""
+        spaces, outstanding = self._unexplained, []
+        for literals in self._outstanding:
+            if violated := _intersect_literals(literals, self.variable.dead_ends):
+                outstanding.append(literals)
+                spaces &= ~violated
+        self._outstanding = outstanding
+        active = [pair for pair in self._active if pair[0] & spaces and pair[1].mask] if spaces else []
+        while spaces:
+            space = spaces & -spaces
+            reasons = choose_reasons(
+                [reason for where, reason in active if where & space], self.cell.full_mask
+            )
+            literals = resolve_reasons(reasons, self.cell.full_mask)
+            spaces &= ~(space | _intersect_literals(literals, spaces))
+            outstanding.append(literals)
+            if (key := tuple(literals)) not in self._derived:
+                self._derived.add(key)
+                yield literals, reasons

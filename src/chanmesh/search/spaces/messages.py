@@ -1,0 +1,72 @@
+"""The search items of the concurrent spaces. Their tags are 60 to 79."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from chanmesh import limits
+from chanmesh.search.wire_types import MAX_CODE_COUNT, CellName, Channel, Counter, Handle, Nogood
+
+MAX_SPACE_COUNT = 256
+SPACE_SET_BYTES = MAX_SPACE_COUNT // 8
+SAMPLE_SIZE = 16
+MAX_HEARTBEAT = 2**32
+MAX_ACTIVITY = 1e9
+
+SpaceSet = Annotated[bytes, Meta(max_length=SPACE_SET_BYTES)]
+"""A big-endian integer with one bit for each space."""
+
+
+class SpaceValues(Struct, frozen=True, array_like=True, tag=60, gc=False):
+    """The values of one member cell of the sender."""
+
+    handle: Handle
+    rank: Counter
+    """0 says that the sender has no such member."""
+    values: Annotated[list[SpaceSet], Meta(max_length=MAX_CODE_COUNT)] = []
+    """For each code, the spaces in which the cell has that value."""
+    dead_ends: SpaceSet = b""
+    cell: CellName = ""
+    channels: Annotated[tuple[Channel, ...], Meta(max_length=MAX_CODE_COUNT)] = ()
+    """The channel of each code. Only an operator with a constraint on the cell is sent it and `cell`."""
+
+
+class SpaceNogoods(Struct, frozen=True, array_like=True, tag=61, gc=False):
+    """Nogoods over coded literals whose lowest cell is the receiver's."""
+
+    nogoods: list[Nogood]
+
+
+class SpaceSubscription(Struct, frozen=True, array_like=True, tag=62, gc=False):
+    """Replaces the receiver's member cells that the sender follows."""
+
+    entries: Annotated[
+        list[tuple[Handle, Counter, Counter, Annotated[float, Meta(ge=0, le=MAX_ACTIVITY)]]],
+        Meta(max_length=limits.MAX_SUBSCRIPTION_COUNT),
+    ]
+    """(handle, the rank above which its values are needed, the new nogoods that name it, their activity)."""
+
+
+class SpaceInvitation(Struct, frozen=True, array_like=True, tag=63, gc=False):
+    """The candidate value of the receiver's `cell` conflicts with a space that is otherwise solved."""
+
+    cell: CellName
+
+
+class SpaceProgress(Struct, frozen=True, array_like=True, tag=64, gc=False):
+    heartbeat: Annotated[int, Meta(ge=0, le=MAX_HEARTBEAT)]
+    """It advances while the candidate of any member has a conflict."""
+    stable: Annotated[list[SpaceSet], Meta(max_length=64)]
+    """Entry i has the spaces in which all members within i hops have kept their values."""
+    selected: SpaceSet
+    agreement_radius: Counter
+    """Every agent that is fewer than this many hops away can adopt the space `selected`."""
+    lowest_handles: Annotated[list[Handle], Meta(max_length=SAMPLE_SIZE)] = []
+    """The lowest in the region. Handles are uniformly random, so they give an estimate of its size."""
+
+
+SpaceItem = SpaceValues | SpaceNogoods | SpaceSubscription | SpaceInvitation | SpaceProgress
+
+
+def encode_spaces(spaces: int) -> bytes:
+    return spaces.to_bytes((spaces.bit_length() + 7) // 8)

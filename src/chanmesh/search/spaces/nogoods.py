@@ -1,0 +1,94 @@
+"""Logs the nogoods of the spaces, and keeps each at the member that is its lowest cell."""
+
+from collections.abc import Collection, Iterable, Sequence
+
+from chanmesh.errors import PeerProtocolError
+from chanmesh.search.scope import AttemptScope
+from chanmesh.search.spaces.directory import Directory
+from chanmesh.search.spaces.member import Member
+from chanmesh.search.spaces.messages import SpaceNogoods
+from chanmesh.search.spaces.reasons import Reason
+from chanmesh.search.spaces.variable import Literal
+from chanmesh.search.wire_types import Nogood
+
+
+class NogoodRouter:
+    def __init__(self, scope: AttemptScope, directory: Directory) -> None:
+        self._scope = scope
+        self._directory = directory
+        self._pending: list[tuple[Nogood, Sequence[Literal]]] = []
+
+    def receive_nogoods(self, nogoods: Iterable[Nogood]) -> None:
+        for nogood in nogoods:
+            literals = list(map(self._directory.get_literal, nogood.terms))
+            if not literals or len({literal.variable for literal in literals}) < len(literals):
+                raise PeerProtocolError(f"nogood {nogood.id.hex()} has no literal, or two about one cell")
+            if len(self._pending) < self._scope.options.spaces.max_nogood_count:
+                self._pending.append((nogood, literals))
+
+    def add_resolvent(self, member: Member, literals: list[Literal], reasons: list[Reason]) -> None:
+        """Log the nogood over `literals` that `reasons` give by resolution on `member`."""
+        relations = [reason.relation for reason in reasons if reason.relation is not None]
+        readable = [member.variable, *[relation.variable for relation in relations]]
+        readable += [
+            literal.variable for literal in literals if literal.variable.owner == member.variable.owner
+        ]
+        nogood = self._scope.log_nogood(
+            tuple([literal.term for literal in literals]),
+            [reason.nogood for reason in reasons if reason.nogood is not None],
+            {relation.peer: None for relation in relations if relation.peer is not None},
+            {name for reason in reasons for name in reason.offline},
+            codebooks=tuple([variable.codebook for variable in dict.fromkeys(readable) if variable.codebook]),
+        )
+        self._scope.counters["space_nogood_count"] += 1
+        self._scope.disclosure.record_cell_nogoods(member.cell, 1)
+        weight = 0.5 ** len(literals)
+        member.variable.activity += self._scope.options.spaces.author_activity_factor * weight * member.period
+        for literal in literals:
+            literal.variable.activity += weight
+            literal.variable.nogood_count += 1
+        self._pending.append((nogood, literals))
+
+    def route_nogoods(self, members: Collection[Member], clock: int) -> bool:
+        """Store or send the new nogoods, and those that a new order moves. Return whether any was stored."""
+        scope, directory = self._scope, self._directory
+        if directory.has_new_ranks:
+            directory.has_new_ranks = False
+            for member in members:
+                self._release_reasons(member)
+        holders = {member.variable: member for member in members}
+        outgoing: dict[str, list[Nogood]] = {}
+        has_stored = False
+        for nogood, literals in self._pending:
+            # A cell of unknown rank counts as high, until its owner answers the subscription.
+            ranks = [literal.variable.rank or 2**64 for literal in literals]
+            lowest = literals[ranks.index(min(ranks))]
+            if directory.removed and any(literal.variable in directory.removed for literal in literals):
+                continue
+            if (holder := holders.get(lowest.variable)) is None:
+                outgoing.setdefault(lowest.variable.owner, []).append(nogood)
+                continue
+            others = [literal for literal in literals if literal is not lowest]
+            reason = Reason(holder.convert_codes(lowest.codes), others, nogood, None, nogood.offline)
+            reason.last_used, has_stored = clock, True
+            holder.reasons.append(reason)
+            for literal in others:
+                directory.follow_variable(literal.variable, holder.variable.rank)
+        self._pending = []
+        for owner, nogoods in outgoing.items():
+            if not (peer := scope.learn_priority(owner, ())).is_offline:
+                scope.outbox.send_item(peer, nogoods[0].id, SpaceNogoods(nogoods))
+        return has_stored
+
+    def _release_reasons(self, member: Member) -> None:
+        """Remove the reasons of which `member` is no longer the lowest cell, and route their nogoods anew."""
+        directory, kept = self._directory, []
+        for variable in directory.removed:
+            variable.rank = 1
+        for reason in member.reasons:
+            reason.update_rank()
+            if not 0 < reason.rank < member.variable.rank:
+                kept.append(reason)
+            elif reason.nogood is not None:
+                self._pending.append((reason.nogood, list(map(directory.get_literal, reason.nogood.terms))))
+        member.reasons = kept

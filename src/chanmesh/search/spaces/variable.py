@@ -1,0 +1,72 @@
+"""A member cell of any operator, as the spaces see it: a random handle, and a code for each value.
+
+A cell's codes number its channels in the order of their first use. So a nogood names only values that the
+cell has had, and only the cell's neighbours can tell which channels those are.
+"""
+
+from chanmesh.search.derivation import Codebook
+from chanmesh.search.problem import iterate_bits
+from chanmesh.search.wire_types import SealedTerm, encode_coded_token
+
+
+class Literal:
+    """`variable` has one of the codes in the mask `codes`."""
+
+    __slots__ = ("codes", "indices", "spaces", "term", "variable")
+
+    def __init__(self, variable: "Variable", codes: int) -> None:
+        self.variable = variable
+        self.codes = codes
+        self.indices = tuple(iterate_bits(codes))
+        self.term: SealedTerm = ((variable.owner, encode_coded_token(variable.handle, codes)),)
+        self.spaces = sum([variable.values[index] for index in self.indices if index < len(variable.values)])
+        """The spaces in which it is true."""
+
+
+class Variable:
+    __slots__ = (
+        "activity",
+        "assigned",
+        "bit",
+        "code_count",
+        "codebook",
+        "dead_ends",
+        "handle",
+        "literals",
+        "nogood_count",
+        "owner",
+        "rank",
+        "values",
+    )
+
+    def __init__(self, owner: str, handle: bytes, index: int) -> None:
+        self.owner = owner
+        self.handle = handle
+        self.bit = 1 << index
+        self.rank = 0
+        """Its place in the order, the highest first. 0 is unknown."""
+        self.codebook: Codebook | None = None
+        self.values: list[int] = []
+        """For each code, the spaces in which it has that value."""
+        self.assigned = 0
+        self.dead_ends = 0
+        self.activity = 0.0
+        """For an own cell the decayed total, and for another the share that its owner was not yet sent."""
+        self.nogood_count = 0
+        """The nogoods that name it and that its owner was not yet told of."""
+        self.literals: dict[int, Literal] = {}
+        self.code_count = 0
+        """An upper bound of the codes in `literals`."""
+
+    def get_literal(self, codes: int) -> Literal:
+        literal = self.literals.get(codes)
+        if literal is None:
+            literal = self.literals[codes] = Literal(self, codes)
+            self.code_count = max(self.code_count, codes.bit_length())
+        return literal
+
+    def set_values(self, values: list[int], dead_ends: int) -> None:
+        self.values, self.assigned, self.dead_ends = values, sum(values), dead_ends
+        get_value = (values + [0] * (self.code_count - len(values))).__getitem__
+        for literal in self.literals.values():
+            literal.spaces = sum(map(get_value, literal.indices))

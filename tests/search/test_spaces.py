@@ -1,0 +1,195 @@
+"""The concurrent spaces: soundness, gain, adoption, faults, and what they show to whom."""
+
+from collections import Counter
+from dataclasses import replace
+from random import Random
+
+import msgspec
+import pytest
+
+from chanmesh.checkers.coded_step import reduce_coded_step
+from chanmesh.checkers.derivation_step import Membership
+from chanmesh.errors import PeerProtocolError
+from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
+from chanmesh.search.messages import SearchItem
+from chanmesh.search.options import SpaceOptions
+from chanmesh.search.spaces.messages import (
+    SpaceInvitation,
+    SpaceNogoods,
+    SpaceProgress,
+    SpaceSubscription,
+    SpaceValues,
+)
+from chanmesh.search.wire_types import Nogood
+from chanmesh.testing.workloads.contradictions import CONTRADICTION_KINDS, add_contradiction
+from chanmesh.testing.workloads.generate import generate_workload
+from tests.search.network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
+from tests.search.random_instances import (
+    assert_central_verdict,
+    build_clique,
+    build_cycle,
+    build_near_clique,
+    check_derivations,
+)
+from tests.search.scenarios import assert_solution, build_planted_colouring
+
+SPACES = replace(BACKTRACKING_ONLY, spaces=SpaceOptions())
+CLIQUE = build_clique(list("abcdef"), 5)
+
+
+def pass_through_encoding(sender, receiver, items):
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(items), type=list[SearchItem])
+
+
+@pytest.mark.parametrize("build_instance", [build_near_clique, build_cycle])
+def test_every_step_passes_the_audit_while_agents_lose_their_state(build_instance):
+    totals = Counter()
+    for seed in range(40):
+        random = Random(seed)
+        network = SearchNetwork(build_instance(random), EAGER_SPACES, seed).start()
+        network.on_frame = pass_through_encoding
+        for _ in range(seed % 3):
+            if network.run(network.now + 0.5 + random.random()) == "timeout":
+                network.restart(random.choice(list(network.engines)), is_disk_lost=True)
+        assert_central_verdict(network, timeout_s=30)
+        check_derivations(network)
+        totals["nogoods"] += network.get_total("space_nogood_count")
+    assert totals["nogoods"] > 500
+
+
+def test_the_audit_rejects_a_step_that_lacks_a_literal():
+    network = SearchNetwork(CLIQUE, SPACES).start()
+    assert network.run() == "unsatisfiable"
+    steps = [
+        (rows, key, decode_derivation(row))
+        for rows in network.rows.values()
+        for key, row in rows.items()
+        if key.startswith(LOG_PREFIX)
+    ]
+    rows, key, step = next(entry for entry in steps if entry[2].codebooks and entry[2].premises)
+    nogood = msgspec.structs.replace(step.nogood, terms=step.nogood.terms[1:])
+    rows[key] = msgspec.msgpack.encode(msgspec.structs.replace(step, nogood=nogood))
+    with pytest.raises(AssertionError):
+        check_derivations(network)
+
+
+def test_a_premise_counts_only_if_the_conclusion_implies_its_unreadable_literals():
+    codebooks = {"own": ("x", (7, 9))}
+    premise = [("own", 0b10), ("far", 0b011)]
+    assert reduce_coded_step([("far", 0b001)], [premise], codebooks) == (
+        (),
+        (((Membership("x", (9, 10)),),),),
+    )
+    for conclusion in ([("far", 0b101)], [("other", 0b001)], []):
+        assert reduce_coded_step(conclusion, [premise], codebooks) == ((), ())
+
+
+def test_spaces_refute_a_clique_several_times_faster_than_one_search():
+    network = SearchNetwork(CLIQUE, SPACES).start()
+    assert network.run() == "unsatisfiable"
+    assert SearchNetwork(CLIQUE, BACKTRACKING_ONLY).start().run(4 * network.now) == "timeout"
+
+
+@pytest.mark.parametrize("kind", [kind for kind in CONTRADICTION_KINDS if kind != "clique"])
+def test_the_region_grows_along_a_contradiction_and_leaves_the_rest_frozen(kind):
+    documents = add_contradiction(generate_workload("medium", 60, 5), kind, 5, span=15)
+    network = SearchNetwork(documents, SPACES).start()
+    assert network.run(timeout_s=30) == "unsatisfiable"
+    assert network.get_total("space_member_count") < 50 < sum(len(each.cells) for each in documents) / 3
+    check_derivations(network)
+
+
+def test_the_region_adopts_a_solved_space_and_then_stops():
+    documents = build_planted_colouring(3, 20, 2, 4, 170)
+    network = SearchNetwork(
+        documents, replace(EAGER_SPACES, spaces=replace(EAGER_SPACES.spaces, pause_s=3))
+    ).start()
+    assert network.run(60) == "solved"
+    values = network.get_values()
+    assert_solution(documents, values)
+    assert network.get_total("space_adoption_count") >= len(documents)
+    assert network.run_until_idle(network.now + 20)
+    assert network.get_values() == values
+
+
+def test_a_region_beyond_the_size_limit_stops_and_leaves_backtracking_its_speed():
+    options = replace(EAGER_SPACES, spaces=replace(EAGER_SPACES.spaces, max_region_size=20))
+    network = SearchNetwork(build_planted_colouring(3, 60, 1, 4, 270), options).start()
+    assert network.run(2.5) == "timeout"
+    counts = network.item_counts.copy()
+    assert counts["SpaceValues"] and network.run(3.5) == "timeout"
+    assert {"Backtrack", "SpaceValues", "SpaceNogoods"} & set(network.item_counts - counts) == {"Backtrack"}
+
+
+def test_an_offline_operator_blocks_and_is_sent_nothing():
+    committed = {name: {f"c{index}": index} for index, name in enumerate("abcdef")} | {"g": {}}
+    network = SearchNetwork(build_clique(list("abcdefg"), 6), SPACES, committed=committed)
+    for fields in network.context_fields.values():
+        fields["offline"] = {"a"}
+    assert network.start(["g"]).run(timeout_s=20) == "unsatisfiable"
+    assert network.refutation.offline == ("a",)
+    assert "a" not in network.item_receivers
+
+
+def test_only_neighbours_get_channels_and_every_one_is_reported():
+    documents = add_contradiction(generate_workload("medium", 30, 5), "wheel", 5, span=15)
+    network, received = SearchNetwork(documents, SPACES).start(), []
+    network.on_frame = lambda *frame: received.extend((*frame[:2], item) for item in frame[2]) or frame[2]
+    assert network.run() == "unsatisfiable"
+    counts = Counter()
+    for sender, receiver, item in received:
+        if isinstance(item, SpaceValues):
+            is_shared = item.cell in network.sharings[sender].get_declaration(receiver).cells
+            assert is_shared or (item.cell, item.channels) == ("", ())
+            assert set(item.channels) <= network.shown[sender, receiver, item.cell]
+            counts[is_shared] += 1
+    assert counts[True] and counts[False]
+
+
+def test_an_invited_cell_without_dead_ends_shows_only_its_candidate():
+    network = SearchNetwork(build_clique(list("ab"), 9), SPACES).start()
+    assert network.run() == "solved"
+    shown = set(network.shown["a", "b", "c0"])
+    for sender, member_count in [("stranger", 0), ("b", 1)]:
+        network.engines["a"].receive(sender, (), [SpaceInvitation("c0")])
+        network.schedule_step("a")
+        assert network.run_until_idle(60)
+        assert network.get_total("space_member_count") == member_count
+    assert network.item_counts["SpaceValues"] and network.shown["a", "b", "c0"] == shown
+
+
+def test_inconsistent_items_crash_nothing():
+    for seed in range(20):
+        random = Random(seed)
+        network = SearchNetwork(CLIQUE, EAGER_SPACES, seed).start()
+
+        def corrupt_item(item, random=random):
+            if isinstance(item, SpaceValues):
+                values = [random.randbytes(32) for _ in range(random.randrange(8))]
+                fields = {
+                    "values": values,
+                    "rank": random.choice([0, 1, 2**63 - 1]),
+                    "channels": item.channels[:1],
+                }
+                return msgspec.structs.replace(item, **dict(random.sample(list(fields.items()), 2)))
+            if isinstance(item, SpaceSubscription):
+                return SpaceSubscription([(handle, 0, 2**63 - 1, 1e9) for handle, *_ in item.entries] * 2)
+            if isinstance(item, SpaceProgress):
+                return SpaceProgress(
+                    random.choice([3, 2**32]), [b"\xff" * 32] * 9, b"\x01", 2**63 - 1, [bytes(8)] * 16
+                )
+            return item
+
+        network.on_frame = lambda sender, receiver, items, random=random: pass_through_encoding(
+            sender,
+            receiver,
+            [corrupt_item(item) if sender == "a" and random.random() < 0.2 else item for item in items],
+        )
+        assert network.run(12) in ("timeout", "unsatisfiable")
+
+
+@pytest.mark.parametrize("terms", [(), ((("a", bytes(88)),),), ((("a", bytes(9)),),) * 2])
+def test_a_malformed_nogood_is_refused(terms):
+    engine = SearchNetwork(CLIQUE).start().engines["a"]
+    with pytest.raises(PeerProtocolError, match="literal"):
+        engine.receive("b", (), [SpaceNogoods([Nogood(bytes(16), "b", terms)])])
