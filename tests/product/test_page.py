@@ -120,7 +120,9 @@ def test_retunings_have_times_and_causes_and_omit_deleted_cells(browser, url, ba
         Retuning(4, 1.81e9, "deleted", 1, 2),
         Retuning(9, None, "north", 2, 1),
     ]
+    backend.status_fields = {"first_epoch": 3}
     open_page(browser, url)
+    assert "History starts at epoch 3." in read_text(browser, "#retunings")
     newer, older = read_text(browser, "#retunings tbody").splitlines()
     assert newer == "north 2 1 9 – your own document"
     assert older.startswith("north 7 2 3 ") and "2027" in older and older.endswith("cedar/k7")

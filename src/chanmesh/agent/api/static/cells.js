@@ -1,6 +1,6 @@
 // The channels in force, and the history of retunings.
 
-import { createElement, createText, renderSection } from "./common/dom.js";
+import { createElement, createNote, createText, renderSection } from "./common/dom.js";
 import { compareNames, formatChannel, formatNames, formatTime } from "./common/format.js";
 import { createTable } from "./common/table.js";
 import { describeCell, formatChannels, getEntry } from "./entries.js";
@@ -55,6 +55,7 @@ export function renderCells(state) {
 }
 
 export function renderRetunings(state) {
+  const firstEpoch = state.status.first_epoch;
   const cellNames = new Set(listCellNames(state));
   const retunings = (state.listings.retunings ?? [])
     .filter(({ cell }) => cellNames.has(cell))
@@ -74,5 +75,6 @@ export function renderRetunings(state) {
       ],
       emptyText: "No cell has been retuned.",
     }),
+    firstEpoch !== null && createNote(`History starts at epoch ${firstEpoch}.`),
   ]);
 }

@@ -1,5 +1,6 @@
 // Saves changes. The agent enforces the guards on consent, and the user confirms what it reports.
 
+import { showNotice } from "./common/notices.js";
 import { LARGE_REQUEST } from "./state.js";
 
 // `change` has `description`, `method`, `resource`, and optionally `body` (JSON text) and the expected `revision`.
@@ -17,6 +18,7 @@ export function saveChange(session, { description, method, resource, body, revis
       reply = await send("?force=true");
     }
     handleSave?.();
+    if (reply.body.warning) showNotice(reply.body.warning, true);
     return `saved as revision ${reply.body.revision}`;
   });
 }
