@@ -106,3 +106,13 @@ def test_count_honours_locked_cells_and_refuses_a_negative_weight():
     cells = tuple(replace(cell, channels=(0, 1)) for cell in cells)
     derivation = replace(derivation, certificates=(Certificate(cells, ((0, 1), (2, 1), (50, -1))),))
     assert verify_step(SearchNetwork([document]), derivation, []) is None
+
+
+def test_step_that_uses_only_premises_reports_the_cell_whose_domain_it_exhausts():
+    network = SearchNetwork(build_clique(["a", "b"], 1), EAGER).start()
+    assert network.run() == "unsatisfiable"
+    rows = (row for rows in network.rows.values() for key, row in rows.items() if key.startswith(LOG_PREFIX))
+    log = {derivation.nogood.id: derivation for derivation in map(decode_derivation, rows)}
+    root = log[network.refutation.nogood_id]
+    used = verify_step(network, root, [log[premise.id].nogood for premise in root.premises])
+    assert not used.constraints and len(used.cells) == 1

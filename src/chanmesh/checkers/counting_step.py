@@ -82,6 +82,8 @@ class CountingReduction:
         self.goals: list[Terms] = []
         self.used_keys: dict[Hashable, None] = {}
         """The keys of the `entries` that were used outright."""
+        self.named_cells: set[str] = set()
+        """The own cells whose domains were used."""
         self._domains = domains
         self._premises = premises
         self._channels: set[int] = set()
@@ -111,6 +113,7 @@ class CountingReduction:
         domain = self._domains.get(occupant.cell)
         if domain is None or not _have_same_units([occupant, *excluded]):
             return False
+        self.named_cells.add(occupant.cell)
         self.goals += _expand_equalities(occupant.cell, copies, domain)
         self._add_exclusions(occupant, copies, excluded, domain)
         if channels is not None and (outside := self._list_outside(occupant.cell, channels)):
@@ -148,7 +151,9 @@ class CountingReduction:
     def _list_outside(self, cell: str, channels: Sequence[int]) -> list[Membership]:
         """Return the atom "`cell` has none of `channels`", unless its domain or a premise makes it false."""
         ranges = [facts.channels for facts in self._premises if facts.occupant.cell == cell]
-        ranges.append(self._domains.get(cell))
+        if cell in self._domains:
+            self.named_cells.add(cell)
+            ranges.append(self._domains[cell])
         is_false = any(known is not None and set(known) <= set(channels) for known in ranges)
         return [] if is_false else [_exclude_channels(cell, channels)]
 

@@ -47,6 +47,9 @@ class StepChecker(Encoder):
         self._clauses: list[Clause] = []
         self._timeout_count = 0
         self._selectors: dict[Hashable, int] = {}
+        self._premise_keys: set[Hashable] = set()
+        self.named_cells: set[str] = set()
+        """The own cells in any premise or conclusion so far, whose domains a step may have used."""
         self._atoms: dict[Atom, int] = {}
         self._thresholds: dict[str, tuple[list[int], list[int]]] = {}
         self._true = self._add_variable()
@@ -96,6 +99,7 @@ class StepChecker(Encoder):
 
     def add_premise(self, key: Hashable, nogoods: Iterable[Terms]) -> None:
         if key not in self._selectors:
+            self._premise_keys.add(key)
             self._add_entry(key, [self._negate_terms(terms) for terms in nogoods])
 
     def _negate_terms(self, terms: Terms) -> Clause:
@@ -148,11 +152,12 @@ class StepChecker(Encoder):
     def find_core(self, known: set[Hashable]) -> list[Hashable]:
         """After a claim held: the keys that it needs.
 
-        Except in a count, those outside `known` are dropped where a short search allows it.
+        Except in a count, the entries outside `known` are dropped where a short search allows it.
         """
         core = list(self._core)
         for selector in () if self._is_count else self._core:
-            if selector in core and self._assumed[selector] not in known:
+            key = self._assumed[selector]
+            if key not in known and key not in self._premise_keys and selector in core:
                 others = [other for other in core if other != selector]
                 if self._solve(others, MINIMIZATION_CONFLICT_BUDGET) is False:
                     core = self._get_core()
@@ -189,6 +194,7 @@ class StepChecker(Encoder):
     def _define_membership(self, atom: Membership) -> int:
         intervals = list(zip(atom.boundaries[::2], atom.boundaries[1::2], strict=True))
         if atom.cell in self._cells:
+            self.named_cells.add(atom.cell)
             return self._define_disjunction(
                 [
                     variable

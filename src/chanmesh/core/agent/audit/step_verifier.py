@@ -141,6 +141,7 @@ class ProofStepVerifier:
         if is_count := derivation.nogood.claim is not None or bool(derivation.certificates):
             reduction, self._is_well_formed = self._reduce_count(derivation, premises, peers)
             goals, self._direct_keys = reduction.goals, list(reduction.used_keys)
+            self.used.cells |= reduction.named_cells
             keys.append(("equalities", derivation.nogood.id))
             checker.add_premise(keys[-1], reduction.list_premises())
         for key, (first, second), definition in chain(*map(self._list_constraints, peers)) if goals else ():
@@ -191,6 +192,7 @@ class ProofStepVerifier:
         """Return whether the started step is valid, or None if that needs another call."""
         is_valid = self._is_well_formed and self._checker.continue_step()
         if is_valid:
+            self.used.cells |= self._checker.named_cells
             for key in self._direct_keys + self._checker.find_core(self._needed):
                 if key not in self._needed:
                     self._needed.add(key)
