@@ -5,6 +5,7 @@ in its sorted domain. A *wide mask* spans all cells: bit `cell.offset + index` i
 """
 
 from collections.abc import Iterator, Mapping, Sequence
+from copy import copy
 
 from chanmesh.model.channel_sets import ChannelSet
 from chanmesh.model.document import Document
@@ -21,6 +22,15 @@ def iterate_bits(mask: int) -> Iterator[int]:
         lowest = mask & -mask
         yield lowest.bit_length() - 1
         mask ^= lowest
+
+
+def _list_changed_keys(previous: Mapping[str, object], current: Mapping[str, object]) -> list[str]:
+    if previous is current:
+        return []
+    changed = [
+        key for key, value in current.items() if (old := previous.get(key)) is not value and old != value
+    ]
+    return changed + [key for key in previous if key not in current]
 
 
 class Cell:
@@ -131,7 +141,7 @@ class Arc:
 class LocalProblem:
     def __init__(self) -> None:
         self.cells: dict[str, Cell] = {}
-        self.rules: list[BaseRule] = []
+        self._rule_parts: dict[str, list[BaseRule]] = {}
         self.peers: dict[str, Peer] = {}
         self.bit_count = 0
         self.violated_arcs: dict[Arc, None] = {}
@@ -152,49 +162,83 @@ class LocalProblem:
         previous, self.document = self.document, document
         if document is previous:
             return False
-        is_changed = (
-            document.cells.keys() != previous.cells.keys()
-            or any(entry.domain != previous.cells[name].domain for name, entry in document.cells.items())
-            or document.rules != previous.rules
+        entries, rules = (
+            _list_changed_keys(previous.cells, document.cells),
+            _list_changed_keys(previous.rules, document.rules),
         )
-        if is_changed:
-            self._index_cells(document)
-            self._index_rules(document.rules)
-        for name, cell in self.cells.items():
-            entry = document.cells[name]
-            cell.retune_cost = entry.retune_cost
-            values = dict.fromkeys(filter(None, map(cell.find_value, entry.preferred)))
-            cell.preferred_indices = {value: index for index, value in enumerate(values)}
-        return is_changed
-
-    def _index_cells(self, document: Document) -> None:
-        previous, self.cells = self._removed_cells | self.cells, {}
-        self._removed_cells = {
-            name: cell for name, cell in previous.items() if name not in document.cells and cell.arcs
+        changed = {
+            self._get_cell(name): None
+            for name in entries
+            if name not in previous.cells
+            or name not in document.cells
+            or previous.cells[name].domain != document.cells[name].domain
         }
-        for cell in self._removed_cells.values():
-            self.assign_value(cell, 0)
-        self.bit_count = 0
-        for name, channels in prune_domains(document).items():
-            cell = self.cells[name] = previous.get(name) or Cell(name)
-            if channels != cell.channels:
+        for name in rules:
+            changed.update(self._replace_rule(name, document.rules.get(name)))
+        if changed:
+            self._update_domains(changed)
+        for cell in (*changed, *map(self.cells.get, entries)):
+            if cell is not None and (entry := document.cells.get(cell.name)) is not None:
+                cell.retune_cost = entry.retune_cost
+                values = dict.fromkeys(filter(None, map(cell.find_value, entry.preferred)))
+                cell.preferred_indices = {value: index for index, value in enumerate(values)}
+        return bool(changed)
+
+    @property
+    def rules(self) -> list[BaseRule]:
+        """The split rules."""
+        return [part for parts in self._rule_parts.values() for part in parts]
+
+    def _replace_rule(self, name: str, rule: Rule | None) -> dict[Cell, None]:
+        """Return the cells of the rule `name`, before and after it becomes `rule`."""
+        parts = self._rule_parts.pop(name, ())
+        removed_ids = set(map(id, parts))
+        changed = {self._get_cell(cell): None for part in parts for cell in part.cells}
+        for cell in changed:
+            cell.rules = [entry for entry in cell.rules if id(entry[0]) not in removed_ids]
+        if rule is not None:
+            self._rule_parts[name] = list(copy(rule).split())  # Two names can share one rule object.
+            for part in self._rule_parts[name]:
+                cells = tuple(map(self._get_cell, part.cells))
+                for index, cell in enumerate(cells):
+                    cell.rules.append((part, index, cells))
+                    changed[cell] = None
+        return changed
+
+    def _update_domains(self, changed: dict[Cell, None]) -> None:
+        """The entries or rules of the `changed` cells are new. Add the cells whose domains that changes."""
+        entries, known = self.document.cells, self._removed_cells | self.cells
+        self.cells = {name: known[name] for name in entries}
+        self._removed_cells = {
+            name: cell for name, cell in known.items() if name not in entries and cell.arcs
+        }
+        # A channel may have been pruned because of a changed cell, through a chain of pruned cells.
+        pending = list(changed)
+        while pending:
+            for other in [other for _, _, cells in pending.pop().rules for other in cells]:
+                if other not in changed and len(other.channels) < len(entries[other.name].domain):
+                    changed[other] = None
+                    pending.append(other)
+        restored = {
+            cell.name: sorted(set(entries[cell.name].domain)) for cell in changed if cell.name in entries
+        }
+        domains = {name: cell.channels for name, cell in self.cells.items()} | restored
+        prune_domains(domains, lambda name: [rule for rule, _, _ in self.cells[name].rules], restored)
+        for name, cell in known.items():
+            if (channels := domains.get(name, [])) != cell.channels:
+                changed[cell] = None
                 cell.channels, cell.full_mask = channels, (1 << len(channels)) - 1
                 cell.value = cell.find_value(cell.channel)
                 cell.channel = cell.get_channel(cell.value)
                 for arc in cell.arcs:
                     self._update_arc(arc, arc.peer_channel)
-            cell.offset = self.bit_count
-            self.bit_count += len(channels)
-
-    def _index_rules(self, rules: Mapping[str, Rule]) -> None:
-        self.rules = [part for rule in rules.values() for part in rule.split()]
+        for cell in changed:
+            cell.rule_masks = {}
+        self.unchecked_cells = {cell: None for cell in self.unchecked_cells | changed if cell.name in entries}
+        self.bit_count = 0
         for cell in self.cells.values():
-            cell.rules, cell.rule_masks = [], {}
-        for rule in self.rules:
-            cells = tuple(self.cells[name] for name in rule.cells)
-            for index, cell in enumerate(cells):
-                cell.rules.append((rule, index, cells))
-        self.unchecked_cells = dict.fromkeys(self.cells.values())
+            cell.offset = self.bit_count
+            self.bit_count += len(cell.channels)
 
     def get_peer(self, name: str) -> Peer:
         peer = self.peers.get(name)

@@ -5,11 +5,9 @@ that the cell can never use must not be among them: no proposal would ever discl
 """
 
 from bisect import bisect_left
-from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from chanmesh.model.channel_sets import ChannelSet
-from chanmesh.model.document import Document
 from chanmesh.model.rules import BaseRule
 
 
@@ -23,27 +21,25 @@ def compute_mask(domain: Sequence[int], channels: ChannelSet) -> int:
     return mask
 
 
-def prune_domains(document: Document) -> dict[str, list[int]]:
-    """Return sorted domains that are arc consistent on every rule over two cells.
+def prune_domains(
+    domains: dict[str, list[int]], list_rules: Callable[[str], Iterable[BaseRule]], changed: Iterable[str]
+) -> None:
+    """Make the sorted `domains` arc consistent again, after those of the `changed` cells were replaced.
 
-    No domain is emptied: the local solver finds that contradiction, and derives its nogood.
+    `list_rules` returns the split rules on a cell. No domain is emptied: the local solver finds that
+    contradiction, and derives its nogood.
     """
-    domains = {name: sorted(set(cell.domain)) for name, cell in document.cells.items()}
-    parts = [part for rule in document.rules.values() for part in rule.split()]
-    queue = deque((part, index) for part in parts for index in range(len(part.cells)))
-    dependents: dict[str, list[tuple[BaseRule, int]]] | None = None
+    queue = dict.fromkeys(changed)
     while queue:
-        part, index = queue.popleft()
-        if not (unsupported := _find_unsupported(part, index, domains)):
-            continue
-        name = part.cells[index]
-        kept = [channel for bit, channel in enumerate(domains[name]) if not unsupported >> bit & 1]
-        if not kept:
-            break
-        domains[name] = kept
-        dependents = dependents or _index_dependents(parts)
-        queue += dependents.get(name, ())
-    return domains
+        rules, queue = {id(rule): rule for name in queue for rule in list_rules(name)}, {}
+        for rule in rules.values():
+            for index, name in enumerate(rule.cells):
+                unsupported = _find_unsupported(rule, index, domains)
+                if 0 < unsupported.bit_count() < len(domains[name]):
+                    domains[name] = [
+                        each for bit, each in enumerate(domains[name]) if not unsupported >> bit & 1
+                    ]
+                    queue[name] = None
 
 
 def _find_unsupported(rule: BaseRule, index: int, domains: dict[str, list[int]]) -> int:
@@ -59,13 +55,3 @@ def _find_unsupported(rule: BaseRule, index: int, domains: dict[str, list[int]])
             break
         unsupported &= compute_mask(domain, rule.get_conflicts(index, (other, other)))
     return unsupported
-
-
-def _index_dependents(parts: list[BaseRule]) -> dict[str, list[tuple[BaseRule, int]]]:
-    """Map each cell to the (rule, index) pairs whose support its domain provides."""
-    dependents: dict[str, list[tuple[BaseRule, int]]] = {}
-    for part in parts:
-        if len(part.cells) == 2:
-            for index, name in enumerate(part.cells):
-                dependents.setdefault(name, []).append((part, 1 - index))
-    return dependents
