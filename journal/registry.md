@@ -98,3 +98,39 @@ to 12 s more. The cost: an agent that was stopped a second and a third time, 8 s
 - At the `warn` level, etcd 3.4 logs one line per gateway request when client certificates are on.
 - The test cluster chose free ports and released them before etcd bound them. Twice another socket took one. The
   reservations are now held for the cluster's lifetime.
+
+## Confirming the lease without a read
+
+`confirm` read the leader key. etcd before 3.4.42, 3.5.28 and 3.6.9 can serve a stale read after a pause
+(etcd-io/etcd issue 20418), so a deposed leader could answer with an old epoch. Requiring those versions would exclude Debian's
+packages. A transaction of comparisons alone is no help: etcd serves any transaction without a write operation as a read. `confirm`
+now deletes a key that never exists, which goes through the Raft log and creates no revision. Its median rose from 2.3 to 3.3 ms
+to 4.3 to 4.8 ms. The tests pass on 3.4.23, 3.5.16 and 3.5.30, the newest in Debian; conda-forge had only 3.4.16.
+
+## Cleaning the log instead of snapshots
+
+A snapshot every 1,000 commits blocked that commit, which at 500 changes a second is every few seconds. A background snapshot would
+need a second log and a new format. Instead, each commit rewrites the oldest thousandth of the rows, which keeps the format.
+`python -m benchmarks.registry --epochs 2000`, 20,000 rows, three alternating runs on a loaded machine:
+
+| | commit p50 | p99 | max | load |
+| --- | --- | --- | --- | --- |
+| snapshots | 4.1 to 4.6 ms | 6.1 to 12.0 ms | 100 to 144 ms | 78 to 89 ms |
+| cleaning | 5.3 to 5.7 ms | 9.3 to 12.0 ms | 20 to 34 ms | 112 to 137 ms |
+| SQLite, unchanged | 0.4 to 0.7 ms | 1.4 to 4.0 ms | 8 to 16 ms | 25 to 29 ms |
+
+Cleaning costs 1 ms on each commit, and removes a stall that grows with the number of members.
+
+## The leader at 500 changes a second, and its failover
+
+With 4,000 operators in 8 processes, three replicas on etcd and the reference WAN, 5,000 additions in 10 s took 892 steps. The leader's
+process used 5.05 s of CPU, of which 1.84 s in steps: 0.37 ms for each change. A step waited 11 ms for etcd, against 7.5 ms at ten
+changes a second. A vote waits for the commit in flight and then for its own, so the leader adds about 20 ms. Overlapping commits
+would save a third of that and complicate the fence, so the driver stays serial. The additions had a median of 0.26 s and a p99 of 2.7 s
+on a machine with a load of 35; the leader's 13 ms cycle does not account for that tail.
+
+At 20,000 operators, on 16 cores of a machine with a load of up to 51, the slowest addition took 2.8, 3.8 and 3.8 s when the leader
+was killed, and 6.5 s when it was paused, which adds the 3 s lease. At 4,000 operators, a kill cost 1.15 s. In isolation, a new leader
+needs 0.56 s of CPU for 20,000 members: 0.15 s to decode the rows, 0.05 s for the directory, 0.09 s for attachments and 0.27 s for
+the first syncs. The remainder is probably the test topology, in which a third of the agents must prove their keys again one by one.
+A 2 s lease, etcd's minimum, was not tried: one renewal that times out would leave half a second of margin.

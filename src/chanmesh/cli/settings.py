@@ -133,12 +133,15 @@ def add_logging_options(command: Command) -> Command:
 
 
 def add_conditions_options(command: Command) -> Command:
-    """Add the four options for injected network conditions, passed to `command` as `conditions`."""
+    """Add the flags for injected network conditions, passed to `command` as `conditions`.
 
-    @add_setting("--rtt-ms", default=0.0, help="Injected round-trip time, for tests.")
-    @add_setting("--jitter-ms", default=0.0, help="Injected extra delay of up to this much, each way.")
-    @add_setting("--loss-percent", default=0.0, help="Injected loss. Each costs a TCP retransmission.")
-    @add_setting("--reorder-percent", default=0.0, help="Injected reordering.")
+    They have no environment variables, which could slow a production agent unnoticed.
+    """
+
+    @click.option("--rtt-ms", default=0.0, help="Injected round-trip time, for tests.")
+    @click.option("--jitter-ms", default=0.0, help="Injected extra delay of up to this much, each way.")
+    @click.option("--loss-percent", default=0.0, help="Injected loss. Each costs a TCP retransmission.")
+    @click.option("--reorder-percent", default=0.0, help="Injected reordering.")
     @functools.wraps(command)
     def run_command(
         rtt_ms: float, jitter_ms: float, loss_percent: float, reorder_percent: float, **arguments: Any
