@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from chanmesh.agent.api import create_application
 from chanmesh.agent.consent import find_consent_changes
 from chanmesh.agent.what_if import answer_locally
+from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.errors import ConflictError, EpochUnavailableError, RevisionMismatchError
 from chanmesh.model.consent import ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
@@ -114,7 +115,9 @@ class MemoryBackend:
         if if_match not in (None, self.revision):
             raise RevisionMismatchError(f"the saved revision is {self.revision}")
         document = edit.apply(self.document)
-        changes = find_consent_changes(self.document, document, {}, (), edit.is_replacement)
+        changes = find_consent_changes(
+            DeclarationIndex(self.document, b""), document, {}, (), edit.is_replacement
+        )
         if unconfirmed := [
             item for item in (*changes, *self.consent_changes) if item.kind not in edit.confirmed
         ]:

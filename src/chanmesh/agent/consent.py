@@ -3,13 +3,12 @@
 from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from chanmesh.core.agent import Link
 from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.model.consent import ConsentChange, ConsentState, IncomingConstraint
-from chanmesh.model.document import Document, find_changed_names, split_reference
+from chanmesh.model.derived_dict import find_changed_names
+from chanmesh.model.document import Document, split_reference
 from chanmesh.model.result import ConsentRequest
 from chanmesh.model.rules import Constraint
 from chanmesh.model.terms import have_same_terms, mirror_constraint
@@ -25,20 +24,6 @@ class Grant(NamedTuple):
     """The accepted constraint, or "" for standing consent."""
 
 
-def build_declarations(document: Document, peers: Set[str]) -> DeclarationIndex:
-    """Return the declarations of `document` for `peers` only. They have no secret, so they are never sent."""
-
-    def select_entries(entries: Mapping[str, Constraint]) -> dict[str, Constraint]:
-        return {key: entry for key, entry in entries.items() if split_reference(entry.cells[1])[0] in peers}
-
-    cells = {
-        name: replace(cell, shared_with=tuple(peer for peer in cell.shared_with if peer in peers))
-        for name, cell in document.cells.items()
-    }
-    constraints, accepted = select_entries(document.constraints), select_entries(document.accepted)
-    return DeclarationIndex(Document(document.operator, cells, {}, constraints, accepted), b"")
-
-
 def _find_bound_terms(own: Declaration, link: Link) -> dict[str, Constraint]:
     """Return the terms of the neighbour's constraints that `own` consents to, by name."""
     bound = bind_constraints(own, link.peer.declaration)
@@ -46,12 +31,11 @@ def _find_bound_terms(own: Declaration, link: Link) -> dict[str, Constraint]:
 
 
 def list_incoming_constraints(
-    document: Document, links: Mapping[str, Link], retuning_counts: Mapping[str, int]
+    index: DeclarationIndex, links: Mapping[str, Link], retuning_counts: Mapping[str, int]
 ) -> list[IncomingConstraint]:
-    """Return every constraint that a neighbour declares on this operator, with its consent in `document`."""
+    """Return every constraint that a neighbour declares on this operator, with its consent in `index`."""
     peers = {peer for peer, link in links.items() if link.peer.declaration.constraints}
-    index = build_declarations(document, peers)
-    incoming = []
+    document, incoming = index.document, []
     for peer in sorted(peers):
         own = index.get_declaration(peer)
         bound = _find_bound_terms(own, links[peer])
@@ -119,8 +103,9 @@ def update_withdrawals(withdrawals: Set[Grant], old: Document, new: Document) ->
 
 
 def _find_unbindings(
-    old: Document, new: Document, links: Mapping[str, Link], is_strict: bool
+    old_index: DeclarationIndex, new: Document, links: Mapping[str, Link], is_strict: bool
 ) -> Iterator[str]:
+    old = old_index.document
     lost = _subtract_grants(old, new)
     peers = {grant.peer for grant in lost}
     for before, after in ((old.constraints, new.constraints), (old.accepted, new.accepted)):
@@ -129,7 +114,7 @@ def _find_unbindings(
     peers = {peer for peer in peers if peer in links and links[peer].peer.declaration.constraints}
     reported = set()
     if peers:
-        old_index, new_index = build_declarations(old, peers), build_declarations(new, peers)
+        new_index = old_index.derive_index(new)
         for peer in sorted(peers):
             declared = dict(links[peer].peer.declaration.constraints)
             kept = _find_bound_terms(new_index.get_declaration(peer), links[peer])
@@ -148,16 +133,14 @@ def _find_unbindings(
             )
 
 
-def _find_resharings(old: Document, new: Document, withdrawals: Set[Grant]) -> Iterator[str]:
+def _find_resharings(index: DeclarationIndex, new: Document, withdrawals: Set[Grant]) -> Iterator[str]:
+    old = index.document
     added = _subtract_grants(new, old)
     pairs = {(grant.peer, grant.cell) for grant in added}
     for name in find_changed_names(old.constraints, new.constraints).keys() & new.constraints.keys():
         cell, reference = new.constraints[name].cells
         pairs.add((split_reference(reference)[0], cell))
     affected = [grant for grant in withdrawals if (grant.peer, grant.cell) in pairs]
-    if not affected:
-        return
-    index = build_declarations(old, {grant.peer for grant in affected})
     repeated = {
         (grant.cell, grant.peer)
         for grant in affected
@@ -170,9 +153,13 @@ def _find_resharings(old: Document, new: Document, withdrawals: Set[Grant]) -> I
 
 
 def find_consent_changes(
-    old: Document, new: Document, links: Mapping[str, Link], withdrawals: Collection[Grant], is_strict: bool
+    old: DeclarationIndex,
+    new: Document,
+    links: Mapping[str, Link],
+    withdrawals: Collection[Grant],
+    is_strict: bool,
 ) -> list[ConsentChange]:
-    """Return the effects of replacing `old` by `new` that need the operator's confirmation.
+    """Return the effects of replacing `old.document` by `new` that need the operator's confirmation.
 
     With `is_strict`, every withdrawal counts, even if no constraint in `links` depends on it.
     """

@@ -9,7 +9,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from chanmesh.errors import InputError
-from chanmesh.model.document import Cell, Document, find_changed_names
+from chanmesh.model.derived_dict import find_changed_names
+from chanmesh.model.document import Cell, Document
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
 from chanmesh.model.rules import Allowed, Forbidden, Separation
 

@@ -105,7 +105,7 @@ class AgentService:
     def list_neighbour_constraints(self) -> list[IncomingConstraint]:
         core = self._runner.get_core()
         counts = Counter(cause for retuning in core.list_retunings() for cause in retuning.causes)
-        return consent.list_incoming_constraints(core.document, core.links, counts)
+        return consent.list_incoming_constraints(core.declarations, core.links, counts)
 
     def list_retunings(self) -> list[Retuning]:
         return list(self._runner.get_core().list_retunings())
@@ -197,7 +197,7 @@ class AgentService:
         # A replacement can withdraw by omission, and an agent without a session may lack the newest links.
         is_strict = edit.is_replacement or not core.is_ready
         changes = consent.find_consent_changes(
-            saved, document, core.links, _load_withdrawals(core), is_strict
+            core.declarations, document, core.links, _load_withdrawals(core), is_strict
         )
         return document, changes
 

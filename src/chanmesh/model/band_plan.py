@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from chanmesh import limits
 from chanmesh.errors import InputError
+from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.frequencies import (
@@ -226,10 +227,8 @@ def find_violations(plan: BandPlan, document: Document, previous: Document | Non
     for section in ("cells", "rules", "constraints"):
         entries: Mapping[str, Cell | Rule] = getattr(document, section)
         old_entries = {} if previous is None else getattr(previous, section)
-        if entries is old_entries:
-            continue
-        for name, entry in entries.items():
-            if entry == old_entries.get(name):
+        for name in find_changed_names(old_entries, entries):
+            if (entry := entries.get(name)) is None:
                 continue
             try:
                 for channel in _list_channels(entry):

@@ -1,7 +1,5 @@
 """The operator document. Instances are immutable by convention, so revisions share unchanged entries."""
 
-from collections.abc import Mapping
-
 from msgspec import Struct
 
 from chanmesh.model.rules import Constraint, Rule
@@ -40,11 +38,3 @@ def split_reference(reference: str) -> tuple[str, str]:
     """Split "operator/cell" into its two names."""
     operator, _, cell = reference.partition("/")
     return operator, cell
-
-
-def find_changed_names(old: Mapping[str, object], new: Mapping[str, object]) -> dict[str, None]:
-    """Return the added, edited and removed names. Identity decides most, as revisions share entries."""
-    if old is new:
-        return {}
-    names = [name for name, entry in new.items() if (other := old.get(name)) is not entry and other != entry]
-    return dict.fromkeys(names + [name for name in old if name not in new])

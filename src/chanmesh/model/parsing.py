@@ -18,8 +18,10 @@ import msgspec
 
 from chanmesh import limits
 from chanmesh.errors import InputError
+from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.diagnostics import format_value, suggest_name
 from chanmesh.model.document import Cell, Document, split_reference
+from chanmesh.model.patched_section import collect_named_cells, estimate_json_bytes, patch_entries
 from chanmesh.model.rules import Constraint, Rule
 from chanmesh.model.terms import have_same_terms
 
@@ -274,9 +276,9 @@ def _parse_consent(key: str, data: object, operator: str, cells: Collection[str]
     return constraint
 
 
-def _check_consents(document: Document) -> None:
-    for key, constraint in document.declined.items():
-        if have_same_terms(document.accepted.get(key), constraint):
+def _check_consents(document: Document, keys: Collection[str]) -> None:
+    for key in keys:
+        if key in document.declined and have_same_terms(document.accepted.get(key), document.declined[key]):
             raise InputError(f"declined.{key}: accepted lists the same terms; remove one of the two entries")
 
 
@@ -341,7 +343,7 @@ def parse_document(data: object, source: str = "") -> Document:
         accepted = _parse_section(fields, "accepted", partial(_parse_consent, operator=operator, cells=cells))
         declined = _parse_section(fields, "declined", partial(_parse_consent, operator=operator, cells=None))
         document = Document(operator, cells, rules, constraints, accepted, declined)
-        _check_consents(document)
+        _check_consents(document, declined)
         return _check_size(document)
 
 
@@ -373,17 +375,18 @@ def _patch_section(
         return {}
     changes = require_object(patch[section], section)
     check_entry_count(section, sum(change is not None for change in changes.values()))
-    patched = dict(entries)
+    parsed: dict[str, StructT | None] = {}
     for name, change in changes.items():
         if change is None:
-            patched.pop(name, None)
+            parsed[name] = None
             continue
         try:
             entry = parse_entry(name, _merge_entry(entries.get(name), change))
         except InputError as error:
             raise _locate_error(section, name, error) from None
         if entry != entries.get(name):
-            patched[name] = entry
+            parsed[name] = entry
+    patched = patch_entries(entries, parsed)
     check_entry_count(section, len(patched))
     return patched
 
@@ -395,6 +398,9 @@ def _check_removed_cells(document: Document, removed: set[str]) -> None:
         "accepted": document.accepted,
     }
     for section, relations in sections.items():
+        named = collect_named_cells(relations)
+        if not any(cell in named for cell in removed):
+            continue
         for name, relation in relations.items():
             if not removed.isdisjoint(relation.cells):
                 cell = min(removed.intersection(relation.cells))
@@ -423,7 +429,11 @@ def apply_patch(document: Document, patch: object) -> Document:
     accepted = _patch_section(document.accepted, fields, "accepted", partial(parse_consent, cells=cells))
     declined = _patch_section(document.declined, fields, "declined", partial(parse_consent, cells=None))
     patched = Document(operator, cells, rules, constraints, accepted, declined)
-    _check_consents(patched)
+    _check_consents(
+        patched,
+        find_changed_names(document.declined, declined) | find_changed_names(document.accepted, accepted),
+    )
     if removed := {name for name in fields.get("cells", ()) if name in document.cells and name not in cells}:
         _check_removed_cells(patched, removed)
-    return _check_size(patched)
+    is_small = estimate_json_bytes(patched) <= min(limits.MAX_LINK_BYTES, limits.MAX_DOCUMENT_BYTES)
+    return patched if is_small else _check_size(patched)

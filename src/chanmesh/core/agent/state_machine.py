@@ -18,6 +18,7 @@ from chanmesh.core.agent.audit.auditor import Auditor, load_proofs
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.agent.peers import PeerDirectory
 from chanmesh.core.agent.reporter import StateReporter
@@ -144,6 +145,11 @@ class Agent:
     @property
     def document(self) -> Document:
         return self._revisions.saved_document
+
+    @property
+    def declarations(self) -> DeclarationIndex:
+        """Those of the saved document."""
+        return self._committed.get_index(self._revisions.saved)
 
     @property
     def document_in_force(self) -> Document:

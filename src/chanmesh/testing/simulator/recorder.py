@@ -15,6 +15,7 @@ from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.scheduler import Scheduler
+from chanmesh.testing.simulator.written_documents import read_written_document
 
 Trace = Callable[[str], None]
 
@@ -71,7 +72,11 @@ class Recorder(Observer):
     def on_agent_step(self, driver: AgentDriver, output: AgentOutput) -> None:
         for key, data in output.writes.items():
             table, _, name = key.partition("/")
-            if table == "revision" and data and (document := output.writes[f"document/{name}"]):
+            if (
+                table == "revision"
+                and data
+                and (document := read_written_document(driver.store, output, name))
+            ):
                 revision = Revision(int(name), msgpack.decode(data))
                 self._revisions[revision] = SavedRevision(int(name), msgpack.decode(document))
         if self._applied_epochs.get(driver.operator) != driver.agent.applied_epoch:

@@ -3,7 +3,8 @@
 from collections.abc import Mapping
 from hashlib import blake2b
 
-from chanmesh.model.document import Document, find_changed_names, split_reference
+from chanmesh.model.derived_dict import derive_dict, find_changed_names
+from chanmesh.model.document import Document, split_reference
 from chanmesh.model.rules import Constraint
 from chanmesh.protocol.declaration import Declaration, NamedConstraints
 
@@ -32,6 +33,16 @@ def _apply_changes(entries: NamedConstraints, changes: _Changes | None) -> Named
     return tuple(sorted([(name, entry) for name, entry in merged.items() if entry is not None]))
 
 
+def _group_toggled_cells(old: Document, new: Document) -> dict[str, list[str]]:
+    """Return for each peer the cells on which it has standing consent in exactly one of the documents."""
+    toggled: dict[str, list[str]] = {}
+    for name in find_changed_names(old.cells, new.cells):
+        before, after = (each.cells[name].shared_with if name in each.cells else () for each in (old, new))
+        for peer in sorted(set(before).symmetric_difference(after)):
+            toggled.setdefault(peer, []).append(name)
+    return toggled
+
+
 class DeclarationIndex:
     """The declarations of one revision of a document."""
 
@@ -49,27 +60,20 @@ class DeclarationIndex:
         previous = Document(document.operator, {})
         if base is not None and base._secret == secret:
             previous = base.document
-            self.declarations, self._refusals = base.declarations.copy(), base._refusals.copy()
-            self.peers_by_cell = {name: peers.copy() for name, peers in base.peers_by_cell.items()}
+            self.declarations, self._refusals = base.declarations, base._refusals
+            self.peers_by_cell = base.peers_by_cell.copy()
         declared = _group_changes(previous.constraints, document.constraints, is_qualified=False)
         accepted = _group_changes(previous.accepted, document.accepted, is_qualified=True)
         declined = _group_changes(previous.declined, document.declined, is_qualified=True)
-        standing: dict[str, set[str]] = {}
-        for name in find_changed_names(previous.cells, document.cells):
-            before, after = (
-                d.cells[name].shared_with if name in d.cells else () for d in (previous, document)
-            )
-            standing.update((peer, set()) for peer in sorted(set(before) ^ set(after)))
-        standing.update((peer, set()) for peer in (*declared, *accepted, *declined))
-        for name, cell in document.cells.items():
-            for peer in standing.keys() & cell.shared_with:
-                standing[peer].add(name)
-        for peer, cells in standing.items():
+        toggled = _group_toggled_cells(previous, document)
+        changes: dict[str, Declaration] = {}
+        for peer in {**toggled, **declared, **accepted, **declined}:
             old = self.get_declaration(peer)
+            cells = set(old.cells).difference(old.restricted).symmetric_difference(toggled.get(peer, ()))
             constraints = _apply_changes(old.constraints, declared.get(peer))
             consents = _apply_changes(old.accepted, accepted.get(peer))
             restricted = {entry.cells[0] for _, entry in constraints + consents} - cells
-            declaration = Declaration(
+            changes[peer] = Declaration(
                 old.nonce,
                 tuple(sorted(cells | restricted)),
                 constraints,
@@ -77,21 +81,32 @@ class DeclarationIndex:
                 consents,
                 _apply_changes(old.declined, declined.get(peer)),
             )
-            self._replace_declaration(peer, declaration)
+        self._replace_declarations(changes)
 
-    def _replace_declaration(self, peer: str, declaration: Declaration) -> None:
-        self._refusals.pop(peer, None)
-        old = self.declarations.pop(peer, None)
-        for name in old.cells if old else ():
-            self.peers_by_cell[name].remove(peer)
-            if not self.peers_by_cell[name]:
-                del self.peers_by_cell[name]
-        for name in declaration.cells:
-            self.peers_by_cell.setdefault(name, []).append(peer)
-        if declaration.cells:
-            self.declarations[peer] = declaration
-        elif declaration.declined:
-            self._refusals[peer] = declaration
+    def _replace_declarations(self, changes: dict[str, Declaration]) -> None:
+        peers_by_cell: dict[str, dict[str, None]] = {}
+        for peer, new in changes.items():
+            old_cells = self.declarations[peer].cells if peer in self.declarations else ()
+            for name in sorted(set(old_cells).symmetric_difference(new.cells)) if old_cells else new.cells:
+                if (peers := peers_by_cell.get(name)) is None:
+                    peers = peers_by_cell[name] = dict.fromkeys(self.peers_by_cell.pop(name, ()))
+                if peer in peers:
+                    del peers[peer]
+                else:
+                    peers[peer] = None
+        self.peers_by_cell.update((name, list(peers)) for name, peers in peers_by_cell.items() if peers)
+        refusals = {
+            peer: None if new.cells or not new.declined else new
+            for peer, new in changes.items()
+            if new.declined or peer in self._refusals
+        }
+        self._refusals = derive_dict(self._refusals, refusals)
+        self.declarations = derive_dict(
+            self.declarations, {peer: new if new.cells else None for peer, new in changes.items()}
+        )
+
+    def derive_index(self, document: Document) -> "DeclarationIndex":
+        return DeclarationIndex(document, self._secret, self)
 
     def get_declaration(self, peer: str) -> Declaration:
         if found := self.declarations.get(peer) or self._refusals.get(peer):

@@ -14,7 +14,7 @@ from chanmesh.core.agent.link.state import Link, LinkState, build_end
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header
 from chanmesh.core.agent.storage.transaction import Transaction
-from chanmesh.model.document import find_changed_names
+from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.terms import get_terms
 from chanmesh.protocol.control import Revision
 from chanmesh.protocol.declaration import Declaration

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Container
 
+from chanmesh.core.agent.storage.document_rows import DocumentRows
 from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import format_number
 from chanmesh.errors import ConflictError
@@ -17,7 +18,8 @@ class RevisionLog:
         self._random_bytes = random_bytes
         self._empty = Document(operator, {})
         self._identifiers = {int(key): row for key, row in transaction.load_all("revision/", bytes)}
-        self._documents = {int(key): row for key, row in transaction.load_all("document/", Document)}
+        self._rows = DocumentRows(transaction)
+        self._documents = self._rows.load_documents()
         self._requests = {
             name: (fingerprint, int(key))
             for key, (name, fingerprint) in transaction.load_all("idempotency/", tuple[str, bytes])
@@ -41,9 +43,9 @@ class RevisionLog:
     def save(self, document: Document, number: int, idempotency: tuple[str, bytes] | None) -> None:
         self.saved = Revision(number, self._random_bytes(8))
         self._identifiers[number] = self.saved.identifier
+        self._rows.write_document(number, document, self._documents)
         self._documents[number] = document
         self._transaction.put(f"revision/{format_number(number)}", self.saved.identifier)
-        self._transaction.put_immutable(f"document/{format_number(number)}", document)
         if idempotency is not None:
             self._requests[idempotency[0]] = (idempotency[1], number)
             self._transaction.put(f"idempotency/{format_number(number)}", idempotency)
@@ -63,10 +65,12 @@ class RevisionLog:
         return number
 
     def rewrite_documents(self, convert: Callable[[Document], Document]) -> None:
-        for number, document in self._documents.items():
-            if (converted := convert(document)) is not document:
-                self._documents[number] = converted
-                self._transaction.put_immutable(f"document/{format_number(number)}", converted)
+        converted = {number: convert(document) for number, document in self._documents.items()}
+        if converted != self._documents:
+            self._documents = converted
+            self._rows.retain_documents({})
+            for number, document in converted.items():
+                self._rows.write_snapshot(number, document)
 
     @property
     def has_older_documents(self) -> bool:
@@ -77,7 +81,7 @@ class RevisionLog:
         for number in list(self._documents):
             if number not in (in_force, self.saved.number) and number not in retained:
                 del self._documents[number]
-                self._transaction.delete(f"document/{format_number(number)}")
+        self._rows.retain_documents(self._documents)
         for number in [each for each in self._identifiers if each < in_force and each not in self._documents]:
             del self._identifiers[number]
             self._transaction.delete(f"revision/{format_number(number)}")
