@@ -127,7 +127,8 @@ With 4,000 operators in 8 processes, three replicas on etcd and the reference WA
 process used 5.05 s of CPU, of which 1.84 s in steps: 0.37 ms for each change. A step waited 11 ms for etcd, against 7.5 ms at ten
 changes a second. A vote waits for the commit in flight and then for its own, so the leader adds about 20 ms. Overlapping commits
 would save a third of that and complicate the fence, so the driver stays serial. The additions had a median of 0.26 s and a p99 of 2.7 s
-on a machine with a load of 35; the leader's 13 ms cycle does not account for that tail.
+on a machine with a load of 35; the leader's 13 ms cycle does not account for that tail. With one coordinator on SQLite, at a load of
+up to 47, a step waited 6 ms and the process used 5.03 s of CPU; the additions had a median of 0.46 s and a p99 of 5.5 s.
 
 At 20,000 operators, on 16 cores of a machine with a load of up to 51, the slowest addition took 2.8, 3.8 and 3.8 s when the leader
 was killed, and 6.5 s when it was paused, which adds the 3 s lease. At 4,000 operators, a kill cost 1.15 s. In isolation, a new leader
