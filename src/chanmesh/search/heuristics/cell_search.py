@@ -70,7 +70,6 @@ class CellSearch:
         self._ended_generation = 0
         self._has_won = False
         """Whether its value comes from a population's winning lane."""
-        self._may_join_at = now
         self._conflict_ticks = 0.0
         self.conflict_at = now
         """When the cell last had a conflict in a lane."""
@@ -107,7 +106,9 @@ class CellSearch:
     def _send_values(self, operators: dict[str, None]) -> None:
         wave = 0 if self.membership is None else self.membership.probe.wave
         self._agent.neighbours.send_item(
-            self.cell, self._shown.build_item(self.lanes.values, wave), operators
+            self.cell,
+            self._shown.build_item(self.lanes.values, wave, self._agent.neighbours.sketch),
+            operators,
         )
 
     def list_moved_candidates(self) -> list[CellId]:
@@ -132,7 +133,8 @@ class CellSearch:
                 has_advanced = membership.send_echo(echo, echoes, now)
             if has_advanced and membership.probe.sources:
                 self.lanes.resample(decode_integers(membership.probe.sources))
-            must_send |= has_advanced
+            if has_advanced:
+                must_send, self._channel_costs = True, None
             if membership.probe.status is not Status.RUNNING:
                 self._leave_population(membership, now)
                 changes = dict.fromkeys(self._edge_indices)
@@ -166,9 +168,10 @@ class CellSearch:
             costs[value.bit_length() - 1] = -options.retuning_cost / (1 + rank)
         if self._initial is not None:
             costs[self._initial] = -options.retuning_cost * (2 - 1 / max(cell.retune_cost, 1))
-        for mask in self._boundary_masks.values():
-            for index in iterate_bits(mask):
-                costs[index] += options.boundary_cost
+        if self.membership is not None:
+            for mask in self._boundary_masks.values():
+                for index in iterate_bits(mask):
+                    costs[index] += options.boundary_decay**self.membership.wave_count
         return np.array(costs, np.float32)
 
     def _get_conflict_ticks(self, now: float) -> float:
@@ -186,7 +189,8 @@ class CellSearch:
                 members.discard(each)
         score = len(members) / (1 if self._has_won else options.population_neighbour_count)
         return (
-            now >= self._may_join_at and score + self._get_conflict_ticks(now) / options.population_ticks >= 1
+            not neighbours.widespread_at <= now < neighbours.widespread_at + options.widespread_delay_s
+            and score + self._get_conflict_ticks(now) / options.population_ticks >= 1
         )
 
     def _join_population(self, now: float) -> None:
@@ -206,9 +210,7 @@ class CellSearch:
         self._population_neighbours.clear()
         self._conflict_ticks, self._has_won = 0.0, status is Status.SOLVED
         self.lanes.resample(np.zeros(1, np.intp))
-        if status is Status.OVERSIZED:
-            self._may_join_at = now + self._options.oversized_backoff_s
-        elif status is Status.OBSOLETE and self.cell.value:
+        if status is Status.OBSOLETE and self.cell.value:
             self.lanes.values[0] = self.cell.value.bit_length() - 1
 
     def _take_echo(self, wave: int, is_contested: bool, max_lane_count: int) -> Echo:
@@ -217,7 +219,7 @@ class CellSearch:
         lanes.conflict_counts[:] = 0
         is_retuned = lanes.values != (lanes.values if self._initial is None else self._initial)
         retunings = encode_integers(is_retuned.astype(np.intp))
-        return Echo(self.cell.name, wave, conflicts, retunings, 1, max_lane_count, is_contested)
+        return Echo(self.cell.name, wave, conflicts, retunings, max_lane_count, is_contested)
 
     def _refresh_edges(self, changes: dict[CellId, None]) -> None:
         neighbours, edge_indices = self._agent.neighbours, self._edge_indices

@@ -117,7 +117,8 @@ class Lanes:
         weights = self._weights.take(lanes, axis=1)
         costs = np.einsum("elc,el->lc", violations, weights + (self._shared_weights + 1))
         noise = self._random.standard_exponential((count, self._channel_count), np.float32)
-        noise = np.log(noise + np.float32(1e-30)) * options.temperature
+        temperature = options.temperature if len(self.values) > 1 else options.single_lane_temperature
+        noise = np.log(noise + np.float32(1e-30)) * temperature
         chosen: Indices = (costs[:, : self._channel_count] + channel_costs + noise).argmin(axis=1)
         offsets = np.arange(0, violations[0].size, violations.shape[2])
         violated = violations.reshape(edge_count, -1).take(chosen + offsets, axis=1)

@@ -41,6 +41,7 @@ class LocalSearch:
 
     def add_cell(self, cell: Cell, now: float) -> None:
         if cell not in self.searches and cell.value:
+            self._agent.neighbours.count_cell(self._agent.random)
             self.searches[cell] = CellSearch(self._agent, cell, now)
             self._agent.scope.counters["lane_join_count"] += 1
             self._wake_times[cell] = now

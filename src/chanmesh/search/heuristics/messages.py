@@ -14,7 +14,8 @@ from chanmesh.search.wire_types import CellName, Channel, Counter
 MAX_LANE_COUNT = 2**14
 MAX_LANE_CHANNEL_COUNT = 256
 """The distinct channels of one cell in one item, so that an index is one byte."""
-MAX_GENERATION = MAX_POPULATION_SIZE = 2**31
+MAX_GENERATION = 2**31
+SKETCH_BITS = 63
 _BYTE_VALUES = bytes(range(256))
 
 
@@ -27,6 +28,8 @@ class LaneValues(Struct, frozen=True, array_like=True, tag=20, gc=False):
     """Empty if all lanes have the first channel."""
     wave: Counter = 0
     """The wave that numbers the lanes."""
+    sketch: Counter = 0
+    """A linear-counting bitmap of the cells that have joined the local search, anywhere in the attempt."""
 
     def validate(self) -> None:
         if invalid := self.indices.translate(None, _BYTE_VALUES[: len(self.channels)]):
@@ -38,8 +41,7 @@ class Status(IntEnum):
 
     RUNNING = 0
     SOLVED = 1
-    OVERSIZED = 2
-    OBSOLETE = 3
+    OBSOLETE = 2
     """Backtracking has solved its cells."""
 
 
@@ -70,7 +72,6 @@ class Echo(Struct, frozen=True, array_like=True, tag=22, gc=False):
     """For each lane, the ticks that cells spent in conflict, as "<u2"."""
     retunings: Annotated[bytes, Meta(min_length=2, max_length=2 * MAX_LANE_COUNT)]
     """For each lane, the retuned cells, as "<u2"."""
-    cell_count: Annotated[int, Meta(ge=1, le=MAX_POPULATION_SIZE)]
     max_lane_count: Annotated[int, Meta(ge=1, le=MAX_LANE_COUNT)]
     is_contested: bool
     """Whether backtracking is still working on any of the cells."""

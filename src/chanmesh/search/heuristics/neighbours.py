@@ -1,10 +1,20 @@
 """The local search works on a graph of cells, in which an own cell is a neighbour like any other."""
 
 from collections.abc import Iterable, Sequence
+from math import inf, log
+from random import Random
 from typing import NamedTuple
 
 from chanmesh.model.rules import BaseRule
-from chanmesh.search.heuristics.messages import Adoption, Echo, HeuristicItem, LaneValues, Probe, Status
+from chanmesh.search.heuristics.messages import (
+    SKETCH_BITS,
+    Adoption,
+    Echo,
+    HeuristicItem,
+    LaneValues,
+    Probe,
+    Status,
+)
 from chanmesh.search.problem import Arc, Cell, Peer
 from chanmesh.search.scope import AttemptScope
 
@@ -51,6 +61,18 @@ class Neighbours:
         """For each own cell, the neighbours that changed since the cell was last stepped."""
         self.adoption_requests: dict[Cell, bool] = {}
         """The own cells that are to adopt their lane value, and whether each starts the adoption."""
+        self.sketch = 0
+        self.widespread_at = inf
+        """When `sketch` first showed more than `widespread_cell_count` cells."""
+
+    def count_cell(self, random: Random) -> None:
+        """Add a cell to `sketch`, with a probability that sets half its bits at `widespread_cell_count`."""
+        if random.random() * self._scope.options.local_search.widespread_cell_count < SKETCH_BITS * log(2):
+            self.sketch |= 1 << random.randrange(SKETCH_BITS)
+
+    def read_sketch(self, now: float) -> None:
+        if self.sketch.bit_count() > SKETCH_BITS // 2:
+            self.widespread_at = min(self.widespread_at, now)
 
     def is_in_population(self, neighbour: CellId) -> bool:
         probe = self.probes.get(neighbour)
@@ -109,6 +131,7 @@ class Neighbours:
 
     def _store_item(self, sender: CellId, item: HeuristicItem, receivers: Iterable[Cell]) -> None:
         if isinstance(item, LaneValues):
+            self.sketch |= item.sketch
             if item.channels:
                 self.values[sender] = item
             else:

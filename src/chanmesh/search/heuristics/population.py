@@ -34,6 +34,7 @@ class Membership:
         self._random = random
         self.probe = Probe(cell.name, min(generation, MAX_GENERATION))
         """That of the wave that the cell is in."""
+        self.wave_count = 0
         self._parent: CellId | None = None
         self._members: dict[CellId, None] = {}
         """The neighbours in the population."""
@@ -112,6 +113,7 @@ class Membership:
     def send_echo(self, own: Echo, children: list[Echo], now: float) -> bool:
         """Return whether this cell is the root, which enters the next wave instead."""
         self._has_echoed = True
+        self.wave_count += 1
         total = merge_echoes(own, children)
         if self._parent is None:
             self._start_wave(*select_lanes(total, self._options), now)

@@ -62,6 +62,7 @@ class Portfolio:
     def step(self, now: float) -> Mapping[Cell, int]:
         """Return the masks of the channels that backtracking should continue from, finitely often."""
         neighbours = self._neighbours
+        neighbours.read_sketch(now)
         self._add_disturbed_cells(now)
         if self._search is not None:
             self._search.run_tick(now)
@@ -111,11 +112,12 @@ class Portfolio:
         if cells := [*moved_cells, *failed_cells]:
             activity = sum([len(cell.arcs) for cell in cells]) / (scope.weight + options.min_weight)
             self._activity += activity
-            if self._activity > options.start_activity:
+            is_widespread = self._neighbours.widespread_at <= now
+            if is_widespread or self._activity > options.start_activity:
                 search = self._get_search()
                 for cell in cells:
                     search.add_cell(cell, now)
-                if now > search.population_at + options.conflict_memory_s:
+                if is_widespread and now > search.population_at + options.conflict_memory_s:
                     self.resume_at = now + min(activity, 1) * options.pause_s
             if search is not None:
                 search.record_activity(cells, now)

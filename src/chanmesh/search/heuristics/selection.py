@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from chanmesh.search.heuristics.lanes import Indices
-from chanmesh.search.heuristics.messages import MAX_POPULATION_SIZE, Echo, Status
+from chanmesh.search.heuristics.messages import Echo, Status
 from chanmesh.search.options import LocalSearchOptions
 
 
@@ -33,7 +33,6 @@ def merge_echoes(own: Echo, children: Sequence[Echo]) -> Echo:
         own.wave,
         _sum_integers([echo.conflicts for echo in echoes]),
         _sum_integers([echo.retunings for echo in echoes]),
-        min(sum(echo.cell_count for echo in echoes), MAX_POPULATION_SIZE),
         min(echo.max_lane_count for echo in echoes),
         any(echo.is_contested for echo in echoes),
     )
@@ -51,8 +50,6 @@ def select_lanes(total: Echo, options: LocalSearchOptions) -> tuple[Status, byte
     if not conflicts.all():
         return Status.SOLVED, encode_integers(np.lexsort((retunings, conflicts))[:1])
     order = np.argsort(conflicts + options.retuning_ticks * retunings, kind="stable")
-    if total.cell_count > options.max_population_size:
-        return Status.OVERSIZED, encode_integers(order[:1])
     survivors = order[: len(order) - int(len(order) * options.replaced_fraction)]
     lane_count = min(len(order) * options.lane_growth_factor, total.max_lane_count)
     return Status.RUNNING, encode_integers(np.resize(survivors, lane_count))

@@ -43,13 +43,13 @@ class ShownChannels:
                 self._show_channel(int(hidden[0]))
         return np.where(self._is_shown.take(new), new, old)
 
-    def build_item(self, values: Indices, wave: int) -> LaneValues:
+    def build_item(self, values: Indices, wave: int, sketch: int) -> LaneValues:
         """Return the item for `values`. It names only channels that a lane holds now."""
         cell = self._cell
         held = values if len(values) == 1 else np.bincount(values).nonzero()[0]
         channels = tuple([cell.channels[index] for index in held.tolist()])
         if len(held) == 1:
-            return LaneValues(cell.name, channels)
+            return LaneValues(cell.name, channels, sketch=sketch)
         positions = np.zeros(len(cell.channels), np.uint8)
         positions[held] = np.arange(len(held))
-        return LaneValues(cell.name, channels, positions.take(values).tobytes(), wave)
+        return LaneValues(cell.name, channels, positions.take(values).tobytes(), wave, sketch)
