@@ -6,24 +6,22 @@ small as the hard region. Its winning lane returns to the single lane, where the
 If they cannot, their conflicts persist, and a larger population starts from that solution.
 """
 
-from itertools import islice, repeat
 from math import exp, inf
 from random import Random
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from chanmesh.search.heuristics.lanes import Lanes
+from chanmesh.search.heuristics.lanes import FREE_ROW, Costs, Lanes
 from chanmesh.search.heuristics.messages import Echo, LaneValues, Status
 from chanmesh.search.heuristics.neighbours import CellId, Neighbours, list_edges
 from chanmesh.search.heuristics.population import Membership
+from chanmesh.search.heuristics.row_cache import RowCache
 from chanmesh.search.heuristics.selection import decode_integers, encode_integers
 from chanmesh.search.heuristics.shown_channels import ShownChannels
 from chanmesh.search.problem import Cell, iterate_bits
 from chanmesh.search.scope import AttemptScope
 
-_MAX_CACHED_MASK_COUNT = 4_096
 _JOINT_RULE_WORK = 512
 """The array elements that take as long as Python takes for one lane of a rule over 3 or more cells."""
 
@@ -58,12 +56,12 @@ class CellSearch:
         first_index = (cell.initial_value or cell.value).bit_length() - 1
         self.lanes = Lanes(len(cell.channels), len(self._edges), first_index, options, agent.array_random)
         self._shown = ShownChannels(scope, cell, first_index)
-        self._mask_cache: dict[tuple[int | None, ...], bytes] = {}
+        self._rows = RowCache(cell, self._edges, self.lanes)
         self._candidate_channels: dict[CellId, int | None] = {}
         """The values of the neighbours outside the local search, as they were last read."""
         self._boundary_masks: dict[int, int] = {}
         """In a population: the masks of the edges that leave it, by edge index."""
-        self._channel_costs: NDArray[np.float32] | None = None
+        self._channel_costs: Costs | None = None
         self.membership: Membership | None = None
         self._population_neighbours: set[CellId] = set()
         """In the single lane: the neighbours in a population that this cell has not left."""
@@ -140,7 +138,7 @@ class CellSearch:
                 changes = dict.fromkeys(self._edge_indices)
             elif must_send:
                 membership.send_probe(membership.operators)
-        self._refresh_edges(changes)
+        self._refresh_edges(dict.fromkeys(self._edge_indices) if self._rows.evict_rows() else changes)
         if (self.lanes.has_work and self._move_lanes(now)) or must_send:
             self._send_values((self.membership or self).operators)
         if self.lanes.has_work:
@@ -151,17 +149,17 @@ class CellSearch:
         """Return whether a value changed."""
         if self._channel_costs is None:
             self._channel_costs = self._compute_channel_costs()
-        has_conflict, has_moved = self.lanes.step(
+        has_moved = self.lanes.step(
             self._channel_costs,
             self._initial,
             self._has_won and self.membership is None,
             self._shown.filter_moves,
         )
-        if has_conflict:
+        if self.lanes.has_work:
             self._conflict_ticks, self.conflict_at = self._get_conflict_ticks(now) + 1, now
         return has_moved
 
-    def _compute_channel_costs(self) -> NDArray[np.float32]:
+    def _compute_channel_costs(self) -> Costs:
         cell, options = self.cell, self._options
         costs = [0.0] * len(cell.channels)
         for value, rank in cell.preferred_indices.items():
@@ -189,7 +187,7 @@ class CellSearch:
                 members.discard(each)
         score = len(members) / (1 if self._has_won else options.population_neighbour_count)
         return (
-            not neighbours.widespread_at <= now < neighbours.widespread_at + options.widespread_delay_s
+            now >= neighbours.single_lane_until
             and score + self._get_conflict_ticks(now) / options.population_ticks >= 1
         )
 
@@ -199,7 +197,7 @@ class CellSearch:
         ended = [probe.generation for probe in probes if probe.status is not Status.RUNNING]
         generation = max([self._ended_generation, *ended]) + 1
         self.membership = Membership(self.cell, generation, neighbours, self._options, random, now)
-        self.lanes.conflict_counts += 1  # No lane wins before an echo that covers the start of its wave.
+        self.lanes.costs += 1  # No lane wins before an echo that covers the start of its wave.
         scope.counters["population_join_count"] += 1
         self.send_state()
 
@@ -215,11 +213,11 @@ class CellSearch:
 
     def _take_echo(self, wave: int, is_contested: bool, max_lane_count: int) -> Echo:
         lanes = self.lanes
-        conflicts = encode_integers(lanes.conflict_counts)
-        lanes.conflict_counts[:] = 0
+        costs = encode_integers(lanes.costs.astype(np.intp))
+        lanes.costs[:] = 0
         is_retuned = lanes.values != (lanes.values if self._initial is None else self._initial)
         retunings = encode_integers(is_retuned.astype(np.intp))
-        return Echo(self.cell.name, wave, conflicts, retunings, max_lane_count, is_contested)
+        return Echo(self.cell.name, wave, costs, retunings, max_lane_count, is_contested)
 
     def _refresh_edges(self, changes: dict[CellId, None]) -> None:
         neighbours, edge_indices = self._agent.neighbours, self._edge_indices
@@ -242,35 +240,12 @@ class CellSearch:
         if membership is not None and member_count == len(edge.neighbours):
             items = [neighbours.values[neighbour] for neighbour in edge.neighbours]
             if all(item.wave == membership.probe.wave for item in items if item.indices):
-                self._set_lane_masks(index, items)
+                self.lanes.set_rows(index, self._rows.get_lane_rows(index, items))
         else:
-            mask = self._get_mask((index, *map(neighbours.get_channel, edge.neighbours)))
+            channels = tuple(map(neighbours.get_channel, edge.neighbours))
             if membership is not None and not edge.is_offline:
-                boundary_mask, mask = int.from_bytes(mask, "little"), bytes(len(mask))
-            elif member_count:
-                mask = bytes(len(mask))
-            self.lanes.set_masks(index, [mask])
+                boundary_mask = edge.compute_mask(self.cell, channels)
+            is_free = boundary_mask or member_count
+            self.lanes.set_rows(index, FREE_ROW if is_free else self._rows.get_row(index, channels))
         if boundary_mask != self._boundary_masks.get(index, 0):
             self._boundary_masks[index], self._channel_costs = boundary_mask, None
-
-    def _set_lane_masks(self, index: int, items: list[LaneValues]) -> None:
-        if len(items) == 1:
-            masks = [self._get_mask((index, channel)) for channel in items[0].channels]
-            self.lanes.set_masks(index, masks, items[0].indices)
-            return
-        columns = [
-            map(item.channels.__getitem__, item.indices) if item.indices else repeat(item.channels[0])
-            for item in items
-        ]
-        keys = islice(zip(repeat(index), *columns), len(self.lanes))
-        self.lanes.set_masks(index, list(map(self._get_mask, keys)))
-
-    def _get_mask(self, key: tuple[int, *tuple[int | None, ...]]) -> bytes:
-        """Return the channels that violate an edge. `key` is its index and its neighbours' channels."""
-        mask = self._mask_cache.get(key)
-        if mask is None:
-            if len(self._mask_cache) >= _MAX_CACHED_MASK_COUNT:
-                self._mask_cache.clear()
-            mask = self.lanes.encode_mask(self._edges[key[0]].compute_mask(self.cell, key[1:]))
-            self._mask_cache[key] = mask
-        return mask

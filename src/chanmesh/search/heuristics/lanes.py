@@ -1,12 +1,13 @@
 """One cell's values in all lanes, and the move rule: noisy min-conflicts with constraint weighting.
 
-A lane is one local search. In each lane where the cell is in conflict, it takes with some probability the
-channel whose cost plus Gumbel noise is least, and raises the weights of the edges that it still violates.
-An edge has a weight in each lane, which ends local minima, and a weight that all lanes share, which learns
-the constraints that are hard to satisfy. Weights decay, and never leave the agent.
+A lane is one local search. In each lane where the cell is in conflict, it takes the channel whose cost plus
+Gumbel noise is least, and raises the weights of what that channel still violates. A violation costs the
+product of two weights. That of the edge in the lane ends local minima within seconds. That of the tuple of
+channels is shared by all lanes and lasts for minutes, which drives them out of the near-solutions that they
+have in common.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +15,12 @@ from numpy.typing import NDArray
 from chanmesh.search.options import LocalSearchOptions
 
 Indices = NDArray[np.intp]
+Costs = NDArray[np.float32]
+
+FREE_ROW = 0
+"""The row of an edge that no channel violates."""
+_MAX_TUPLE_WEIGHT = 1e5
+_MIN_NOISE = np.float32(1e-30)
 
 
 class Lanes:
@@ -29,101 +36,114 @@ class Lanes:
         self._options = options
         self._random = random
         self._channel_count = channel_count
-        self._byte_count = (channel_count + 7) // 8
         self.values: Indices = np.full(1, value, np.intp)
-        self._masks = np.zeros((edge_count, 1, self._byte_count), np.uint8)
-        """By edge and lane: the bitmap of the channels that violate the edge."""
-        self._weights = np.zeros((edge_count, 1), np.float32)
-        self._shared_weights = np.zeros((edge_count, 1), np.float32)
-        self._wait_ticks = np.zeros(1, np.int8)
-        """By lane: how long the cell still leaves a conflict that it caused to its neighbour."""
-        self.conflict_counts = np.zeros(1, np.intp)
-        """By lane: the steps that began with a conflict."""
+        self._table: Costs = np.zeros((2 * edge_count + 1, channel_count), np.float32)
+        """The tuple weights, by row and channel index. 0 is no violation."""
+        self.row_ids: dict[tuple[int, int], int] = {}
+        """The row for an edge index and the mask of the channels that violate the edge."""
+        self._rows: Indices = np.zeros((edge_count, 1), np.intp)
+        """By edge and lane: the row for the neighbours' values."""
+        self._weights: Costs = np.ones((edge_count, 1), np.float32)
+        self._is_waiting = np.zeros(1, np.bool_)
+        """By lane: whether the cell has just moved, and leaves its conflict to the neighbour for one tick."""
+        self.costs: Costs = np.zeros(1, np.float32)
+        """By lane: the sum over the steps. It is positive if any step began with a conflict."""
         self.has_work = True
         """False if the next step would find no conflict and make no move."""
 
     def __len__(self) -> int:
         return len(self.values)
 
-    def encode_mask(self, mask: int) -> bytes:
-        return mask.to_bytes(self._byte_count, "little")
+    def get_row(self, edge_index: int, mask: int) -> int:
+        """Return the row in which the channels of `mask` violate an edge, and add it if it is new."""
+        row = self.row_ids.get((edge_index, mask)) if mask else FREE_ROW
+        if row is None:
+            row = self.row_ids[edge_index, mask] = len(self.row_ids) + 1
+            if row == len(self._table):
+                self._table = np.concatenate((self._table, np.zeros_like(self._table)))
+            count = self._channel_count
+            bitmap = np.frombuffer(mask.to_bytes(count // 8 + 1, "little"), np.uint8)
+            self._table[row] = np.unpackbits(bitmap, count=count, bitorder="little")
+        return row
 
-    def set_masks(self, edge_index: int, masks: Sequence[bytes], indices: bytes = b"") -> None:
-        """Give lane i `masks[indices[i]]`, or `masks[i]` without `indices`. Too few entries are repeated."""
-        table = np.frombuffer(b"".join(masks), np.uint8).reshape(-1, self._byte_count)
-        if indices:
-            table = table.take(np.frombuffer(indices, np.uint8), axis=0)
-        if len(table) not in (1, len(self.values)):
-            table = np.resize(table, (len(self.values), self._byte_count))
-        self._masks[edge_index] = table
+    def set_rows(self, edge_index: int, rows: Indices | int) -> None:
+        """Set an edge's row in each lane. Too few `rows` are repeated."""
+        if not isinstance(rows, int) and len(rows) != len(self.values):
+            rows = np.resize(rows, len(self.values))
+        self._rows[edge_index] = rows
         self.has_work = True
 
     def resample(self, sources: Indices) -> None:
         """Replace the lanes by copies of the lanes at `sources`, modulo the lane count."""
         sources = sources % len(self.values)
         self.values = self.values.take(sources)
-        self._masks = self._masks.take(sources, axis=1)
+        self._rows = self._rows.take(sources, axis=1)
         self._weights = self._weights.take(sources, axis=1)
-        self._wait_ticks = self._wait_ticks.take(sources)
-        self.conflict_counts = self.conflict_counts.take(sources)
+        self._is_waiting = self._is_waiting.take(sources)
+        self.costs = self.costs.take(sources)
         self.has_work = True
 
     def step(
         self,
-        channel_costs: NDArray[np.float32],
+        channel_costs: Costs,
         initial: int | None,
         is_protected: bool,
         filter_moves: Callable[[Indices, Indices], Indices],
-    ) -> tuple[bool, bool]:
-        """Return (whether any lane had a conflict, whether any value changed).
+    ) -> bool:
+        """Return whether any value changed. Afterwards `has_work` says whether any lane had a conflict.
 
         The cell returns to the channel at index `initial` wherever that is free. If it `is_protected`, it
         moves only to free channels. `filter_moves(old, new)` returns the values that the cell may take.
         """
-        values, lane_count = self.values, len(self.values)
-        blocked = np.unpackbits(np.bitwise_or.reduce(self._masks, axis=0), bitorder="little").view(np.bool_)
-        width = len(blocked) // lane_count
-        is_conflicted = blocked.take(values + np.arange(0, len(blocked), width))
-        has_moved = False
+        values, previous = self.values, self.values.tobytes()
+        is_conflicted = self._find_conflicts(self._rows, values)
         if initial is not None:
-            restored = ((values != initial) & ~blocked[initial::width] & ~is_conflicted).nonzero()[0]
-            values[restored] = initial
-            has_moved = len(restored) > 0
-        self._wait_ticks *= is_conflicted
+            values[~self._find_conflicts(self._rows, initial)] = initial
+        self._is_waiting, was_waiting = np.zeros(len(values), np.bool_), self._is_waiting
         self.has_work = bool(np.count_nonzero(is_conflicted))
-        if not self.has_work:
-            return False, has_moved
-        self.conflict_counts += is_conflicted
-        is_waiting = self._wait_ticks > 0
-        self._wait_ticks -= is_waiting
-        lanes = (is_conflicted ^ is_waiting).nonzero()[0]
-        lanes = lanes[self._random.random(len(lanes)) < self._options.move_probability]
-        if len(lanes):
-            old = values.take(lanes)
-            new = self._choose_values(lanes, channel_costs)
-            if is_protected:
-                new = np.where(blocked.take(lanes * width + new), old, new)
-            values[lanes] = new = filter_moves(old, new)
-            moved = lanes[old != new]
-            self._wait_ticks[moved] = self._options.wait_ticks
-            has_moved = has_moved or len(moved) > 0
-        return True, has_moved
+        if self.has_work:
+            self.costs += is_conflicted
+            lanes = (is_conflicted > was_waiting).nonzero()[0]
+            lanes = lanes[self._random.random(len(lanes)) < self._options.move_probability]
+            if len(lanes):
+                old, rows = values.take(lanes), self._rows.take(lanes, axis=1)
+                new = self._choose_values(lanes, rows, channel_costs)
+                if is_protected:
+                    new = np.where(self._find_conflicts(rows, new), old, new)
+                values[lanes] = new = filter_moves(old, new)
+                self._is_waiting[lanes] = old != new
+        return values.tobytes() != previous
 
-    def _choose_values(self, lanes: Indices, channel_costs: NDArray[np.float32]) -> Indices:
+    def _find_conflicts(self, rows: Indices, values: Indices | int) -> NDArray[np.bool_]:
+        weights: Costs = np.add.reduce(self._table.take(rows * self._channel_count + values))
+        return weights > 0
+
+    def _choose_values(self, lanes: Indices, rows: Indices, channel_costs: Costs) -> Indices:
         """Return a channel index for each of `lanes`, and update the weights for that choice."""
-        options, edge_count, count = self._options, len(self._masks), len(lanes)
-        bits = np.unpackbits(self._masks.take(lanes, axis=1), bitorder="little")
-        violations = bits.astype(np.float32).reshape(edge_count, count, -1)
+        options, table, lane_count = self._options, self._table, len(self.values)
         weights = self._weights.take(lanes, axis=1)
-        costs = np.einsum("elc,el->lc", violations, weights + (self._shared_weights + 1))
-        noise = self._random.standard_exponential((count, self._channel_count), np.float32)
-        temperature = options.temperature if len(self.values) > 1 else options.single_lane_temperature
-        noise = np.log(noise + np.float32(1e-30)) * temperature
-        chosen: Indices = (costs[:, : self._channel_count] + channel_costs + noise).argmin(axis=1)
-        offsets = np.arange(0, violations[0].size, violations.shape[2])
-        violated = violations.reshape(edge_count, -1).take(chosen + offsets, axis=1)
-        self._weights[:, lanes] = weights * (1 - options.weight_decay) + violated * options.weight_increment
-        self._shared_weights *= 1 - options.shared_weight_decay
-        increment = options.shared_weight_increment / len(self.values)
-        self._shared_weights += np.add.reduce(violated, axis=1, keepdims=True) * increment
+        costs = np.einsum("elc,el->lc", table.take(rows, axis=0), weights)
+        noise = np.log(self._random.standard_exponential(costs.shape, np.float32) + _MIN_NOISE)
+        if lane_count == 1:
+            noise *= options.single_lane_temperature
+        else:
+            total_costs = np.add.reduce(costs, axis=1, keepdims=True)
+            noise *= options.temperature + options.relative_temperature / self._channel_count * total_costs
+        chosen: Indices = (costs + channel_costs + noise).argmin(axis=1)
+        tuples = rows * self._channel_count + chosen
+        violations = table.take(tuples)
+        is_violated = violations > 0
+        if lane_count > 1:
+            self.costs[lanes] += np.add.reduce(violations * weights)
+            self._raise_tuple_weights(tuples[is_violated])
+        weights += (1 - weights) * options.weight_decay + is_violated * np.float32(options.weight_increment)
+        self._weights[:, lanes] = weights
         return chosen
+
+    def _raise_tuple_weights(self, tuples: Indices) -> None:
+        """`tuples` has a flat index into the table for each lane that violates it."""
+        options, table = self._options, self._table[: len(self.row_ids) + 1].reshape(-1)
+        increments = table.take(tuples) ** options.tuple_weight_exponent
+        np.add.at(table, tuples, increments * (options.tuple_weight_increment / len(self.values)))
+        table += (np.sign(table) - table) * options.tuple_weight_decay
+        np.minimum(table, _MAX_TUPLE_WEIGHT, out=table)

@@ -31,10 +31,11 @@ class LocalSearch:
         self._population_work: dict[Cell, int] = {}
         self._activity_times: dict[Cell, float] = {}
         """When backtracking last moved each cell, or found no value for it."""
-        self._unadopted_cells: dict[Cell, None] = {}
-        """The cells that backtracking has worked on, or left in conflict, since their last adoption."""
+        self._active_cells: dict[Cell, None] = {}
+        """The cells that backtracking has worked on within `adoption_delay_s`."""
         self._adoption_counts: Counter[Cell] = Counter()
         self._adoption_times: dict[Cell, float] = {}
+        """When each cell may start its next adoption."""
         self._adoption_at = inf
         self.population_at = -inf
         """When a cell last had more than one lane."""
@@ -45,13 +46,13 @@ class LocalSearch:
             self.searches[cell] = CellSearch(self._agent, cell, now)
             self._agent.scope.counters["lane_join_count"] += 1
             self._wake_times[cell] = now
-            self._unadopted_cells[cell] = None
+            self._adoption_times.setdefault(cell, now + self._options.first_adoption_delay_s)
 
     def record_activity(self, cells: Iterable[Cell], now: float) -> None:
         for cell in cells:
             if cell in self.searches:
                 self._activity_times[cell] = now
-                self._unadopted_cells[cell] = None
+                self._active_cells[cell] = None
                 self._adoption_at = now
 
     def remove_outdated_cells(self, peer: Peer | None = None) -> None:
@@ -64,7 +65,7 @@ class LocalSearch:
                     self.searches,
                     self._wake_times,
                     self._population_work,
-                    self._unadopted_cells,
+                    self._active_cells,
                 ):
                     entries.pop(cell, None)
 
@@ -132,14 +133,16 @@ class LocalSearch:
         """Request an adoption for each cell that has settled in the lane, but not in the candidate."""
         scope, neighbours, _, _ = self._agent
         options, self._adoption_at = self._options, inf
-        for cell in self._unadopted_cells | dict.fromkeys(arc.cell for arc in scope.problem.violated_arcs):
-            search, count = self.searches.get(cell), self._adoption_counts[cell]
-            if search is not None and search.is_settled and count < options.max_adoption_count:
-                delay_s = options.adoption_delay_s
-                due_at = (
-                    self._adoption_times.get(cell, -inf) + delay_s * options.adoption_backoff_factor**count
+        delay_s = options.adoption_delay_s
+        self._active_cells = {
+            cell: None for cell in self._active_cells if now < self._activity_times[cell] + delay_s
+        }
+        for cell in self._active_cells | dict.fromkeys(arc.cell for arc in scope.problem.violated_arcs):
+            search = self.searches.get(cell)
+            if search is not None and search.is_settled:
+                due_at = max(
+                    self._adoption_times[cell], search.conflict_at + delay_s, neighbours.single_lane_until
                 )
-                due_at = max(due_at, search.conflict_at + delay_s)
                 if due_at <= now:
                     neighbours.adoption_requests[cell] = True
                 else:
@@ -148,18 +151,19 @@ class LocalSearch:
     def adopt_values(self, now: float) -> dict[Cell, int]:
         """Serve the adoption requests. Return the new candidate values."""
         scope, neighbours, _, _ = self._agent
+        options = self._options
         values: dict[Cell, int] = {}
         while neighbours.adoption_requests:
             cell, is_initiator = neighbours.adoption_requests.popitem()
             search = self.searches.get(cell)
             if search is None or search.membership is not None or cell in values:
                 continue
-            self._unadopted_cells.pop(cell, None)
-            has_budget = self._adoption_counts[cell] < self._options.max_adoption_count
+            has_budget = self._adoption_counts[cell] < options.max_adoption_count
             if has_budget and (is_initiator or search.value != cell.value):
                 values[cell] = search.value
-                self._adoption_counts[cell] += 1
-                self._adoption_times[cell] = now
+                count = self._adoption_counts[cell] = self._adoption_counts[cell] + 1
+                backoff_s = options.adoption_delay_s * options.adoption_backoff_factor**count
+                self._adoption_times[cell] = now + backoff_s if count < options.max_adoption_count else inf
                 scope.counters["adoption_count"] += 1
                 neighbours.send_item(cell, Adoption(cell.name), search.operators)
         return values

@@ -52,15 +52,15 @@ class Probe(Struct, frozen=True, array_like=True, tag=21, gc=False):
     generation: Annotated[int, Meta(ge=0, le=MAX_GENERATION)]
     wave: Counter = 0
     """Random. 0 announces a cell that has joined and is in no wave yet."""
-    sources: Annotated[bytes, Meta(max_length=2 * MAX_LANE_COUNT)] = b""
-    """For each lane, the lane of the previous wave that it copies, as "<u2". Empty keeps all lanes."""
+    sources: Annotated[bytes, Meta(max_length=4 * MAX_LANE_COUNT)] = b""
+    """For each lane, the lane of the previous wave that it copies, as "<u4". Empty keeps all lanes."""
     status: Status = Status.RUNNING
     parent: CellName | None = None
     """The receiver's cell that will get the echo, if any."""
 
     def validate(self) -> None:
-        if len(self.sources) % 2:
-            raise PeerProtocolError(f"sources has {len(self.sources)} bytes; expected 2 for each lane")
+        if len(self.sources) % 4:
+            raise PeerProtocolError(f"sources has {len(self.sources)} bytes; expected 4 for each lane")
 
 
 class Echo(Struct, frozen=True, array_like=True, tag=22, gc=False):
@@ -68,19 +68,19 @@ class Echo(Struct, frozen=True, array_like=True, tag=22, gc=False):
 
     cell: CellName
     wave: Counter
-    conflicts: Annotated[bytes, Meta(min_length=2, max_length=2 * MAX_LANE_COUNT)]
-    """For each lane, the ticks that cells spent in conflict, as "<u2"."""
-    retunings: Annotated[bytes, Meta(min_length=2, max_length=2 * MAX_LANE_COUNT)]
-    """For each lane, the retuned cells, as "<u2"."""
+    costs: Annotated[bytes, Meta(min_length=4, max_length=4 * MAX_LANE_COUNT)]
+    """For each lane, the weight of its violations, which is 0 only if it had none, as "<u4"."""
+    retunings: Annotated[bytes, Meta(min_length=4, max_length=4 * MAX_LANE_COUNT)]
+    """For each lane, the retuned cells, as "<u4"."""
     max_lane_count: Annotated[int, Meta(ge=1, le=MAX_LANE_COUNT)]
     is_contested: bool
     """Whether backtracking is still working on any of the cells."""
 
     def validate(self) -> None:
-        if len(self.conflicts) % 2 or len(self.retunings) != len(self.conflicts):
+        if len(self.costs) % 4 or len(self.retunings) != len(self.costs):
             raise PeerProtocolError(
-                f"conflicts and retunings have {len(self.conflicts)} and {len(self.retunings)} bytes; "
-                "expected 2 for each lane in both"
+                f"costs and retunings have {len(self.costs)} and {len(self.retunings)} bytes; "
+                "expected 4 for each lane in both"
             )
 
 

@@ -62,8 +62,10 @@ class Neighbours:
         self.adoption_requests: dict[Cell, bool] = {}
         """The own cells that are to adopt their lane value, and whether each starts the adoption."""
         self.sketch = 0
-        self.widespread_at = inf
-        """When `sketch` first showed more than `widespread_cell_count` cells."""
+        self.is_widespread = False
+        """Whether `sketch` shows more than `widespread_cell_count` cells."""
+        self.single_lane_until = -inf
+        """No population or adoption starts before this time."""
 
     def count_cell(self, random: Random) -> None:
         """Add a cell to `sketch`, with a probability that sets half its bits at `widespread_cell_count`."""
@@ -71,8 +73,9 @@ class Neighbours:
             self.sketch |= 1 << random.randrange(SKETCH_BITS)
 
     def read_sketch(self, now: float) -> None:
-        if self.sketch.bit_count() > SKETCH_BITS // 2:
-            self.widespread_at = min(self.widespread_at, now)
+        if self.sketch.bit_count() > SKETCH_BITS // 2 and not self.is_widespread:
+            self.is_widespread = True
+            self.single_lane_until = now + self._scope.options.local_search.widespread_delay_s
 
     def is_in_population(self, neighbour: CellId) -> bool:
         probe = self.probes.get(neighbour)

@@ -112,7 +112,7 @@ class Portfolio:
         if cells := [*moved_cells, *failed_cells]:
             activity = sum([len(cell.arcs) for cell in cells]) / (scope.weight + options.min_weight)
             self._activity += activity
-            is_widespread = self._neighbours.widespread_at <= now
+            is_widespread = self._neighbours.is_widespread
             if is_widespread or self._activity > options.start_activity:
                 search = self._get_search()
                 for cell in cells:

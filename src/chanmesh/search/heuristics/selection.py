@@ -10,17 +10,17 @@ from chanmesh.search.options import LocalSearchOptions
 
 
 def encode_integers(integers: Indices) -> bytes:
-    """Return `integers` as "<u2", saturated."""
-    return np.minimum(integers, 2**16 - 1).astype("<u2").tobytes()
+    """Return `integers` as "<u4", saturated."""
+    return np.minimum(integers, 2**32 - 1).astype("<u4").tobytes()
 
 
 def decode_integers(data: bytes) -> Indices:
-    return np.frombuffer(data, "<u2").astype(np.intp)
+    return np.frombuffer(data, "<u4").astype(np.intp)
 
 
 def _sum_integers(rows: Sequence[bytes]) -> bytes:
     """A shorter row is repeated, as the lanes of its subtree will be by the next resampling."""
-    length = max(map(len, rows)) // 2
+    length = max(map(len, rows)) // 4
     return encode_integers(np.add.reduce([np.resize(decode_integers(row), length) for row in rows]))
 
 
@@ -31,7 +31,7 @@ def merge_echoes(own: Echo, children: Sequence[Echo]) -> Echo:
     return Echo(
         own.cell,
         own.wave,
-        _sum_integers([echo.conflicts for echo in echoes]),
+        _sum_integers([echo.costs for echo in echoes]),
         _sum_integers([echo.retunings for echo in echoes]),
         min(echo.max_lane_count for echo in echoes),
         any(echo.is_contested for echo in echoes),
@@ -44,12 +44,12 @@ def select_lanes(total: Echo, options: LocalSearchOptions) -> tuple[Status, byte
     The lane without a conflict that retunes least wins. Until there is one, copies of the best lanes replace
     the worst, and the lane count grows.
     """
-    conflicts, retunings = decode_integers(total.conflicts), decode_integers(total.retunings)
+    costs, retunings = decode_integers(total.costs), decode_integers(total.retunings)
     if not total.is_contested:
         return Status.OBSOLETE, b""
-    if not conflicts.all():
-        return Status.SOLVED, encode_integers(np.lexsort((retunings, conflicts))[:1])
-    order = np.argsort(conflicts + options.retuning_ticks * retunings, kind="stable")
+    if not costs.all():
+        return Status.SOLVED, encode_integers(np.lexsort((retunings, costs))[:1])
+    order = np.argsort(costs + options.retuning_selection_cost * retunings, kind="stable")
     survivors = order[: len(order) - int(len(order) * options.replaced_fraction)]
     lane_count = min(len(order) * options.lane_growth_factor, total.max_lane_count)
     return Status.RUNNING, encode_integers(np.resize(survivors, lane_count))
