@@ -33,9 +33,9 @@ class LocalSearchOptions:
     wave_s: float = 0.4
     wave_timeout_s: float = 3.0
     replaced_fraction: float = 0.4
-    lane_growth_factor: int = 8
     max_lane_count: int = 512
-    max_tick_work: int = 2**25
+    full_rate_s: float = 600.0
+    max_step_work: int = 2**24
     min_cell_work: int = 2**17
     adoption_delay_s: float = 0.6
     adoption_backoff_factor: float = 1.4

@@ -60,8 +60,9 @@ class CellSearch:
         self._candidate_channels: dict[CellId, int | None] = {}
         """The values of the neighbours outside the local search, as they were last read."""
         self._boundary_masks: dict[int, int] = {}
-        """In a population: the masks of the edges that leave it, by edge index."""
+        """By index of an edge between the single lane and a population: the channels that may violate it."""
         self._channel_costs: Costs | None = None
+        self._may_restore = True
         self.membership: Membership | None = None
         self._population_neighbours: set[CellId] = set()
         """In the single lane: the neighbours in a population that this cell has not left."""
@@ -114,10 +115,12 @@ class CellSearch:
         get_channel = self._agent.neighbours.get_channel
         return [each for each, channel in self._candidate_channels.items() if get_channel(each) != channel]
 
-    def step(self, changes: dict[CellId, None], is_contested: bool, max_lane_count: int, now: float) -> float:
-        """Run one tick, after the neighbours in `changes` changed. Return when to step again regardless.
+    def step(
+        self, changes: dict[CellId, None], is_tick: bool, is_contested: bool, max_lane_count: int, now: float
+    ) -> float:
+        """Read the neighbours in `changes`, and move if it `is_tick`. Return when to step again regardless.
 
-        `is_contested` and `max_lane_count` are for the cell's echo.
+        `is_contested` says that backtracking is working on the cell.
         """
         if self.membership is None and self._should_join(changes, now):
             self._join_population(now)
@@ -130,7 +133,9 @@ class CellSearch:
                 echo = self._take_echo(membership.probe.wave, is_contested, max_lane_count)
                 has_advanced = membership.send_echo(echo, echoes, now)
             if has_advanced and membership.probe.sources:
-                self.lanes.resample(decode_integers(membership.probe.sources))
+                self.lanes.resample(decode_integers(membership.probe.sources)[:max_lane_count])
+            elif has_advanced and len(self.lanes) == 1:
+                self.lanes.resample(np.zeros(max_lane_count, np.intp))
             if has_advanced:
                 must_send, self._channel_costs = True, None
             if membership.probe.status is not Status.RUNNING:
@@ -139,7 +144,7 @@ class CellSearch:
             elif must_send:
                 membership.send_probe(membership.operators)
         self._refresh_edges(dict.fromkeys(self._edge_indices) if self._rows.evict_rows() else changes)
-        if (self.lanes.has_work and self._move_lanes(now)) or must_send:
+        if (is_tick and self.lanes.has_work and self._move_lanes(now)) or must_send:
             self._send_values((self.membership or self).operators)
         if self.lanes.has_work:
             return now
@@ -149,9 +154,11 @@ class CellSearch:
         """Return whether a value changed."""
         if self._channel_costs is None:
             self._channel_costs = self._compute_channel_costs()
+            initial_value = self.cell.initial_value
+            self._may_restore = not any(mask & initial_value for mask in self._boundary_masks.values())
         has_moved = self.lanes.step(
             self._channel_costs,
-            self._initial,
+            self._initial if self._may_restore else None,
             self._has_won and self.membership is None,
             self._shown.filter_moves,
         )
@@ -245,6 +252,8 @@ class CellSearch:
             channels = tuple(map(neighbours.get_channel, edge.neighbours))
             if membership is not None and not edge.is_offline:
                 boundary_mask = edge.compute_mask(self.cell, channels)
+            elif member_count:
+                boundary_mask = self.cell.full_mask
             is_free = boundary_mask or member_count
             self.lanes.set_rows(index, FREE_ROW if is_free else self._rows.get_row(index, channels))
         if boundary_mask != self._boundary_masks.get(index, 0):

@@ -18,9 +18,11 @@ from chanmesh.search.heuristics.neighbours import Neighbours
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 
+_LATENESS_TICK_COUNT = 4
+
 
 class LocalSearch:
-    def __init__(self, scope: AttemptScope, neighbours: Neighbours) -> None:
+    def __init__(self, scope: AttemptScope, neighbours: Neighbours, now: float) -> None:
         random = Random(f"{scope.seed}/{scope.operator}/{scope.context.tag.hex()}")
         self._agent = AgentState(scope, neighbours, random, np.random.default_rng(random.getrandbits(64)))
         self._options = scope.options.local_search
@@ -28,7 +30,13 @@ class LocalSearch:
         self._wake_times: dict[Cell, float] = {}
         """The cells that need a tick even if no neighbour changes, least recently stepped first."""
         self._next_tick_at = -inf
-        self._population_work: dict[Cell, int] = {}
+        """No tick runs before this time."""
+        self._tick_at = inf
+        """When the next tick was requested."""
+        self._lateness_s = 0.0
+        self._started_at = now
+        self._population_work = 0
+        """The sum of `lane_work` over the cells in populations."""
         self._activity_times: dict[Cell, float] = {}
         """When backtracking last moved each cell, or found no value for it."""
         self._active_cells: dict[Cell, None] = {}
@@ -38,7 +46,7 @@ class LocalSearch:
         """When each cell may start its next adoption."""
         self._adoption_at = inf
         self.population_at = -inf
-        """When a cell last had more than one lane."""
+        """When a cell was last in a population."""
 
     def add_cell(self, cell: Cell, now: float) -> None:
         if cell not in self.searches and cell.value:
@@ -61,63 +69,75 @@ class LocalSearch:
         for cell, search in list(self.searches.items()):
             if (peer is None or peer.name in search.operators or cell in linked) and search.is_outdated():
                 search.close()
-                for entries in (
-                    self.searches,
-                    self._wake_times,
-                    self._population_work,
-                    self._active_cells,
-                ):
-                    entries.pop(cell, None)
+                self._population_work -= search.lane_work * (search.membership is not None)
+                del self.searches[cell]
+                self._wake_times.pop(cell, None)
 
     def send_state(self, peer: Peer) -> None:
         for cell in dict.fromkeys(arc.cell for arc in peer.arcs):
             if cell in self.searches:
                 self.searches[cell].send_state()
 
-    def get_wake_time(self) -> float:
+    def request_step(self, now: float) -> None:
+        self._tick_at = max(now, self._get_tick_time())
+        if self._agent.neighbours.wave_cells:
+            self._agent.scope.outbox.request_step(now)
+        elif self._tick_at < inf:
+            self._agent.scope.outbox.request_step(self._tick_at)
+
+    def _get_tick_time(self) -> float:
         if self._agent.neighbours.changes:
             return self._next_tick_at
         return max(self._next_tick_at, min(self._adoption_at, min(self._wake_times.values(), default=inf)))
 
-    def run_tick(self, now: float) -> None:
-        """Step the cells that are due or have a changed neighbour, until the tick's work is spent."""
-        scope, neighbours, random, _ = self._agent
+    def step(self, now: float) -> None:
+        """Forward waves, and run a tick if one is due."""
+        scope, neighbours, _, _ = self._agent
         touched, scope.problem.touched_cells = scope.problem.touched_cells, {}
         for cell in touched:
             for neighbour in self.searches[cell].list_moved_candidates() if cell in self.searches else ():
                 neighbours.changes.setdefault(cell, {})[neighbour] = None
-        if now < self.get_wake_time():
-            return
-        options, wake_times = self._options, self._wake_times
-        wake_times.update((cell, now) for cell in neighbours.changes if cell in self.searches)
-        remaining_work = options.max_tick_work
-        affordable_count = max(1, remaining_work // (1 + sum(self._population_work.values())))
-        max_lane_count = min(options.max_lane_count, 1 << affordable_count.bit_length() - 1)
-        violated_cells = {arc.cell for arc in scope.problem.violated_arcs}
-        for cell in [cell for cell, wake_at in wake_times.items() if wake_at <= now]:
+        wave_cells, neighbours.wave_cells = neighbours.wave_cells, {}
+        if now >= self._get_tick_time():
+            self._wake_times.update((cell, now) for cell in neighbours.changes if cell in self.searches)
+            self._step_cells([cell for cell, at in self._wake_times.items() if at <= now], True, now)
+            self._schedule_tick(now)
+            self._start_adoptions(now)
+        elif wave_cells:
+            self._step_cells([cell for cell in wave_cells if cell in self.searches], False, now)
+
+    def _schedule_tick(self, now: float) -> None:
+        """Lengthen the interval on an overloaded machine, where frames are late too, and in an old search."""
+        options = self._options
+        self._lateness_s += (max(0.0, now - self._tick_at) - self._lateness_s) / _LATENESS_TICK_COUNT
+        interval_s = options.tick_s * max(1.0, (now - self._started_at) / options.full_rate_s)
+        interval_s += 2 * min(self._lateness_s, options.wave_timeout_s / 4)
+        self._next_tick_at = now + interval_s * self._agent.random.uniform(0.8, 1.2)
+
+    def _step_cells(self, cells: list[Cell], is_tick: bool, now: float) -> None:
+        """Step `cells` until `max_step_work` is spent. The others stay due."""
+        scope, neighbours, _, _ = self._agent
+        options, remaining_work = self._options, self._options.max_step_work
+        violated_cells = {arc.cell for arc in scope.problem.violated_arcs} if self._population_work else ()
+        for cell in cells:
             search = self.searches[cell]
+            affordable_count = max(1, options.max_step_work // (1 + self._population_work))
+            lane_count = min(options.max_lane_count, 1 << affordable_count.bit_length() - 1)
             is_active = now < self._activity_times.get(cell, -inf) + options.conflict_memory_s
+            was_member = search.membership is not None
             changes = neighbours.changes.pop(cell, {})
-            del wake_times[cell]
-            wake_at = search.step(changes, is_active or cell in violated_cells, max_lane_count, now)
+            self._wake_times.pop(cell, None)
+            wake_at = search.step(changes, is_tick, is_active or cell in violated_cells, lane_count, now)
             if wake_at < inf:
-                wake_times[cell] = wake_at
-            self._record_step(search, now)
+                self._wake_times[cell] = wake_at
+            self._population_work += search.lane_work * ((search.membership is not None) - was_member)
+            if search.membership is not None:
+                self.population_at = now
+            elif search.conflict_at == now:
+                self._add_conflicting_cells(search, now)
             remaining_work -= max(search.lane_work * len(search.lanes), options.min_cell_work)
             if remaining_work <= 0:
                 break
-        self._next_tick_at = now + options.tick_s * random.uniform(0.8, 1.2)
-        self._start_adoptions(now)
-
-    def _record_step(self, search: CellSearch, now: float) -> None:
-        if search.membership is not None:
-            self._population_work[search.cell] = search.lane_work
-            if len(search.lanes) > 1:
-                self.population_at = now
-            return
-        self._population_work.pop(search.cell, None)
-        if search.conflict_at == now:
-            self._add_conflicting_cells(search, now)
 
     def _add_conflicting_cells(self, search: CellSearch, now: float) -> None:
         """Add the cells of each rule that the cell of `search` violates in the single lane."""

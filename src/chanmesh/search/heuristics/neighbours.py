@@ -59,6 +59,8 @@ class Neighbours:
         self.echoes: dict[CellId, Echo] = {}
         self.changes: dict[Cell, dict[CellId, None]] = {}
         """For each own cell, the neighbours that changed since the cell was last stepped."""
+        self.wave_cells: dict[Cell, None] = {}
+        """The own cells with a new probe or echo, which does not wait for a tick."""
         self.adoption_requests: dict[Cell, bool] = {}
         """The own cells that are to adopt their lane value, and whether each starts the adoption."""
         self.sketch = 0
@@ -150,6 +152,8 @@ class Neighbours:
             return
         for cell in receivers:
             self.changes.setdefault(cell, {})[sender] = None
+            if not isinstance(item, LaneValues):
+                self.wave_cells[cell] = None
 
 
 def _list_rule_cells(cell: Cell) -> list[Cell]:

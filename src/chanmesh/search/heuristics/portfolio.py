@@ -5,7 +5,6 @@ effects on backtracking are a bounded number of suggested values and pauses of f
 """
 
 from collections.abc import Iterable, Mapping, Sequence
-from math import inf
 from typing import TYPE_CHECKING
 
 from chanmesh.search.heuristics.messages import HeuristicItem
@@ -30,12 +29,12 @@ class Portfolio:
         self.resume_at = 0.0
         """Backtracking neither moves nor derives before this time."""
 
-    def _get_search(self) -> "LocalSearch":
+    def _get_search(self, now: float) -> "LocalSearch":
         if self._search is None:
             # It imports NumPy, which an agent without a hard search does not pay for.
             from chanmesh.search.heuristics.local_search import LocalSearch
 
-            self._search = LocalSearch(self._scope, self._neighbours)
+            self._search = LocalSearch(self._scope, self._neighbours, now)
         return self._search
 
     def receive_item(self, sender: Peer, item: HeuristicItem) -> None:
@@ -65,8 +64,10 @@ class Portfolio:
         neighbours.read_sketch(now)
         self._add_disturbed_cells(now)
         if self._search is not None:
-            self._search.run_tick(now)
+            self._search.step(now)
             self._add_disturbed_cells(now)
+        if now < neighbours.single_lane_until:
+            neighbours.adoption_requests.clear()
         if not neighbours.adoption_requests:
             return {}
         if not self._has_population(now):
@@ -84,7 +85,7 @@ class Portfolio:
         changes, searches = self._neighbours.changes, self._search.searches if self._search else {}
         for cell in [cell for cell in changes if cell not in searches]:
             if self._is_disturbed(cell, changes.pop(cell)):
-                self._get_search().add_cell(cell, now)
+                self._get_search(now).add_cell(cell, now)
 
     def _is_disturbed(self, cell: Cell, changes: Iterable[CellId]) -> bool:
         """Return whether a neighbour in `changes` has a lane value, and `cell` is retuned or in conflict."""
@@ -114,7 +115,7 @@ class Portfolio:
             self._activity += activity
             is_widespread = self._neighbours.is_widespread
             if is_widespread or self._activity > options.start_activity:
-                search = self._get_search()
+                search = self._get_search(now)
                 for cell in cells:
                     search.add_cell(cell, now)
                 if is_widespread and now > search.population_at + options.conflict_memory_s:
@@ -125,5 +126,5 @@ class Portfolio:
                 if search is None or cell not in search.searches:
                     self._neighbours.record_move(cell)
             self._add_disturbed_cells(now)
-        if self._search is not None and (wake_at := self._search.get_wake_time()) < inf:
-            scope.outbox.request_step(max(now, wake_at))
+        if self._search is not None:
+            self._search.request_step(now)

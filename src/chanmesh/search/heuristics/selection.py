@@ -42,7 +42,7 @@ def select_lanes(total: Echo, options: LocalSearchOptions) -> tuple[Status, byte
     """Return the status and the sources of the wave that follows one with the echo `total`.
 
     The lane without a conflict that retunes least wins. Until there is one, copies of the best lanes replace
-    the worst, and the lane count grows.
+    the worst.
     """
     costs, retunings = decode_integers(total.costs), decode_integers(total.retunings)
     if not total.is_contested:
@@ -51,5 +51,4 @@ def select_lanes(total: Echo, options: LocalSearchOptions) -> tuple[Status, byte
         return Status.SOLVED, encode_integers(np.lexsort((retunings, costs))[:1])
     order = np.argsort(costs + options.retuning_selection_cost * retunings, kind="stable")
     survivors = order[: len(order) - int(len(order) * options.replaced_fraction)]
-    lane_count = min(len(order) * options.lane_growth_factor, total.max_lane_count)
-    return Status.RUNNING, encode_integers(np.resize(survivors, lane_count))
+    return Status.RUNNING, encode_integers(np.resize(survivors, total.max_lane_count))
