@@ -1,9 +1,9 @@
 """Which changes the leader defers when an attempt outlasts its slice."""
 
+from chanmesh.core.leader.scheduler import Scheduler
 from msgspec.msgpack import encode
 
 from chanmesh.core.leader import Leader
-from chanmesh.core.leader.scheduler import Scheduler
 from chanmesh.core.options import LeaderOptions
 from chanmesh.protocol.control import Presence, Progress, Request, Revision, Sync
 from chanmesh.protocol.peer import Frame

@@ -1,9 +1,9 @@
 from types import SimpleNamespace
 
 import pytest
+from chanmesh.core.leader.startup import Startup
 
 from chanmesh.core.leader import Leader
-from chanmesh.core.leader.startup import Startup
 from chanmesh.core.options import LeaderOptions
 from chanmesh.protocol.control import Request, Revision, Sync
 

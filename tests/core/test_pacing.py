@@ -1,5 +1,6 @@
 from chanmesh.core.agent.channel import PACE_BURST_FRAMES, Channel
 from chanmesh.core.agent.pacing import LoadMeter
+
 from chanmesh.core.options import AgentOptions
 from chanmesh.protocol.peer import AttemptId, Frame
 from chanmesh.testing.simulator.recorder import decode_message

@@ -3,8 +3,9 @@
 from dataclasses import replace
 from functools import partial
 
-from chanmesh.core.agent import state_machine
 from chanmesh.core.leader.scheduler import Scheduler
+
+from chanmesh.core.agent import state_machine
 from chanmesh.core.options import LeaderOptions
 from chanmesh.protocol.control import Audited, Presence, Refuted, Request, Revision, Vote
 from chanmesh.protocol.peer import TraceReply

@@ -3,12 +3,12 @@
 from collections import Counter
 
 import pytest
-from msgspec.msgpack import encode
-from msgspec.structs import replace
-
 from chanmesh.core.agent.audit_scope import OpenScope
 from chanmesh.core.agent.exchange import Exchange, Standing
 from chanmesh.core.agent.step_review import StepReview
+from msgspec.msgpack import encode
+from msgspec.structs import replace
+
 from chanmesh.core.leader import Leader
 from chanmesh.protocol.control import Audited, Progress, RefutationRecord, Refuted, Vote
 from chanmesh.protocol.peer import AttemptId, Finding, Frame

@@ -3,16 +3,16 @@
 from functools import partial
 
 import pytest
+from chanmesh.core.agent.ballot import Ballot
+from chanmesh.core.agent.committed import CommittedState
+from chanmesh.core.agent.participation import Participation
+from chanmesh.core.leader.ledger import Ledger
+from chanmesh.core.leader.tally import Tally
 from msgspec.structs import replace
 
 from chanmesh.core.agent import Agent, ballot, state_machine
-from chanmesh.core.agent.ballot import Ballot
-from chanmesh.core.agent.committed import CommittedState
 from chanmesh.core.agent.leader_session import LeaderSession
-from chanmesh.core.agent.participation import Participation
 from chanmesh.core.leader import Leader
-from chanmesh.core.leader.ledger import Ledger
-from chanmesh.core.leader.tally import Tally
 from chanmesh.protocol.control import Presence, Vote
 from chanmesh.protocol.peer import Frame
 from tests.core.cooperative import LEADER, Cooperative, ScriptedSearch, create_document, create_pair

@@ -1,4 +1,5 @@
 from chanmesh.core.leader.scheduler import Scheduler
+
 from chanmesh.core.options import LeaderOptions
 
 

@@ -3,17 +3,17 @@
 import dataclasses
 
 import pytest
-from msgspec.structs import replace
-
-from chanmesh.core.agent import Agent, ballot, participation
 from chanmesh.core.agent.attempt_rows import AttemptRows
 from chanmesh.core.agent.ballot import Ballot
 from chanmesh.core.agent.history import History
 from chanmesh.core.agent.participation import Participation
 from chanmesh.core.agent.revisions import RevisionLog
 from chanmesh.core.agent.step_review import StepReview
-from chanmesh.core.leader import Leader
 from chanmesh.core.leader.tally import Tally
+from msgspec.structs import replace
+
+from chanmesh.core.agent import Agent, ballot, participation
+from chanmesh.core.leader import Leader
 from chanmesh.protocol.control import Refuted
 from chanmesh.testing.simulator.seeds import run_seed
 

@@ -180,6 +180,11 @@ class Agent:
         return bool(self._attempts.open)
 
     @property
+    def attempt_documents(self) -> dict[AttemptId, Document]:
+        """The document with which this agent takes part in each open attempt."""
+        return {state.id: state.index.document for state in self._attempts.open.values()}
+
+    @property
     def counters(self) -> dict[str, int]:
         return {**self._context.searches.sum_counters(), **self._context.counters}
 

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import msgpack
 
+from chanmesh.backoff import Backoff
 from chanmesh.core.agent import Agent
 from chanmesh.core.io import AgentOutput
 from chanmesh.model.document import Document
@@ -26,6 +27,8 @@ _decode_peer_message = msgpack.Decoder(PeerMessage).decode
 _decode_leader_message = msgpack.Decoder(LeaderMessage).decode
 
 _RECONNECT_INTERVAL_S = 0.5
+_LAZY_COMMIT_DELAY_S = 3.0
+_RESTART_BACKOFF = Backoff(0.05, 5.0)
 
 
 class AgentDriver(Process):
@@ -41,34 +44,60 @@ class AgentDriver(Process):
         self.presence_overrides: dict[str, Presence] = {}
         """Presence that replaces the directory's: an unreachable peer, or wrong advice."""
         self.fails_next_write = False
+        self.disk_full_until = 0.0
         self.sent_count = 0
         self.sent_byte_count = 0
         self.received_count = 0
         self.control_message_count = 0
         self._earlier_counters: Counter[str] = Counter()
         self._watched: dict[str, None] = {}
-        self._is_batching = False
+        self._is_batching = self._is_vote_granted = False
+        self._failed_write_count = 0
         self._inbox: list[tuple[str, bytes]] = []
         self._saves: list[Callable[[], None]] = []
         self._step_callbacks: list[Callable[[], bool]] = []
 
-    def start(self) -> None:
+    def start(self, has_failed_write: bool = False) -> None:
         cluster = self.cluster
-        self.agent = Agent(self.operator, self.store, cluster.random.randbytes, cluster.agent_options)
+        self.agent = Agent(
+            self.operator,
+            self.store,
+            cluster.random.randbytes,
+            cluster.agent_options,
+            self._request_vote,
+            has_failed_write=has_failed_write,
+        )
         self.is_running, self._is_batching = True, False
         cluster.observer.on_agent_start(self)
         self.request_step()
-        self._connect(self.generation)
+        if self.session is None:
+            self._connect(self.generation)
+        else:
+            self.agent.on_control_connected()
 
     def crash(self, random: Random) -> int:
         """Stop without notice, and return the number of unsynced transactions that were lost."""
-        self._earlier_counters.update(self.agent.counters)
-        self._halt()
         if self.session is not None:
             self.session.close_session(self.operator, random.choice([0.05, 3.0]) * random.random())
         self.session = None
+        return self._discard_agent(random)
+
+    def _discard_agent(self, random: Random) -> int:
+        self._earlier_counters.update(self.agent.counters)
+        self._halt()
         self._watched, self._inbox, self._saves, self._step_callbacks = {}, [], [], []
         return self.store.lose_unsynced(random)
+
+    def _restart_if_disk_full(self, generation: int) -> None:
+        """Rebuild the agent from its store and keep the control session, as `agent.runner` does."""
+        if generation != self.generation or self.scheduler.now >= self.disk_full_until:
+            return
+        self.cluster.counters["full_disk_restart_count"] += 1
+        self._discard_agent(self.cluster.random)
+        self.pause()
+        self.scheduler.call_later(_RESTART_BACKOFF.get_delay_s(self._failed_write_count), self.resume)
+        self._failed_write_count += 1
+        self.start(has_failed_write=True)
 
     def get_counters(self) -> Counter[str]:
         """Return the sum of `Agent.counters` over all starts."""
@@ -156,21 +185,36 @@ class AgentDriver(Process):
             if sender == COORDINATOR or not self._is_batching:
                 self.request_step()
 
+    def _request_vote(self) -> bool:
+        if self._is_vote_granted or not self.cluster.timing.vote_grant_s:
+            return True
+        self.cluster.counters["postponed_vote_count"] += 1
+        self.scheduler.call_later(self.cluster.timing.vote_grant_s, self._grant_vote)
+        return False
+
+    def _grant_vote(self) -> None:
+        self._is_vote_granted = True
+        self.request_step()
+
     def _step(self) -> None:
         agent, cluster = self.agent, self.cluster
         started_at = perf_counter()
-        for sender, payload in self._inbox:
+        inbox = self._inbox[: cluster.timing.max_step_message_count]
+        for sender, payload in inbox:
             if sender == COORDINATOR:
                 agent.receive_control(_decode_leader_message(payload))
             else:
                 agent.receive_peer(sender, _decode_peer_message(payload))
-        self.received_count += len(self._inbox)
-        self._inbox.clear()
-        output = agent.step(self.read_clock())
+        self.received_count += len(inbox)
+        del self._inbox[: len(inbox)]
+        output = agent.step(self.read_clock(), bool(self._inbox))
         cpu_s = perf_counter() - started_at
         self.cpu_s += cpu_s
 
         cluster.observer.on_agent_step(self, output)
+        self._is_vote_granted = False
+        if self._inbox:
+            self.request_step()
         self._set_timer(output.wake_at)
         self._is_batching = output.is_batching
         if output.watched:
@@ -178,6 +222,8 @@ class AgentDriver(Process):
             cluster.watch_presence(self, output.watched)
         if output.writes or output.deleted_prefixes:
             self.store.write(output.deleted_prefixes, output.writes)
+            if self.scheduler.now < self.disk_full_until:
+                self.scheduler.call_later(_LAZY_COMMIT_DELAY_S, self._restart_if_disk_full, self.generation)
         saves, self._saves = self._saves, []
         if cluster.timing.charges_cpu:
             self.scheduler.call_later(cpu_s, self._carry_out, self.generation, output, saves)
@@ -200,6 +246,7 @@ class AgentDriver(Process):
             self.scheduler.call_later(timing.step_s, self._run_step, generation)
 
     def _finish_sync(self, generation: int, output: AgentOutput, saves: list[Callable[[], None]]) -> None:
+        self._restart_if_disk_full(generation)
         if generation != self.generation:
             return
         if self.fails_next_write:
@@ -208,6 +255,7 @@ class AgentDriver(Process):
             self.start()
             return
         self.store.sync()
+        self._failed_write_count = 0
         self._finish_step(output, saves)
         self._run_step(generation)
 

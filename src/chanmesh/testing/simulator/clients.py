@@ -3,17 +3,16 @@
 from collections.abc import Callable
 from functools import partial
 
-import msgspec
-
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.errors import ConflictError, EpochUnavailableError, UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.result import Result
+from chanmesh.model.what_if import WhatIfResult
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.history import Read, Restart, SavedRevision
-from chanmesh.testing.simulator.recorder import Recorder
+from chanmesh.testing.simulator.recorder import Recorder, convert_document
 
 _RETRY_INTERVAL_S = 2.0
 
@@ -31,6 +30,7 @@ class Clients:
     def save_document(self, data: JsonObject) -> None:
         """Save `data`, and retry until it is acknowledged or the operator has a newer document."""
         document = self._files[data["operator"]] = parse_document(data)
+        self._recorder.history.submitted.setdefault(document.operator, []).append(convert_document(document))
         self._submit_document(document, [], is_replacement=self._cluster.random.random() < 0.3)
 
     def supply_lost_document(self, operator: str) -> None:
@@ -43,6 +43,7 @@ class Clients:
 
     def forget_saves(self, operator: str) -> None:
         """The operator's disk was replaced, so its acknowledgements no longer bind the agent."""
+        self._recorder.history.lost_disks.setdefault(operator, []).append(self._cluster.scheduler.now)
         self._acknowledged.pop(operator, None)
         self._unacknowledged.pop(operator, None)
 
@@ -71,6 +72,34 @@ class Clients:
 
         driver.establish_read_index(record_read)
 
+    def ask_what_if(self, data: JsonObject, timeout_s: float) -> list[WhatIfResult]:
+        """Return a list that receives the answer, unless the agent refuses, restarts or times out."""
+        results: list[WhatIfResult] = []
+        if (driver := self._get_responsive_driver(data["operator"])) is None:
+            return results
+        agent = driver.agent
+        try:
+            ticket = agent.start_what_if(parse_document(data))
+        except ConflictError:
+            return results
+
+        def finish_what_if(is_expired: bool = False) -> bool:
+            nonlocal ticket
+            if ticket and (result := agent.get_what_if(ticket)) is not None:
+                self._recorder.log(f"what-if of {agent.operator}: {result}")
+                results.append(result)
+            if ticket and (results or is_expired):
+                agent.cancel_what_if(ticket)
+                driver.request_step()
+                ticket = 0
+            return not ticket
+
+        self._recorder.log(f"WHAT-IF {data}")
+        driver.call_after_steps(finish_what_if)
+        driver.request_step()
+        self._cluster.scheduler.call_later(timeout_s, finish_what_if, True)
+        return results
+
     def _get_responsive_driver(self, operator: str) -> AgentDriver | None:
         driver = self._cluster.agents.get(operator)
         return driver if driver is not None and driver.is_running and not driver.pause_count else None
@@ -88,10 +117,10 @@ class Clients:
                     lambda: self._record_acknowledgement(operator, revision, replies),
                     is_replacement,
                 )
-            except ConflictError:
-                self._cluster.counters["refused_patch_count"] += 1
+            except (ConflictError, UndecidedError):
+                self._cluster.counters["refused_save_count"] += 1
             else:
-                revision = SavedRevision(number, msgspec.to_builtins(document))
+                revision = SavedRevision(number, convert_document(document))
                 self._recorder.log(f"{operator} saves revision {number}: {revision.document}")
                 saves.append(revision)
         retry = partial(self._submit_document, document, replies, is_replacement=True)
@@ -125,4 +154,4 @@ def _has_result(driver: AgentDriver, epoch: int) -> bool:
 
 
 def get_saved_revision(driver: AgentDriver) -> SavedRevision:
-    return SavedRevision(driver.agent.saved_revision, msgspec.to_builtins(driver.agent.document))
+    return SavedRevision(driver.agent.saved_revision, convert_document(driver.agent.document))

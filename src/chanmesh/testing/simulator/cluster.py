@@ -24,6 +24,10 @@ class Timing:
     """One registry transaction or linearizable read."""
     lookup_s: float = 0.05
     """From a directory lookup or a presence change until the agent has the answer."""
+    max_step_message_count: int | None = None
+    """An overloaded driver passes the further messages to later steps, and reports a backlog."""
+    vote_grant_s: float = 0.0
+    """How long an overloaded driver postpones each vote that its agent requests."""
     charges_cpu: bool = False
     """Add each agent step's measured CPU time to simulated time, which makes a run irreproducible."""
 

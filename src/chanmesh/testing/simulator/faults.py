@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from random import Random
 
+from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.protocol.control import Presence
 from chanmesh.testing.simulator.agent_driver import AgentDriver
@@ -47,6 +48,8 @@ class FaultInjector:
             self.fail_registry_write: 0.3,
             self.lose_registry: 0.15,
             self.revoke_and_enrol: 0.2,
+            self.fill_disk: 0.3,
+            self.restore_backup: 0.2,
         }
         self._enabled = [fault for fault, chance in probabilities.items() if random.random() < chance]
         self._enabled = self._enabled or [self.crash_agent]
@@ -99,6 +102,9 @@ class FaultInjector:
     def fail_agent_write(self, driver: AgentDriver) -> None:
         driver.fails_next_write = True
 
+    def fill_disk(self, driver: AgentDriver) -> None:
+        driver.disk_full_until = self._cluster.scheduler.now + 2 * self._draw_duration()
+
     def pause_agent(self, driver: AgentDriver) -> None:
         duration_s = self._draw_duration()
         driver.pause()
@@ -114,6 +120,10 @@ class FaultInjector:
     def restore_old_disk(self, driver: AgentDriver) -> None:
         backup = self._random.choice(self._agent_backups.get(driver.operator, [{}])[-8:])
         self._replace_disk(driver, backup, self._draw_duration())
+
+    def restore_backup(self, driver: AgentDriver) -> None:
+        backup = self._random.choice(self._agent_backups.get(driver.operator, [{}])[-8:])
+        self._replace_disk(driver, backup | {agent_rows.RESTORED_KEY: b""}, self._draw_duration())
 
     def erase_disk(self, driver: AgentDriver) -> None:
         self._replace_disk(driver, {}, self._draw_duration())
@@ -132,7 +142,6 @@ class FaultInjector:
     def _replace_disk(self, driver: AgentDriver, rows: dict[str, bytes], downtime_s: float) -> None:
         self._stop_agent(driver, downtime_s)
         driver.store = SimulatedStore(rows)
-        self._recorder.history.lost_disks.add(driver.operator)
         self._clients.forget_saves(driver.operator)
         for _ in range(2):
             self._call_later(

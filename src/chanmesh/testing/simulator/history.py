@@ -6,6 +6,8 @@ from typing import NamedTuple
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import Result
+from chanmesh.model.what_if import WhatIfResult
+from chanmesh.search.messages import Nogood
 
 
 class SavedRevision(NamedTuple):
@@ -24,6 +26,19 @@ class Epoch(NamedTuple):
     refuted: dict[str, SavedRevision]
     resets: tuple[str, ...]
     """The members that left, or rejoined without their links."""
+    is_first_solve: bool
+    """The first solve of a test cluster is refuted, and every member's revision with it."""
+
+
+@dataclass(slots=True)
+class Attempt:
+    first_epoch: int
+    """The oldest epoch that a participant had applied."""
+    last_epoch: int
+    documents: dict[str, list[JsonObject]] = field(default_factory=dict)
+    """Those with which each operator took part. An epoch can replace one while the attempt runs."""
+    nogoods: dict[Nogood, None] = field(default_factory=dict)
+    """Those that were sent or logged."""
 
 
 class Read(NamedTuple):
@@ -70,9 +85,28 @@ class Probe(NamedTuple):
     may_retune: bool
 
 
+class WhatIf(NamedTuple):
+    """A what-if on a settled cooperative, and then the save of the same document."""
+
+    document: JsonObject
+    result: WhatIfResult | None
+    before: Snapshot
+    after: Snapshot
+    after_save: Snapshot
+    may_time_out: bool
+
+
 @dataclass(slots=True)
 class History:
+    submitted: dict[str, list[JsonObject]] = field(default_factory=dict)
+    """The documents that each operator gave to its agent."""
+    saves: dict[str, list[tuple[float, SavedRevision]]] = field(default_factory=dict)
+    """The revisions that each agent wrote, with the time."""
     epochs: list[Epoch] = field(default_factory=list)
+    attempts: dict[bytes, Attempt] = field(default_factory=dict)
+    """By tag."""
+    link_keys: dict[str, dict[bytes, str]] = field(default_factory=dict)
+    """For each operator, every key that can seal a literal about its cells, with the link's other end."""
     results: dict[tuple[str, int], list[Result]] = field(default_factory=dict)
     """(operator, epoch) to each distinct answer that the operator's agent gave for the epoch."""
     reads: list[Read] = field(default_factory=list)
@@ -82,11 +116,13 @@ class History:
     explanations: list[list[Explanation]] = field(default_factory=list)
     """Every agent's, for each settled snapshot whose audit is verified."""
     probes: list[Probe] = field(default_factory=list)
+    what_ifs: list[WhatIf] = field(default_factory=list)
     unexplained_stall_count: int = 0
     """Attempts that the leader retried for silence, although nothing was lost and nobody left."""
     unexplained_recovery_count: int = 0
     """Agents and registries that found their state behind, although no disk was replaced."""
-    lost_disks: set[str] = field(default_factory=set)
+    lost_disks: dict[str, list[float]] = field(default_factory=dict)
+    """The times at which each operator's disk was replaced by an old or empty one."""
 
     @property
     def has_lost_disk(self) -> bool:

@@ -28,7 +28,8 @@ class InstanceGenerator:
     With `is_colouring`, it starts from a graph 3-colouring over more operators, which needs a deep search.
     """
 
-    def __init__(self, random: Random, is_colouring: bool = False) -> None:
+    def __init__(self, random: Random, is_colouring: bool = False, has_locks: bool = False) -> None:
+        self._has_locks = has_locks
         self._is_colouring = is_colouring
         self._random = random
         self._field_random = Random(repr(random.getstate()))
@@ -49,16 +50,38 @@ class InstanceGenerator:
         self._add_constraints_to_threshold()
         self._is_colouring = False
 
-    def create_edit(self) -> Edit:
-        """Return a change of a random kind. About every second one is chosen to flip the verdict."""
+    def draw_edit(self, operator: str | None = None) -> Edit:
+        """Return a change of `operator`, or of any member. About every second one flips the verdict."""
         random = self._random
         was_satisfiable = is_satisfiable(self.documents.values())
         must_flip = random.random() < (0.5 if was_satisfiable else 0.7)
         for _ in range(8):
-            edit = self._draw_edit()
+            edit = self._draw_any_edit(operator)
             documents = {**self.documents, edit.operator: edit.document}
             if not must_flip or is_satisfiable(filter(None, documents.values())) != was_satisfiable:
                 break
+        return edit
+
+    def create_edit(self, operator: str | None = None) -> Edit:
+        return self._record_edit(self.draw_edit(operator))
+
+    def create_rotation(self) -> list[list[Edit]]:
+        """Return edits that pin a ring of new cells, and then edits that are satisfiable only together."""
+        count = self._random.randint(2, min(len(self.documents), len(self._channels)))
+        operators, cell = self._random.sample(list(self.documents), count), self._create_name("c")
+        batches: list[list[Edit]] = [[], []]
+        for shift, (index, operator) in product((0, 1), enumerate(operators)):
+            cells = [cell, f"{operators[(index + 1) % count]}/{cell}"]
+            channels = [self._channels[(index + shift) % count]]
+            patch = {
+                "cells": {cell: {"channels": channels, "shared_with": [operators[index - 1]]}},
+                "constraints": {f"k{cell}": {"type": "separation", "cells": cells, "distance": 1}},
+            }
+            edit = Edit("rotate", operator, merge_patch(self.documents[operator], patch))
+            batches[shift].append(self._record_edit(edit))
+        return batches
+
+    def _record_edit(self, edit: Edit) -> Edit:
         if edit.operator in self.documents:
             self._earlier.setdefault(edit.operator, []).append(self.documents[edit.operator])
         else:
@@ -94,6 +117,7 @@ class InstanceGenerator:
             "current": random.choice(self._channels) if random.random() < 0.3 else None,
             "retune_cost": random.randint(2, 9) if random.random() < 0.2 else None,
             "preferred": preferred if random.random() < 0.2 else None,
+            "locked": random.choice(channels) if self._has_locks and random.random() < 0.25 else None,
         }
 
     def _create_document(self, operator: str) -> JsonObject:
@@ -152,7 +176,7 @@ class InstanceGenerator:
         threshold = bisect_left(prefixes, True, key=lambda prefix: not is_satisfiable(prefix.values()))
         self.documents = prefixes[min(threshold - (random.random() < 0.55), _MAX_CONSTRAINT_COUNT)]
 
-    def _draw_edit(self) -> Edit:
+    def _draw_any_edit(self, editor: str | None) -> Edit:
         random = self._random
         patchers: list[Callable[[JsonObject], JsonObject | None]] = [
             self._add_cell,
@@ -179,8 +203,8 @@ class InstanceGenerator:
             self._save_unchanged,
         ]
         while True:
-            operator = random.choice(list(self.documents))
-            document, draw = self.documents[operator], random.random()
+            operator = editor or random.choice(list(self.documents))
+            document, draw = self.documents[operator], random.uniform(0.07 if editor else 0.0, 1.0)
             if draw < 0.03 and len(self.documents) > 2:
                 return Edit("remove_member", operator, None)
             if 0.03 <= draw < 0.07:

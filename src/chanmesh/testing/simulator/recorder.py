@@ -4,14 +4,21 @@ from collections.abc import Callable, Mapping
 
 from msgspec import msgpack
 
+from chanmesh.checkers.problem import JsonObject
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.link.state import derive_literal_key
+from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.io import AgentOutput, format_number
 from chanmesh.core.leader.rows import HEADER_KEY, MemberRecord, RegistryHeader
 from chanmesh.errors import EpochUnavailableError
+from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, Revision
-from chanmesh.protocol.peer import PeerMessage
+from chanmesh.protocol.peer import Frame, PeerMessage
+from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
+from chanmesh.search.messages import Backtrack
 from chanmesh.testing.simulator.agent_driver import AgentDriver
-from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
+from chanmesh.testing.simulator.history import Attempt, Epoch, History, SavedRevision
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.scheduler import Scheduler
@@ -29,15 +36,25 @@ def decode_message(sender: str, receiver: str, payload: bytes) -> PeerMessage | 
     return msgpack.decode(payload, type=PeerMessage)
 
 
+def convert_document(document: Document) -> JsonObject:
+    """Return `document` as plain JSON values, equal to its decoded row."""
+    converted: JsonObject = msgpack.decode(msgpack.encode(document))
+    return converted
+
+
 class Recorder(Observer):
     def __init__(self, scheduler: Scheduler, trace: Trace | None = None) -> None:
         self.history = History()
         self.on_start: Callable[[AgentDriver], None] = lambda driver: None
         self.on_epoch: Callable[[], None] = lambda: None
+        self.is_awaiting_first_solve = False
         self._scheduler = scheduler
         self._trace = trace
         self._revisions: dict[Revision, SavedRevision] = {}
         self._applied_epochs: dict[str, int] = {}
+        self._attempts: dict[int, Attempt] = {}
+        self._attempt_documents: dict[tuple[int, str], Document] = {}
+        self._secrets: dict[bytes, DeclarationIndex] = {}
         self._last_epoch = self._loss_count = 0
 
     def log(self, text: str) -> None:
@@ -70,6 +87,7 @@ class Recorder(Observer):
         self.on_start(driver)
 
     def on_agent_step(self, driver: AgentDriver, output: AgentOutput) -> None:
+        self._record_attempts(driver, output)
         for key, data in output.writes.items():
             table, _, name = key.partition("/")
             if (
@@ -78,10 +96,41 @@ class Recorder(Observer):
                 and (document := read_written_document(driver.store, output, name))
             ):
                 revision = Revision(int(name), msgpack.decode(data))
-                self._revisions[revision] = SavedRevision(int(name), msgpack.decode(document))
+                saved = self._revisions[revision] = SavedRevision(int(name), msgpack.decode(document))
+                self.history.saves.setdefault(driver.operator, []).append((self._scheduler.now, saved))
+            elif table == "attempt" and data and name.partition("/")[2].startswith(LOG_PREFIX):
+                self._attempts[int(name.partition("/")[0])].nogoods[decode_derivation(data).nogood] = None
+            elif key == agent_rows.HEADER_KEY and data:
+                self._record_link_keys(driver.operator, msgpack.decode(data, type=agent_rows.Header).secret)
         if self._applied_epochs.get(driver.operator) != driver.agent.applied_epoch:
             self._applied_epochs[driver.operator] = driver.agent.applied_epoch
             self.read_past_epochs(driver)
+
+    def _record_attempts(self, driver: AgentDriver, output: AgentOutput) -> None:
+        operator, epoch = driver.operator, driver.agent.applied_epoch
+        for attempt_id, document in driver.agent.attempt_documents.items():
+            if (attempt := self._attempts.get(attempt_id.number)) is None:
+                attempt = self._attempts[attempt_id.number] = Attempt(epoch, epoch)
+                self.history.attempts[attempt_id.tag] = attempt
+            attempt.first_epoch = min(attempt.first_epoch, epoch)
+            attempt.last_epoch = max(attempt.last_epoch, epoch)
+            if self._attempt_documents.get((attempt_id.number, operator)) is not document:
+                self._attempt_documents[attempt_id.number, operator] = document
+                attempt.documents.setdefault(operator, []).append(convert_document(document))
+        for _, message in output.peer_messages:
+            for item in message.items if isinstance(message, Frame) else ():
+                if isinstance(item, Backtrack):
+                    self._attempts[message.attempt.number].nogoods[item.nogood] = None
+
+    def _record_link_keys(self, operator: str, secret: bytes) -> None:
+        if secret in self._secrets:
+            return
+        own = self._secrets[secret] = DeclarationIndex(Document(operator, {}), secret)
+        for other in self._secrets.values():
+            if (peer := other.document.operator) != operator:
+                key = derive_literal_key(own.get_declaration(peer), other.get_declaration(operator))
+                self.history.link_keys.setdefault(operator, {})[key] = peer
+                self.history.link_keys.setdefault(peer, {})[key] = operator
 
     def on_send(self, sender: str, receiver: str, payload: bytes) -> None:
         if self._trace is not None:
@@ -93,6 +142,7 @@ class Recorder(Observer):
         if header.epoch not in (self._last_epoch, header.base_epoch):
             self._record_epoch(header, rows)
         self._last_epoch = header.epoch
+        self.is_awaiting_first_solve = header.hold == "first" and not header.is_cold_due
 
     def _record_epoch(self, header: RegistryHeader, rows: Mapping[str, bytes]) -> None:
         records = {
@@ -113,6 +163,7 @@ class Recorder(Observer):
                 in_force,
                 refuted,
                 resets,
+                header.hold == "first",
             )
         )
         numbers = [{name: revision.number for name, revision in each.items()} for each in (in_force, refuted)]

@@ -6,7 +6,7 @@ from typing import Any
 
 TICKS_PER_SECOND = 1000
 
-Event = tuple[Callable[..., None], tuple[Any, ...]]
+Event = tuple[Callable[..., object], tuple[Any, ...]]
 
 
 class Scheduler:
@@ -19,7 +19,7 @@ class Scheduler:
         self._ticks: list[int] = [0]
         self._events: dict[int, list[Event]] = {0: []}
 
-    def call_at(self, time: float, callback: Callable[..., None], *arguments: Any) -> None:
+    def call_at(self, time: float, callback: Callable[..., object], *arguments: Any) -> None:
         """Run `callback` at the first tick after `time`, and never in the current tick."""
         tick = int(time * TICKS_PER_SECOND) + 1
         if tick <= self._tick:
@@ -31,10 +31,10 @@ class Scheduler:
         else:
             events.append((callback, arguments))
 
-    def call_later(self, delay_s: float, callback: Callable[..., None], *arguments: Any) -> None:
+    def call_later(self, delay_s: float, callback: Callable[..., object], *arguments: Any) -> None:
         self.call_at(self.now + delay_s, callback, *arguments)
 
-    def call_soon(self, callback: Callable[..., None], *arguments: Any) -> None:
+    def call_soon(self, callback: Callable[..., object], *arguments: Any) -> None:
         """Run `callback` in the current tick, after the events that are already in it."""
         self._events[self._tick].append((callback, arguments))
 

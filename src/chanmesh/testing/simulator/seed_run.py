@@ -1,4 +1,4 @@
-"""One seed: a random instance under changes and faults, then healing, then probes of P8 and P9."""
+"""One seed: a random instance under changes and faults, healing, and probes of P8, P9 and a what-if."""
 
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -13,16 +13,17 @@ from chanmesh.testing.simulator.checkers.availability import check_progress
 from chanmesh.testing.simulator.checkers.completeness import check_snapshot
 from chanmesh.testing.simulator.clients import Clients, get_saved_revision
 from chanmesh.testing.simulator.cluster import Cluster, Timing
-from chanmesh.testing.simulator.faults import MAX_FAULT_DURATION_S, FaultInjector
-from chanmesh.testing.simulator.history import Probe, Snapshot
-from chanmesh.testing.simulator.instances import Edit, InstanceGenerator
+from chanmesh.testing.simulator.events import EventPlan
+from chanmesh.testing.simulator.faults import FaultInjector
+from chanmesh.testing.simulator.history import Probe, Snapshot, WhatIf
+from chanmesh.testing.simulator.instances import InstanceGenerator
 from chanmesh.testing.simulator.network import LossyNetwork
 from chanmesh.testing.simulator.oracle import is_satisfiable
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scheduler import Scheduler
 from chanmesh.testing.simulator.tuning import draw_options
 
-SETTLE_TIMEOUT_S = 1800.0
+SETTLE_TIMEOUT_S = 600.0
 """Simulated seconds that a healed cooperative gets for a verdict. The network keeps losing messages."""
 QUIET_PERIOD_S = 60.0
 MAX_EVENT_COUNT = 1_000_000
@@ -41,7 +42,9 @@ class SeedRun:
         tuning = Random(f"{seed} {has_faults} tuning")
         self._scheduler = scheduler = Scheduler()
         random = Random(plan.getrandbits(64))
-        self._generator = InstanceGenerator(Random(plan.getrandbits(64)), is_colouring=tuning.random() < 0.1)
+        self._generator = InstanceGenerator(
+            Random(plan.getrandbits(64)), is_colouring=tuning.random() < 0.1, has_locks=tuning.random() < 0.25
+        )
         self._is_satisfiable = is_satisfiable(self._generator.documents.values())
         self.network = LossyNetwork(
             scheduler,
@@ -55,10 +58,9 @@ class SeedRun:
         timing = Timing(sync_s=plan.choice([0.002, 0.02, 0.1]), registry_s=plan.choice([0.004, 0.05]))
         self.recorder = Recorder(scheduler, trace)
         self.history = self.recorder.history
-        agent_options, leader_options = draw_options(tuning, agent_options)
-        options = (agent_options, leader_options)
-        self.recorder.log(f"{timing} {options}")
-        self.cluster = Cluster(scheduler, random, self.network, timing, *options, self.recorder)
+        options = draw_options(tuning, timing, agent_options)
+        self.recorder.log(f"{options}")
+        self.cluster = Cluster(scheduler, random, self.network, *options, self.recorder)
         self._clients = Clients(self.cluster, self.recorder)
         self._faults = None
         if has_faults:
@@ -66,10 +68,11 @@ class SeedRun:
             self._faults = FaultInjector(
                 self.cluster, self.network, self._clients, self.recorder, fault_random
             )
+        self._events = EventPlan(self.cluster, self._clients, self.recorder, self._generator, plan)
 
     def run(self) -> None:
-        self.recorder.on_epoch = self._read_after_decision
-        self._run_for(self._schedule_events())
+        self.recorder.on_epoch = self._events.read_after_decision
+        self._run_for(self._events.schedule_events(self._faults))
         self.recorder.on_epoch = lambda: None
         self.recorder.log("HEALED")
         for driver in self.cluster.agents.values():
@@ -79,14 +82,17 @@ class SeedRun:
         if snapshot is not None and self.history.epochs[-1].refuted:
             snapshot = self._repeat_audit()
         if snapshot is not None:
-            self._probe("nightly", None, snapshot, partial(self._request_solve, False), may_retune=False)
+            self._probe(
+                "nightly", None, snapshot, partial(self._events.request_solve, False), may_retune=False
+            )
             snapshot = self._wait_for_quiescence()
         is_lossy = self.network.loss_probability or self.network.late_probability
         if not (self._faults or is_lossy or self.cluster.removed_operators):
             self.history.unexplained_stall_count = self.cluster.leader.leader.counters["stall_count"]
         if snapshot is not None and all(r.status != "unsatisfiable" for r in snapshot.results.values()):
             self._probe_offline_operator(snapshot)
-            self._wait_for_quiescence()
+            if (snapshot := self._wait_for_quiescence()) is not None:
+                self._probe_what_if(snapshot, may_time_out=bool(is_lossy))
         for driver in self.cluster.agents.values():
             self.recorder.read_past_epochs(driver)
         counters = self.collect_counters()
@@ -105,69 +111,16 @@ class SeedRun:
         counters["checked.solved_epoch_count"] = sum(not epoch.refuted for epoch in history.epochs)
         counters["checked.partial_epoch_count"] = sum(bool(epoch.refuted) for epoch in history.epochs)
         counters["instance.unsatisfiable_count"] = int(not self._is_satisfiable)
+        for attempt in history.attempts.values():
+            counters["checked.nogood_count"] += len(attempt.nogoods)
+        for what_if in history.what_ifs:
+            counters[f"checked.what_if_{what_if.result.status if what_if.result else 'timeout'}_count"] += 1
         counters["checked.result_count"] = len(history.results)
         counters["checked.explanation_count"] = len(history.explanations)
         counters["checked.read_count"] = len(history.reads)
         counters["checked.restart_count"] = len(history.restarts)
         counters["checked.probe_count"] = len(history.probes)
         return +counters
-
-    # Changes and faults
-
-    def _schedule_events(self) -> float:
-        """Return when the last event and its faults are over."""
-        plan, call_at = self._plan, self._scheduler.call_at
-        spread_s = plan.choice([0.0, 0.3, 3.0])
-        for operator, document in self._generator.documents.items():
-            call_at(spread_s * plan.random(), self._apply_edit, Edit("add_member", operator, document))
-        times = [spread_s * plan.random()]
-        time = spread_s + 0.001
-        for _ in range(plan.randint(2, 10)):
-            time += 0.001 + plan.choice([0.02, 0.3, 2.0, 6.0, 15.0]) * plan.random()
-            times.append(time)
-            if plan.random() < 0.15:
-                call_at(time, self._request_solve, plan.random() < 0.5)
-            else:
-                call_at(time, self._apply_edit, self._generator.create_edit())
-            for _ in range(2):
-                call_at(time + 3.0 * plan.random(), self._read_any_agent)
-        if self._faults is None:
-            return time + 3.0
-        for event_time in times:
-            call_at(event_time + plan.choice([-0.01, 0.3, 2.0]) * plan.random(), self._faults.take_backups)
-        for _ in range(plan.choice([1, 3, 6, 12, 20])):
-            offset_s = plan.choice([-4.0, 0.1, 0.5, 0.5, 3.0]) * plan.random()
-            call_at(plan.choice(times) + offset_s, self._faults.inject_fault)
-        return time + 4.0 + MAX_FAULT_DURATION_S
-
-    def _apply_edit(self, edit: Edit) -> None:
-        self.recorder.log(f"EDIT {edit.kind} {edit.operator}")
-        if edit.document is None:
-            self.cluster.remove_agent(edit.operator)
-            return
-        if edit.operator not in self.cluster.agents:
-            self.cluster.add_agent(edit.operator)
-        self._clients.save_document(edit.document)
-
-    def _request_solve(self, is_cold: bool) -> None:
-        self.recorder.log(f"SOLVE {'cold' if is_cold else 'nightly'}")
-        if self.cluster.leader.is_running:
-            self.cluster.leader.request_solve(is_cold)
-
-    def _read_any_agent(self) -> None:
-        random = self.cluster.random
-        driver = random.choice(list(self.cluster.agents.values()))
-        self._clients.read_latest(driver.operator)
-        if driver.is_running and random.random() < 0.1:
-            driver.agent.set_following(random.random() < 0.5)
-            driver.request_step()
-
-    def _read_after_decision(self) -> None:
-        """A read that starts just after a decision is the most likely to miss it."""
-        if self.cluster.random.random() < 0.5:
-            self._scheduler.call_later(0.0, self._read_any_agent)
-
-    # Healing and probes
 
     def _run_for(self, duration_s: float, is_done: Callable[[], bool] = lambda: False) -> None:
         scheduler = self._scheduler
@@ -206,8 +159,7 @@ class SeedRun:
         """Return the first snapshot without violations and True, or the last before the timeout and False."""
         deadline, interval_s = self._scheduler.now + SETTLE_TIMEOUT_S, 2.0
         while True:
-            for operator in self.cluster.agents:
-                self._clients.supply_lost_document(operator)
+            self._events.perform_manual_steps()
             self._run_for(interval_s)
             snapshot = self._take_snapshot()
             is_final = not any(find_violations(snapshot))
@@ -265,8 +217,22 @@ class SeedRun:
         document, may_retune = self._create_independent_change(snapshot, operator, offline)
         change = partial(self._clients.save_document, document)
         snapshot = self._probe(f"change of {operator}", offline, snapshot, change, may_retune)
-        self._probe("nightly", offline, snapshot, partial(self._request_solve, False), may_retune=False)
+        self._probe(
+            "nightly", offline, snapshot, partial(self._events.request_solve, False), may_retune=False
+        )
         self.cluster.agents[offline].start()
+
+    def _probe_what_if(self, before: Snapshot, may_time_out: bool) -> None:
+        document = self._generator.create_edit(self._plan.choice(list(self.cluster.agents))).document
+        assert document is not None
+        results = self._clients.ask_what_if(document, SETTLE_TIMEOUT_S)
+        self._run_for(SETTLE_TIMEOUT_S, lambda: bool(results))
+        self._run_for(QUIET_PERIOD_S / 4)
+        after, _ = self._wait_for_snapshot(check_snapshot)
+        self._clients.save_document(document)
+        if (after_save := self._wait_for_quiescence()) is not None:
+            result = results[0] if results else None
+            self.history.what_ifs.append(WhatIf(document, result, before, after, after_save, may_time_out))
 
     def _create_independent_change(
         self, snapshot: Snapshot, operator: str, offline: str

@@ -5,9 +5,10 @@ from random import Random
 from typing import Any, TypeVar
 
 from chanmesh.core.options import AgentOptions, LeaderOptions
-from chanmesh.search.options import SearchOptions
+from chanmesh.search.options import LocalSearchOptions, SearchOptions
+from chanmesh.testing.simulator.cluster import Timing
 
-Options = TypeVar("Options", AgentOptions, LeaderOptions, SearchOptions)
+Options = TypeVar("Options", AgentOptions, LeaderOptions, SearchOptions, LocalSearchOptions, Timing)
 
 _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
     SearchOptions: {
@@ -17,7 +18,10 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "max_nogoods_per_dead_end": [1, 2],
         "dead_ends_per_channel": [1],
         "max_unpinned_nogoods": [2, 6],
+        "has_counting": [False],
+        "counting_delay_s": [0.0],
     },
+    LocalSearchOptions: {"start_activity": [0.5], "min_weight": [0]},
     AgentOptions: {
         "history_length": [3],
         "ack_delay_s": [0.0],
@@ -27,11 +31,14 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "overtake_delay_s": [0.0],
         "max_frame_rate": [8],
     },
-    LeaderOptions: {"max_step_update_count": [2], "reconnect_timeout_s": [0.1]},
+    LeaderOptions: {"max_step_update_count": [2], "reconnect_timeout_s": [0.1], "is_held": [True]},
+    Timing: {"max_step_message_count": [1, 3], "vote_grant_s": [0.05, 1.0]},
 }
 
 
-def draw_options(random: Random, base: AgentOptions) -> tuple[AgentOptions, LeaderOptions]:
+def draw_options(
+    random: Random, timing: Timing, base: AgentOptions
+) -> tuple[Timing, AgentOptions, LeaderOptions]:
     """Half of the seeds keep the defaults. An option that `base` sets to another value is kept too."""
     probability = random.choice([0.0, 0.5])
 
@@ -44,5 +51,8 @@ def draw_options(random: Random, base: AgentOptions) -> tuple[AgentOptions, Lead
         }
         return dataclasses.replace(options, **changes)
 
-    leader_options = vary_options(LeaderOptions())
-    return dataclasses.replace(vary_options(base), search=vary_options(base.search)), leader_options
+    search = dataclasses.replace(
+        vary_options(base.search), local_search=vary_options(base.search.local_search)
+    )
+    agent_options = dataclasses.replace(vary_options(base), search=search)
+    return vary_options(timing), agent_options, vary_options(LeaderOptions())

@@ -5,20 +5,24 @@ from chanmesh.testing.simulator.checkers.availability import check_availability
 from chanmesh.testing.simulator.checkers.completeness import check_completeness
 from chanmesh.testing.simulator.checkers.durability import check_durability
 from chanmesh.testing.simulator.checkers.linearizability import check_linearizability
+from chanmesh.testing.simulator.checkers.nogoods import check_nogoods
 from chanmesh.testing.simulator.checkers.refutation import check_refutations
 from chanmesh.testing.simulator.checkers.retuning import check_retuning
 from chanmesh.testing.simulator.checkers.validity import check_validity
+from chanmesh.testing.simulator.checkers.what_if import check_what_ifs
 from chanmesh.testing.simulator.history import History
 
 _CHECKERS = {
     "P1": check_validity,
     "P2": check_linearizability,
     "P3": check_refutations,
+    "nogood": check_nogoods,
     "P4": check_durability,
     "P6": check_completeness,
     "P8": check_availability,
     "P9": check_retuning,
     "P10": check_audits,
+    "what-if": check_what_ifs,
 }
 
 

@@ -11,7 +11,15 @@ def check_completeness(history: History) -> Iterator[str]:
         # A retry usually succeeds, so it would hide a deadlock of the search.
         yield f"{history.unexplained_stall_count} attempts stalled without any fault"
     for snapshot in history.settled:
-        yield from check_snapshot(snapshot)
+        yield from list(check_snapshot(snapshot)) or _check_documents(snapshot, history)
+
+
+def _check_documents(snapshot: Snapshot, history: History) -> Iterator[str]:
+    """Equal revision numbers do not suffice, because a restored store can reuse one."""
+    covered = {epoch.number: epoch.in_force | epoch.refuted for epoch in history.epochs}
+    for operator, result in snapshot.results.items():
+        if covered.get(result.epoch, {}).get(operator) != snapshot.saved[operator]:
+            yield f"epoch {result.epoch} does not cover the saved document of {operator}"
 
 
 def check_coverage(snapshot: Snapshot) -> Iterator[str]:
@@ -45,3 +53,6 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
         refuted = [name for name, result in snapshot.results.items() if result.status == "unsatisfiable"]
         if is_satisfiable(saved.document for saved in snapshot.saved.values()) == bool(refuted):
             yield f"{refuted} are refuted, but a central solver disagrees about the saved revisions"
+        for operator, result in snapshot.results.items():
+            if not set(result.unverified) <= set(snapshot.unavailable):
+                yield f"{operator} has not verified its links to {result.unverified}, which are online"

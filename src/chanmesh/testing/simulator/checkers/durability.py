@@ -9,10 +9,14 @@ def check_durability(history: History) -> Iterator[str]:
     if history.unexplained_recovery_count:
         # Recovery restores a valid solution, so it would hide a vote that was sent before it was durable.
         yield f"{history.unexplained_recovery_count} stores were found to be behind without a lost disk"
+    for operator, written in history.saves.items():
+        for _, revision in written:
+            if revision.document not in history.submitted[operator]:
+                yield f"{operator} never submitted the document of its revision {revision.number}"
     for restart in history.restarts:
         saves = [restart.acknowledged, *restart.later]
         # An agent saves a replacement again, under a higher number, if its lost disk had used that number.
-        is_renumbered = history.has_lost_disk and any(
+        is_renumbered = restart.operator in history.lost_disks and any(
             save.document == restart.found.document and save.number < restart.found.number for save in saves
         )
         if restart.found not in saves and not is_renumbered:

@@ -10,6 +10,7 @@ def check_linearizability(history: History) -> Iterator[str]:
     yield from _check_epoch_order(history)
     yield from _check_answers(history)
     yield from _check_reads(history)
+    yield from _check_uncovered_reads(history)
 
 
 def _check_epoch_order(history: History) -> Iterator[str]:
@@ -41,6 +42,22 @@ def _check_answers(history: History) -> Iterator[str]:
             yield f"{answer} contradicts the verdict of its epoch"
         elif answer.in_force and answer.in_force.revision != epoch.in_force.get(operator, (0,))[0]:
             yield f"{answer} names a revision that is not in force"
+
+
+def _check_uncovered_reads(history: History) -> Iterator[str]:
+    """Check the answers that `History.results` lacks: pending ones, and verdicts without a stored result."""
+    epochs = {epoch.number: epoch for epoch in history.epochs}
+    for result in (read.result for read in history.reads):
+        operator, epoch = result.operator, epochs.get(result.epoch)
+        refuted = epoch.refuted.get(operator) if epoch else None
+        if result.status == "unsatisfiable" and (refuted is None or refuted.number != result.revision):
+            yield f"{result} is of an epoch that does not refute its revision"
+        if result.in_force is None or epoch is None or operator not in epoch.in_force:
+            continue
+        if result.in_force.revision != epoch.in_force[operator].number or any(
+            answer.channels != result.channels for answer in history.results.get((operator, epoch.number), ())
+        ):
+            yield f"{result} does not give what is in force in its epoch"
 
 
 def _check_reads(history: History) -> Iterator[str]:

@@ -1,20 +1,46 @@
 """P3: a central solver confirms what each epoch refutes."""
 
 from collections.abc import Iterator
-from itertools import combinations
+from itertools import combinations, product
 
+from chanmesh.checkers.problem import JsonObject
 from chanmesh.testing.simulator.history import Epoch, History
 from chanmesh.testing.simulator.oracle import is_satisfiable
 
 
 def check_refutations(history: History) -> Iterator[str]:
     for epoch in history.epochs:
-        if epoch.refuted and _is_satisfiable_with(epoch, tuple(epoch.refuted)):
+        if not _is_satisfiable_with(epoch, ()):
+            yield f"the revisions in force in epoch {epoch.number} are unsatisfiable"
+        if not epoch.refuted:
+            continue
+        covered = epoch.in_force | epoch.refuted
+        if _is_satisfiable_with(epoch, tuple(epoch.refuted)):
             yield f"epoch {epoch.number} refutes {sorted(epoch.refuted)}, whose revisions are satisfiable"
-        # A member that lost its document cannot tell that its revision in force has the same entries.
-        for owner in sorted(epoch.refuted.keys() - history.lost_disks) if epoch.in_force else ():
-            if not _causes_contradiction(epoch, owner):
+        elif all(map(is_satisfiable, product(*(_list_latest(history, epoch, name) for name in covered)))):
+            yield f"epoch {epoch.number} refutes {sorted(epoch.refuted)}, but the latest saves are satisfiable"
+        for owner in () if epoch.is_first_solve else epoch.refuted:
+            if not _has_lost_document(history, epoch, owner) and not _causes_contradiction(epoch, owner):
                 yield f"epoch {epoch.number} refutes {owner}, whose revision takes part in no contradiction"
+
+
+def _list_latest(history: History, epoch: Epoch, operator: str) -> list[JsonObject]:
+    """Return the documents that the leader may take for the latest. A read tells it of every earlier save."""
+    reads = [
+        read for read in history.reads if read.result.operator == operator and read.ended_at < epoch.time
+    ]
+    number = reads[-1].acknowledged_revision if reads and operator not in history.lost_disks else 0
+    return [
+        each.document for time, each in history.saves[operator] if time < epoch.time and each.number >= number
+    ]
+
+
+def _has_lost_document(history: History, epoch: Epoch, owner: str) -> bool:
+    """Return whether `owner` may lack its revision in force, and so cannot compare a proof with it."""
+    if owner not in epoch.in_force:
+        return False
+    saved_at = min(time for time, revision in history.saves[owner] if revision == epoch.in_force[owner])
+    return any(saved_at <= time <= epoch.time for time in history.lost_disks.get(owner, ()))
 
 
 def _is_satisfiable_with(epoch: Epoch, owners: tuple[str, ...]) -> bool:

@@ -1,0 +1,42 @@
+"""A what-if changes nothing, and agrees with a central solver and with the save that follows it."""
+
+from collections.abc import Iterator, Mapping
+
+from chanmesh.checkers.problem import JsonObject, build_problem
+from chanmesh.checkers.verify import check_relations
+from chanmesh.testing.simulator.history import History, WhatIf
+
+
+def check_what_ifs(history: History) -> Iterator[str]:
+    for what_if in history.what_ifs:
+        for violation in _check_what_if(what_if):
+            yield f"{what_if.document['operator']} got {what_if.result}: {violation}"
+
+
+def _check_what_if(what_if: WhatIf) -> Iterator[str]:
+    document, result, before, after, after_save, may_time_out = what_if
+    operator = document["operator"]
+    if (before.saved, before.results) != (after.saved, after.results):
+        yield "a revision, the epoch or a channel has changed"
+    if result is None or result.status == "undecided":
+        if result is None or not may_time_out:
+            yield "every agent was online"
+        return
+    if (result.status == "unsatisfiable") != (after_save.results[operator].status == "unsatisfiable"):
+        yield f"the save is {after_save.results[operator].status}"
+    channels = {name: each.channels or {} for name, each in before.results.items() if name != operator}
+    documents = [before.saved[name].document for name in channels if result.status == "fits"]
+    if result.assignment and not _is_solution(
+        [*documents, document], channels | {operator: result.assignment}
+    ):
+        yield "its assignment is invalid"
+    retuned = [name for name in channels if after_save.results[name].channels != channels[name]]
+    if bool(retuned) != (result.status == "retunes_neighbours"):
+        yield f"the save retuned {retuned}"
+
+
+def _is_solution(documents: list[JsonObject], assignments: Mapping[str, Mapping[str, int]]) -> bool:
+    problem = build_problem(documents)
+    channels = [assignments[operator].get(cell) for operator, cell in problem.cells]
+    is_in_domains = all(channel in domain for channel, domain in zip(channels, problem.domains, strict=True))
+    return is_in_domains and not any(check_relations(problem, channels))

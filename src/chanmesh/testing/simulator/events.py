@@ -1,0 +1,132 @@
+"""What the operators and the cooperative do in one seed: saves, reads, what-ifs, solves and cancellations."""
+
+from random import Random
+
+from chanmesh.testing.simulator.clients import Clients
+from chanmesh.testing.simulator.cluster import Cluster
+from chanmesh.testing.simulator.faults import MAX_FAULT_DURATION_S, FaultInjector
+from chanmesh.testing.simulator.instances import Edit, InstanceGenerator
+from chanmesh.testing.simulator.recorder import Recorder
+
+_MAX_OFFSET_S = 3.0
+"""Reads, what-ifs and cancellations end within this time of the change that they accompany."""
+
+
+class EventPlan:
+    def __init__(
+        self,
+        cluster: Cluster,
+        clients: Clients,
+        recorder: Recorder,
+        generator: InstanceGenerator,
+        plan: Random,
+    ) -> None:
+        self._cluster = cluster
+        self._clients = clients
+        self._recorder = recorder
+        self._generator = generator
+        self._plan = plan
+        self._call_at = cluster.scheduler.call_at
+        self._times: list[float] = []
+        self._time = 0.0
+        self._cancelled: set[str] = set()
+
+    def schedule_events(self, faults: FaultInjector | None) -> float:
+        """Return when the last event and its faults are over."""
+        plan, generator = self._plan, self._generator
+        self._schedule_changes()
+        if plan.random() < 0.15:
+            operator = plan.choice(list(generator.documents))
+            for _ in range(plan.randint(3, 8)):
+                self._call_at(self._advance_time(0.6), self._apply_edit, generator.create_edit(operator))
+        for edits in generator.create_rotation() if plan.random() < 0.2 else ():
+            self._advance_time(15.0)
+            for edit in edits:
+                self._call_at(self._advance_time(plan.choice([0.02, 2.0])), self._apply_edit, edit)
+        for action in (self._ask_what_if, self._cancel_any_attempt):
+            for time in self._times if plan.random() < 0.2 else ():
+                self._call_at(time + plan.choice([0.1, 1.0]) * plan.random(), action)
+        if faults is None:
+            return self._time + _MAX_OFFSET_S
+        for time in self._times:
+            self._call_at(time + plan.choice([-0.01, 0.3, 2.0]) * plan.random(), faults.take_backups)
+        for _ in range(plan.choice([1, 3, 6, 12, 20])):
+            offset_s = plan.choice([-4.0, 0.1, 0.5, 0.5, 3.0]) * plan.random()
+            self._call_at(plan.choice(self._times) + offset_s, faults.inject_fault)
+        return self._time + 4.0 + MAX_FAULT_DURATION_S
+
+    def _schedule_changes(self) -> None:
+        plan = self._plan
+        spread_s = plan.choice([0.0, 0.3, 3.0])
+        for operator, document in self._generator.documents.items():
+            self._call_at(spread_s * plan.random(), self._apply_edit, Edit("add_member", operator, document))
+        self._times.append(spread_s * plan.random())
+        self._time = spread_s + 0.001
+        if self._cluster.leader_options.is_held:
+            self._call_at(self._advance_time(2.0), self.request_solve, True)
+        for _ in range(plan.randint(2, 10)):
+            time = self._advance_time(plan.choice([0.02, 0.3, 2.0, 6.0, 15.0]))
+            if plan.random() < 0.15:
+                self._call_at(time, self.request_solve, plan.random() < 0.5)
+            else:
+                self._call_at(time, self._apply_edit, self._generator.create_edit())
+            for _ in range(2):
+                self._call_at(time + _MAX_OFFSET_S * plan.random(), self._read_any_agent)
+
+    def _advance_time(self, max_interval_s: float) -> float:
+        self._time += 0.001 + max_interval_s * self._plan.random()
+        self._times.append(self._time)
+        return self._time
+
+    def request_solve(self, is_cold: bool) -> None:
+        self._recorder.log(f"SOLVE {'cold' if is_cold else 'nightly'}")
+        if self._cluster.leader.is_running:
+            self._cluster.leader.request_solve(is_cold)
+
+    def read_after_decision(self) -> None:
+        """A read that starts just after a decision is the most likely to miss it."""
+        if self._cluster.random.random() < 0.5:
+            self._cluster.scheduler.call_later(0.0, self._read_any_agent)
+
+    def perform_manual_steps(self) -> None:
+        """Supply lost documents, repeat a lost request for the first solve, and retry cancelled changes."""
+        for operator, driver in self._cluster.agents.items():
+            self._clients.supply_lost_document(operator)
+            if operator in self._cancelled:
+                status = driver.agent.get_status()
+                if driver.is_running and status.state == "blocked" and not status.waiting_for:
+                    self.request_solve(is_cold=False)
+        if self._recorder.is_awaiting_first_solve:
+            self.request_solve(is_cold=True)
+
+    def _apply_edit(self, edit: Edit) -> None:
+        self._recorder.log(f"EDIT {edit.kind} {edit.operator}")
+        if edit.document is None:
+            self._cluster.remove_agent(edit.operator)
+            return
+        if edit.operator not in self._cluster.agents:
+            self._cluster.add_agent(edit.operator)
+        self._clients.save_document(edit.document)
+
+    def _ask_what_if(self) -> None:
+        document = self._generator.draw_edit(self._plan.choice(list(self._generator.documents))).document
+        assert document is not None
+        self._clients.ask_what_if(document, timeout_s=self._plan.choice([0.1, 1.9]))
+
+    def _cancel_any_attempt(self) -> None:
+        leader = self._cluster.leader
+        if leader.is_running and (attempts := leader.leader.get_status(leader.read_clock()).attempts):
+            attempt = self._cluster.random.choice(attempts)
+            self._recorder.log(f"CANCEL {attempt}")
+            self._cluster.counters["cancelled_attempt_count"] += 1
+            self._cancelled.update(attempt.initiators)
+            leader.leader.cancel_attempt(attempt.id)
+            leader.request_step()
+
+    def _read_any_agent(self) -> None:
+        random = self._cluster.random
+        driver = random.choice(list(self._cluster.agents.values()))
+        self._clients.read_latest(driver.operator)
+        if driver.is_running and random.random() < 0.1:
+            driver.agent.set_following(random.random() < 0.5)
+            driver.request_step()
