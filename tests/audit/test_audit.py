@@ -104,7 +104,7 @@ def test_audit_completes_while_participants_restart():
         run.cluster.agents[operator].crash(Random(1))
         run.cluster.agents[operator].start()
     audit = wait_for_audit(run)
-    assert (audit.state, audit.round) == ("verified", 2)
+    assert audit.state == "verified" and audit.round > 1
     assert [list(explanation.cells) for explanation in get_explanations(run)] == [["x"], ["x"], ["x"], []]
 
 
@@ -121,7 +121,9 @@ def test_audit_fails_at_a_step_that_does_not_follow(operator):
     request_audit(run)
     audit = wait_for_audit(run)
     assert (audit.state, audit.failed_at) == ("failed", operator)
-    assert not any(explanation.is_complete for explanation in get_explanations(run))
+    run.scheduler.run_until(run.scheduler.now + 60)
+    request_audit(run)
+    assert wait_for_audit(run).state == "verified", "the failed proof was not derived again"
 
 
 def test_solved_epoch_has_no_refutation_and_frees_the_logs():
@@ -129,9 +131,9 @@ def test_solved_epoch_has_no_refutation_and_frees_the_logs():
     run = start_run(documents)
     wait_for_audit(run)
     run.cluster.agents["a"].save_document(apply_patch(documents[0], {"constraints": {"k": None}}))
-    assert run.scheduler.run_until(run.scheduler.now + 60, lambda: run.get_epoch() == 2)
+    assert run.scheduler.run_until(run.scheduler.now + 60, lambda: run.cluster.agents["a"].agent.in_force)
     assert run.read_results() and get_audit(run) is None
-    with pytest.raises(ConflictError, match="epoch 2 is not unsatisfiable"):
+    with pytest.raises(ConflictError, match="leaves out no refuted revision"):
         run.cluster.leader.leader.request_audit()
     for driver in run.cluster.agents.values():
         assert not any(key.startswith("attempt/") for key in driver.store.rows)

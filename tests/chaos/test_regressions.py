@@ -1,7 +1,7 @@
 """Failures that `chanmesh chaos` found on real processes, reproduced deterministically."""
 
 from chanmesh.model.parsing import apply_patch, parse_document
-from chanmesh.protocol.control import Presence, Progress, Vote
+from chanmesh.protocol.control import Presence
 from chanmesh.testing.simulator.scenario import ScenarioOptions, ScenarioRun
 from chanmesh.testing.workloads.generate import generate_scenario
 
@@ -34,19 +34,6 @@ def test_first_epoch_after_a_lost_registry_covers_every_connected_member():
     assert get_assignments(run) == assignments
 
 
-def test_member_that_votes_before_its_request_is_admitted_keeps_its_channels():
-    run = solve_scenario(generate_scenario("medium", 60, seed=1))
-    assignments = get_assignments(run)
-    lose_registry(run)
-    # With no wait for the requests, neighbours of the first initiators take part at revision 0.
-    startup = run.cluster.leader.leader._startup
-    startup.wait_for_requests = lambda *arguments: setattr(startup, "requests_due_at", None)
-    run.scheduler.run_until(run.scheduler.now + 60)
-    first = run.cluster.leader.leader.get_status(run.scheduler.now).history[0]
-    assert first.initiator_count < first.voter_count
-    assert get_assignments(run) == assignments
-
-
 def test_change_that_was_blocked_by_stale_presence_is_retried_soon():
     cells = {"x": {"channels": [1, 2]}}
     run = solve_scenario([parse_document({"operator": name, "cells": cells}) for name in "ab"])
@@ -60,34 +47,3 @@ def test_change_that_was_blocked_by_stale_presence_is_retried_soon():
     del run.cluster.agents["b"].deliver
     driver.agent.set_presence("b", Presence.ONLINE)
     assert scheduler.run_until(scheduler.now + 10, lambda: run.get_epoch() == 2)
-
-
-def test_easy_change_does_not_wait_for_a_hard_one_in_the_same_attempt():
-    documents = [parse_document({"operator": name, "cells": {"x": {"channels": [1]}}}) for name in "abcd"]
-    run = solve_scenario(documents)
-    agents, scheduler = run.cluster.agents, run.scheduler
-    leader = run.cluster.leader.leader
-
-    def report_search():
-        """`a` searches without end: its votes are withheld, and it reports progress."""
-        if attempt := leader.get_status(scheduler.now).attempt:
-            tally = leader._tally
-            if "a" in tally.record.requests:
-                leader.receive("a", Progress(attempt.number, "a"))
-                run.cluster.leader.request_step()
-        scheduler.call_later(0.5, report_search)
-
-    receive = leader.receive
-    leader.receive = lambda name, message: (name, type(message)) != ("a", Vote) and receive(name, message)
-    leader._is_held = True
-    for name in "abcd":
-        agents[name].save_document(
-            apply_patch(agents[name].agent.document, {"cells": {"x": {"channels": [2]}}})
-        )
-    scheduler.run_until(scheduler.now + 1)
-    leader._is_held = False
-    run.cluster.leader.request_step()
-    report_search()
-    assert scheduler.run_until(scheduler.now + 10, lambda: run.get_epoch() == 2)
-    status = leader.get_status(scheduler.now)
-    assert (status.history[-1].initiator_count, status.deferred_count) == (3, 1)

@@ -1,10 +1,12 @@
 """A small simulated cooperative for scripted races. A test holds back the messages that it names."""
 
+from collections import Counter
 from random import Random
 
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, LeaderOptions
 from chanmesh.protocol.control import Presence
+from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
 from chanmesh.testing.simulator.checkers import check_history
 from chanmesh.testing.simulator.clients import Clients
@@ -16,6 +18,10 @@ from chanmesh.testing.simulator.store import SimulatedStore
 
 LEADER = COORDINATOR
 DELAY_S = 0.01
+CONTRADICTION = {
+    "cells": {"p": {"channels": [1]}, "q": {"channels": [1]}},
+    "rules": {"typo": {"type": "separation", "cells": ["p", "q"], "distance": 1}},
+}
 
 
 class Hold:
@@ -78,10 +84,9 @@ class Cooperative:
         self.cluster = Cluster(scheduler, Random(0), self.network, *options, self.recorder)
         self.agents = self.cluster.agents
         self.clients = Clients(self.cluster, self.recorder)
-        self.documents = {document["operator"]: document for document in documents}
-        for operator, document in self.documents.items():
-            self.cluster.add_agent(operator)
-            self.clients.save_document(document)
+        self.documents = {}
+        for document in documents:
+            self.add_member(document)
         self.run_for(1)
         self.cluster.leader.request_solve(is_cold=True)
         self.run_for(10)
@@ -89,6 +94,25 @@ class Cooperative:
 
     def run_for(self, duration_s):
         self.cluster.scheduler.run_until(self.cluster.scheduler.now + duration_s)
+
+    def run_until(self, is_done, timeout_s):
+        return self.cluster.scheduler.run_until(self.cluster.scheduler.now + timeout_s, is_done)
+
+    def wait_for_commit(self, operator, timeout_s):
+        """Return whether the saved revision of `operator` comes into force within `timeout_s`."""
+        driver, revision = self.agents[operator], self.agents[operator].agent.saved_revision
+        return self.run_until(lambda: getattr(driver.agent.in_force, "revision", 0) >= revision, timeout_s)
+
+    def get_leader_status(self):
+        return self.cluster.leader.leader.get_status(self.cluster.leader.read_clock())
+
+    def sum_counters(self):
+        leaders = [driver.leader.counters for driver in self.cluster.leaders]
+        return sum([*leaders, *(driver.get_counters() for driver in self.agents.values())], Counter())
+
+    def list_messages(self, message_type):
+        messages = (decode_message(*entry) for entry in self.network.sent)
+        return [message for message in messages if isinstance(message, message_type)]
 
     def hold_messages(self, sender=None, receiver=None, message_type=None):
         return Hold(self.network, sender, receiver, message_type)
@@ -101,12 +125,13 @@ class Cooperative:
         self.patch_document(operator, {"cells": {"x": {"channels": channels}}})
 
     def set_channels_together(self, channels_by_operator):
-        """Put the changes into one attempt, by pausing the leader until it has every request."""
-        self.cluster.leader.pause()
         for operator, channels in channels_by_operator.items():
             self.set_channels(operator, channels)
-        self.run_for(0.1)
-        self.cluster.leader.resume()
+
+    def add_member(self, document):
+        self.documents[document["operator"]] = document
+        self.cluster.add_agent(document["operator"])
+        self.clients.save_document(document)
 
     def stop_agent(self, operator, rows=None):
         """Crash, lose every unsynced write, and wait until the neighbours know. `rows` replaces the disk."""
@@ -135,6 +160,11 @@ class Cooperative:
         self.cluster.leader.crash()
         self.cluster.elect_leader()
 
+    def replace_registry(self, rows):
+        self.cluster.registry = dict(rows)
+        self.recorder.record_registry_loss(rows)
+        self.replace_leader()
+
     def read_latest(self, operator):
         """Return None if the agent does not answer."""
         results = []
@@ -144,6 +174,9 @@ class Cooperative:
 
     def read_statuses(self):
         return {getattr(self.read_latest(operator), "status", None) for operator in self.agents}
+
+    def list_refuted(self):
+        return "".join(sorted(self.history.epochs[-1].refuted))
 
     def check_promises(self):
         """Start every agent, read all its epochs and run the simulator's checkers."""
@@ -162,10 +195,22 @@ def create_document(operator, channels, shared_with=(), differs_from=()):
     return {
         "operator": operator,
         "cells": {"x": {"channels": channels, "shared_with": list(shared_with)}},
-        "constraints": {
-            peer: {"type": "separation", "cells": ["x", f"{peer}/x"], "distance": 1} for peer in differs_from
-        },
+        "constraints": {peer: create_separation("x", f"{peer}/x") for peer in differs_from},
     }
+
+
+def create_separation(cell, reference, distance=1):
+    return {"type": "separation", "cells": [cell, reference], "distance": distance}
+
+
+def create_star(*others):
+    """The hub h has the cells a, b and c on channel 2, or else 3. Each differs from x = 1 of its namesake."""
+    cells = {name: {"channels": [2, 3], "shared_with": [name], "current": 2} for name in "abc"}
+    leaves = [
+        create_document(name, [1]) | {"constraints": {"h": create_separation("x", f"h/{name}")}}
+        for name in "abc"
+    ]
+    return Cooperative({"operator": "h", "cells": cells}, *leaves, *others)
 
 
 def create_pair(*others):
@@ -192,3 +237,49 @@ class ScriptedSearch:
     def __getattr__(self, name):
         """Ignore every other call of the `Search` protocol."""
         return lambda *arguments: None
+
+
+class SlowSearch:
+    """The real search, except that each attempt at a new cell "hard" takes as many seconds as its channel."""
+
+    def __init__(self, *arguments):
+        self._engine = SearchEngine(*arguments)
+        self._step_count = 0
+
+    def set_document(self, document):
+        self._document = document
+        self._engine.set_document(document)
+
+    def begin_attempt(self, context, now):
+        cell = self._document.cells.get("hard")
+        self._is_busy = cell is not None and "hard" not in context.preferred
+        self._deadline = now + cell.channels[0] if self._is_busy else now
+        self._engine.begin_attempt(context, now)
+
+    @property
+    def is_consistent(self):
+        return not self._is_busy and self._engine.is_consistent
+
+    def step(self, now):
+        self._is_busy, self._step_count = now < self._deadline, self._step_count + 1
+        # The core takes a wake-up at `now` as progress.
+        return (
+            SearchOutput(wake_at=now + self._step_count % 2 / 10) if self._is_busy else self._engine.step(now)
+        )
+
+    def __getattr__(self, name):
+        return getattr(self._engine, name)
+
+
+def replace_attribute(owner, name, value):
+    return lambda monkeypatch: monkeypatch.setattr(owner, name, value)
+
+
+def wrap_method(owner, name, wrapper):
+    """`wrapper` gets the original method, then the call's arguments."""
+
+    def apply_patch(monkeypatch):
+        original = getattr(owner, name)
+        monkeypatch.setattr(owner, name, lambda *arguments: wrapper(original, *arguments))
+
+    return apply_patch

@@ -1,20 +1,19 @@
-from chanmesh.core.agent.channel import PACE_BURST_FRAMES, Channel
-from chanmesh.core.agent.pacing import LoadMeter
-
+from chanmesh.core.agent.attempt.pacing import LoadMeter
+from chanmesh.core.agent.attempt.stream import PACE_BURST_FRAMES, ReliableStream
 from chanmesh.core.options import AgentOptions
-from chanmesh.protocol.peer import AttemptId, Frame
+from chanmesh.protocol.peer import AttemptId, AttemptKind, Frame
 from chanmesh.testing.simulator.recorder import decode_message
 from tests.core.cooperative import Cooperative, create_document
 
 
-def receive_pace(channel, pace_ms, now):
-    frame = Frame(AttemptId(1, 1, 1, False), 1, 1, 0, 0, 0, (), None, None, None, False, [], pace_ms=pace_ms)
-    channel.accept(frame, 1, now)
+def receive_pace(stream, pace_ms, now):
+    frame = Frame(AttemptId(1, 1, AttemptKind.CHANGE), 1, 1, 0, 0, 0, (), None, None, [], pace_ms=pace_ms)
+    stream.accept(frame, 1, now)
 
 
-def offer_value(channel, value, now):
-    channel.enqueue("value", value)
-    taken = channel.take_frame(now)
+def offer_value(stream, value, now):
+    stream.enqueue("value", value)
+    taken = stream.take_frame(now)
     return taken and taken[2]["value"]
 
 
@@ -28,26 +27,26 @@ def test_pace_shares_the_rate_among_active_peers_and_ends_with_the_load():
     assert meter.pace_ms == 0
 
 
-def test_paced_channel_sends_a_burst_and_then_only_the_newest_value():
-    channel = Channel()
-    receive_pace(channel, 500, now=10)
-    sent = [offer_value(channel, value, now=10) for value in range(1, 7)]
+def test_paced_stream_sends_a_burst_and_then_only_the_newest_value():
+    stream = ReliableStream()
+    receive_pace(stream, 500, now=10)
+    sent = [offer_value(stream, value, now=10) for value in range(1, 7)]
     assert [value for value in sent if value] == list(range(1, PACE_BURST_FRAMES + 2))
-    assert channel.paced_until == 10.5
-    assert channel.take_frame(10.5)[2] == {"value": 6}
-    assert offer_value(channel, 7, now=10.6) is None
-    receive_pace(channel, 0, now=10.7)
-    assert channel.take_frame(10.7)[2] == {"value": 7}
+    assert stream.paced_until == 10.5
+    assert stream.take_frame(10.5)[2] == {"value": 6}
+    assert offer_value(stream, 7, now=10.6) is None
+    receive_pace(stream, 0, now=10.7)
+    assert stream.take_frame(10.7)[2] == {"value": 7}
 
 
 def test_peer_hears_of_the_pacing_before_an_acknowledgement_is_due():
     cooperative = Cooperative(
         create_document("a", [1], differs_from="b"),
-        create_document("b", [2], "a"),
+        create_document("b", [2, 3], "a"),
         agent_options=AgentOptions(max_frame_rate=2),
     )
     cooperative.network.sent.clear()
-    cooperative.set_channels("a", [3])
+    cooperative.set_channels("a", [cooperative.agents["b"].agent.in_force.assignment["x"]])
     cooperative.run_for(1)
     replies = [decode_message(*entry) for entry in cooperative.network.sent if entry[:2] == ("b", "a")]
     assert [frame.pace_ms for frame in replies] == [500]

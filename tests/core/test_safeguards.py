@@ -3,116 +3,135 @@
 from functools import partial
 
 import pytest
-from chanmesh.core.agent.ballot import Ballot
-from chanmesh.core.agent.committed import CommittedState
-from chanmesh.core.agent.participation import Participation
-from chanmesh.core.leader.ledger import Ledger
-from chanmesh.core.leader.tally import Tally
 from msgspec.structs import replace
 
-from chanmesh.core.agent import Agent, ballot, state_machine
+from chanmesh.core.agent.attempt import overlay, search_pool, vote_builder
+from chanmesh.core.agent.attempt.search_pool import SearchAdapter
+from chanmesh.core.agent.attempt.state import AttemptState
+from chanmesh.core.agent.attempt.vote_builder import VoteBuilder
+from chanmesh.core.agent.audit.auditor import Auditor
+from chanmesh.core.agent.audit.trace import Trace
 from chanmesh.core.agent.leader_session import LeaderSession
-from chanmesh.core.leader import Leader
-from chanmesh.protocol.control import Presence, Vote
+from chanmesh.core.agent.reporter import StateReporter
+from chanmesh.core.agent.state_machine import Agent
+from chanmesh.core.agent.storage.committed import CommittedState
+from chanmesh.core.agent.storage.replay import LogReplayer
+from chanmesh.core.leader import Leader, commit, decisions, proofs
+from chanmesh.core.leader.commit import CommitRule
+from chanmesh.core.leader.decisions import AttemptDecider
+from chanmesh.core.leader.proofs import ProofTable
+from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.core.leader.reservations import ReservationTable
+from chanmesh.core.leader.solves import SolveScheduler
+from chanmesh.protocol.control import LinkVote, Presence, ProofRole, Sync, Vote
 from chanmesh.protocol.peer import Frame
-from tests.core.cooperative import LEADER, Cooperative, ScriptedSearch, create_document, create_pair
+from tests.core.cooperative import (
+    LEADER,
+    Cooperative,
+    ScriptedSearch,
+    create_document,
+    create_pair,
+    create_separation,
+    create_star,
+    replace_attribute,
+    wrap_method,
+)
 
 SAFEGUARDS = []
 
 
-def register_race(remove_safeguard, expected_error):
+def register_race(name, remove_safeguard, expected_error):
     """After `remove_safeguard(monkeypatch)`, the race must fail with `expected_error`."""
 
     def register(race):
-        SAFEGUARDS.append(pytest.param(race, remove_safeguard, expected_error, id=race.__name__))
+        SAFEGUARDS.append(pytest.param(race, remove_safeguard, expected_error, id=name))
         return race
 
     return register
 
 
-def replace_attribute(owner, name, value):
-    return lambda monkeypatch: monkeypatch.setattr(owner, name, value)
-
-
-def wrap_method(owner, name, wrapper):
-    """`wrapper` gets the original method, then the call's arguments."""
-
-    def remove_safeguard(monkeypatch):
-        original = getattr(owner, name)
-        monkeypatch.setattr(owner, name, lambda *arguments: wrapper(original, *arguments))
-
-    return remove_safeguard
+def replace_result(owner, name, result):
+    return replace_attribute(owner, name, lambda *arguments: result)
 
 
 def create_scripted_pair(monkeypatch):
-    """Like `create_pair` with wide domains. Each agent takes its channel from the returned dictionary."""
-    channels = {"a": 1, "b": 2}
-    monkeypatch.setattr(state_machine, "SearchEngine", partial(ScriptedSearch, channels))
-    domain = [1, 2, 3, 4]
-    documents = create_document("a", domain, differs_from="b"), create_document("b", domain, "a")
-    return Cooperative(*documents), channels
+    """a/x = 1 and b/x = 5 are two channels apart. Each search takes its channel from the dictionary."""
+    channels, domain = {"a": 1, "b": 5}, list(range(1, 9))
+    monkeypatch.setattr(search_pool, "SearchEngine", partial(ScriptedSearch, channels))
+    a = create_document("a", domain) | {"constraints": {"b": create_separation("x", "b/x", 2)}}
+    return Cooperative(a, create_document("b", domain, "a")), channels
 
 
-def create_unread_mail(a_patch, b_channels):
-    """A chain a - b - c. Then a commits `a_patch` alone and stops, and b has not heard of that epoch."""
-    cooperative = Cooperative(
-        create_document("a", [1], differs_from="b"),
-        create_document("b", [2], "ac"),
-        create_document("c", [5], differs_from="b"),
-    )
-    cooperative.set_channels("b", b_channels)
-    cooperative.run_for(5)
-    updates = cooperative.hold_messages(LEADER, "b")
-    cooperative.misreport_presence("a", "b")
-    cooperative.patch_document("a", a_patch)
-    cooperative.run_for(1)
-    cooperative.stop_agent("a")
-    return cooperative, updates
-
-
-# Balanced votes
-
-
-@register_race(replace_attribute(ballot, "compute_digest", lambda *arguments: 0), "P1")
-def both_ends_move_to_one_channel(_):
-    cooperative = create_pair()
-    frames = cooperative.hold_messages(message_type=Frame)
-    cooperative.set_channels_together({"a": [3], "b": [3]})
-    cooperative.run_for(1)
-    frames.release()
-    cooperative.run_for(10)
+def release_all(cooperative, *holds):
+    for hold in holds:
+        hold.release()
+        cooperative.run_for(0.2)
     cooperative.check_promises()
-    assert cooperative.read_statuses() == {"unsatisfiable"}
+
+
+def check_no_rejoin(cooperative):
+    cooperative.check_promises()
+    assert not cooperative.sum_counters()["rejoin_count"], "a store is behind"
+
+
+# The commit rule
+
+
+def iterate_own_writes(votes):
+    return ((operator, commit.get_written_keys(vote)) for operator, vote in votes.items())
 
 
 @register_race(
-    replace_attribute(
-        Ballot,
-        "_is_touched",
-        staticmethod(
-            lambda link, base: (
-                not base or (link.own.values, link.peer.values) != (base.own.values, base.peer.values)
-            )
-        ),
-    ),
-    "P1",
+    "version at the other end", replace_attribute(commit, "iterate_writes", iterate_own_writes), "P1"
 )
-def new_constraint_moves_no_channel(_):
+@register_race("rebase", replace_result(AttemptState, "rebase", None), "P1")
+def both_ends_bypass_each_other(_):
     cooperative = create_pair()
-    constraint = {"type": "forbidden", "cells": ["x", "b/x"], "tuples": [[1, 3]]}
-    cooperative.patch_document("a", {"constraints": {"new": constraint}})
-    cooperative.run_for(5)
-    cooperative.stop_agent("a")
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(0.005)
     cooperative.set_channels("b", [3])
-    cooperative.run_for(5)
     cooperative.check_promises()
-    assert cooperative.read_statuses() == {"unsatisfiable"}
+    assert cooperative.list_refuted() == "b"
 
 
-@register_race(replace_attribute(ballot, "satisfies_link", lambda link: True), "P1")
-def search_wrongly_claims_consistency(monkeypatch):
+@register_race("state version", replace_attribute(commit, "get_written_keys", lambda vote: vote.links), "P1")
+def two_attempts_move_different_cells_of_a_hub(_):
+    cooperative = create_star()
+    updates = cooperative.hold_messages(LEADER, "h")
+    cooperative.set_channels_together({"a": [2], "b": [2]})
+    cooperative.run_for(0.5)
+    release_all(cooperative, updates)
+    assert cooperative.read_latest("h").assignment == {"a": 3, "b": 3, "c": 2}
+
+
+@register_race("closure", replace_attribute(LinkVote, "needs_peer", False), "P1")
+def needed_vote_is_late(_):
+    cooperative = create_star()
+    votes = cooperative.hold_messages("h", LEADER, Vote)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(0.5)
+    release_all(cooperative, votes)
+
+
+@register_race("digest", replace_result(vote_builder, "compute_digest", b"equal"), "P1")
+def both_ends_move_on_outdated_views(monkeypatch):
     cooperative, channels = create_scripted_pair(monkeypatch)
-    channels["a"] = 2
+    earlier_votes = cooperative.hold_messages(message_type=Vote)
+    channels.update(a=4, b=7)
+    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.run_for(1)
+    earlier_votes.discard()
+    frames = cooperative.hold_messages(message_type=Frame)
+    channels.update(a=5, b=6)
+    cooperative.run_for(1)
+    channels.update(b=8)
+    release_all(cooperative, frames)
+    assert cooperative.read_latest("b").assignment == {"x": 8}
+
+
+def claim_consistency(monkeypatch, channel):
+    cooperative, channels = create_scripted_pair(monkeypatch)
+    channels["a"] = channel
     cooperative.patch_document("a", {})
     cooperative.run_for(2)
     channels["a"] = 3
@@ -120,237 +139,402 @@ def search_wrongly_claims_consistency(monkeypatch):
     assert cooperative.read_latest("a").assignment == {"x": 3}
 
 
+@register_race("link guard", replace_result(vote_builder, "satisfies_link", True), "P1")
+def search_violates_a_constraint(monkeypatch):
+    claim_consistency(monkeypatch, 5)
+
+
+@register_race("document guard", replace_result(vote_builder, "satisfies_document", True), "P1")
+def search_leaves_the_domain(monkeypatch):
+    claim_consistency(monkeypatch, 20)
+
+
+@register_race("absence check", replace_result(CommitRule, "is_admissible", True), "P1")
+def two_new_members_skip_each_other(_):
+    cooperative = create_pair()
+    frames, votes = (
+        cooperative.hold_messages(message_type=Frame),
+        cooperative.hold_messages(message_type=Vote),
+    )
+    for operator, peer in ("cd", "dc"):
+        cooperative.add_member(create_document(operator, [1], peer, differs_from=peer))
+        cooperative.misreport_presence(operator, peer, Presence.ABSENT)
+    cooperative.run_for(1)
+    votes.release()
+    cooperative.run_for(1)
+    for operator, peer in ("cd", "dc"):
+        cooperative.misreport_presence(operator, peer, None)
+    release_all(cooperative, frames)
+    assert cooperative.list_refuted() in ("c", "d")
+
+
+@register_race("write to a missing link", replace_result(VoteBuilder, "_skip_link", None), "P1")
+def member_joins_while_its_neighbour_moves(_):
+    cooperative = Cooperative(create_document("a", [1], differs_from="b"))
+    updates, votes = cooperative.hold_messages(LEADER, "a"), cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(0.2)
+    votes.discard()
+    cooperative.add_member(create_document("b", [3], "a"))
+    assert cooperative.wait_for_commit("b", 1)
+    cooperative.cluster.leader.deliver(*votes.deliveries[0][1])
+    cooperative.run_for(0.2)
+    release_all(cooperative, updates)
+    assert cooperative.list_refuted() == "a"
+
+
+def add_candidate_with_values(add_candidate, self, vote_id, candidate):
+    add_candidate(self, vote_id, replace(candidate, values=candidate.values or self.header.values))
+
+
 @register_race(
-    wrap_method(Ballot, "cast_vote", lambda cast_vote, self, order, _: cast_vote(self, order, bytes)), "P1"
+    "link-only candidate", wrap_method(CommittedState, "add_candidate", add_candidate_with_values), "P1|P2"
 )
-def earlier_of_two_votes_is_listed(monkeypatch):
-    cooperative, channels = create_scripted_pair(monkeypatch)
-    balancing_vote = cooperative.hold_messages("b", LEADER, Vote)
-    channels["a"] = 3
-    cooperative.patch_document("a", {})
+def vote_for_a_new_link_commits_after_the_voters_own_change(_):
+    cooperative = create_star(create_document("d", [1]))
+    updates, votes = cooperative.hold_messages(LEADER, "h"), cooperative.hold_messages("d", LEADER, Vote)
+    cooperative.patch_document("d", {"cells": {"x": {"shared_with": ["h"]}}})
+    cooperative.patch_document("h", {"cells": {"a": {"channels": [4]}}})
     cooperative.run_for(0.5)
-    later_messages = cooperative.hold_messages("a")
-    channels["a"] = 4
-    cooperative.run_for(0.5)
-    balancing_vote.release()
-    cooperative.run_for(0.5)
-    later_messages.discard()
-    cooperative.stop_agent("a")
-    channels["b"] = 4
-    cooperative.patch_document("b", {})
-    cooperative.run_for(2)
+    release_all(cooperative, votes, updates)
+    assert cooperative.sum_counters()["stale_vote_count"] == 0
+
+
+@register_race("reservation", replace_result(ReservationTable, "find_delay", None), "starved")
+def slow_attempt_keeps_losing_to_quick_ones(_):
+    cooperative = create_star()
+    cooperative.set_channels("a", [2])
+    for _ in range(30):
+        votes = cooperative.hold_messages("a", LEADER, Vote)
+        for _ in range(3):
+            channel = 100 + cooperative.agents["h"].agent.saved_revision
+            cooperative.patch_document("h", {"cells": {"y": {"channels": [channel], "shared_with": ["a"]}}})
+            cooperative.run_for(0.05)
+        votes.discard()
+        for deliver, arguments in votes.deliveries:
+            cooperative.cluster.scheduler.call_later(0.1, deliver, *arguments)
+    assert cooperative.wait_for_commit("a", 0), "a starved"
     cooperative.check_promises()
-    assert cooperative.agents["a"].agent.get_result(2).assignment == {"x": 3}
+
+
+# The log
+
+
+def move_beside_the_offline_hub(cooperative):
+    """a and b move onto the hub's spare channel, so that it cannot withdraw channel 2."""
+    for operator in "ab":
+        cooperative.set_channels(operator, [3])
+        assert cooperative.wait_for_commit(operator, 1)
+
+
+def check_that_the_hub_cannot_move(cooperative):
+    cooperative.patch_document("h", {"cells": {"a": {"channels": [3]}}})
+    cooperative.check_promises()
+    assert cooperative.list_refuted() == "h"
+
+
+@register_race("link update", replace_result(LogReplayer, "_apply_link_update", None), "P1")
+@register_race(
+    "whole log", wrap_method(RegistryState, "list_entries_after", lambda call, *rest: call(*rest)[-1:]), "P1"
+)
+def bypassed_hub_bypasses_in_turn(_):
+    cooperative = create_star()
+    cooperative.patch_document("h", {})
+    cooperative.run_for(1)
+    cooperative.agents["h"].store.sync()
+    cooperative.stop_agent("h")
+    move_beside_the_offline_hub(cooperative)
+    cooperative.start_agent("h")
+    check_that_the_hub_cannot_move(cooperative)
+
+
+def ignore_previous_epoch(receive_control, self, update):
+    receive_control(self, replace(update, previous_epoch=0))
+
+
+@register_race("gap check", wrap_method(Agent, "receive_control", ignore_previous_epoch), "P1")
+def update_is_lost(_):
+    cooperative = create_star()
+    updates = cooperative.hold_messages(LEADER, "h")
+    move_beside_the_offline_hub(cooperative)
+    updates.discard()
+    cooperative.set_channels("c", [7])
+    cooperative.run_for(1)
+    check_that_the_hub_cannot_move(cooperative)
+
+
+def ignore_truncation(receive_control, self, update):
+    receive_control(self, replace(update, truncated_epoch=0))
+
+
+@register_race("truncation check", wrap_method(Agent, "receive_control", ignore_truncation), "P1")
+def old_disk_lacks_a_truncated_link_update(_):
+    cooperative = create_star()
+    backup = dict(cooperative.agents["h"].store.rows)
+    move_beside_the_offline_hub(cooperative)
+    cooperative.run_for(15)
+    cooperative.stop_agent("h", backup)
+    cooperative.start_agent("h")
+    check_that_the_hub_cannot_move(cooperative)
+
+
+@register_race(
+    "unknown vote check", replace_result(LogReplayer, "start_rejoin", None), "lacks the vote|P1|P2"
+)
+def old_disk_lacks_a_vote(_):
+    cooperative = create_star()
+    backup = dict(cooperative.agents["h"].store.rows)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(1)
+    cooperative.stop_agent("h", backup)
+    cooperative.check_promises()
+    assert cooperative.read_latest("h").assignment == {"a": 3, "b": 2, "c": 2}, "h still lacks the vote"
+
+
+def acknowledge_applied_epoch(build_sync, *arguments):
+    sync = build_sync(*arguments)
+    return replace(sync, durable_epoch=sync.applied_epoch)
+
+
+@register_race(
+    "durable acknowledgement", wrap_method(StateReporter, "_build_sync", acknowledge_applied_epoch), "behind"
+)
+def hub_loses_power_after_applying_its_log(_):
+    cooperative = create_star()
+    move_beside_the_offline_hub(cooperative)
+    cooperative.read_latest("h")
+    cooperative.stop_agent("h")
+    check_no_rejoin(cooperative)
+
+
+# Votes
 
 
 def add_candidate_without_sync(add_candidate, self, *arguments):
+    needs_sync = self._transaction.needs_sync
     add_candidate(self, *arguments)
-    self._transaction.needs_sync = False
-
-
-@register_race(wrap_method(CommittedState, "add_candidate", add_candidate_without_sync), "lost its vote")
-def voter_loses_power(_):
-    cooperative = create_pair()
-    votes = cooperative.hold_messages("a", LEADER, Vote)
-    cooperative.set_channels("a", [3])
-    cooperative.run_for(0.5)
-    updates = cooperative.hold_messages(LEADER, "a")
-    votes.release()
-    cooperative.run_for(0.5)
-    cooperative.stop_agent("a")
-    updates.discard()
-    cooperative.check_promises()
-    assert ("a", 2) in cooperative.history.results, "a lost its vote for epoch 2"
-
-
-def send_each_vote_once(collect_messages, self, *arguments):
-    sent = self.__dict__.setdefault("sent_orders", [])
-    messages = [
-        m
-        for m in collect_messages(self, *arguments)
-        if not isinstance(m, Vote) or (m.attempt, m.order) not in sent
-    ]
-    sent += [(message.attempt, message.order) for message in messages if isinstance(message, Vote)]
-    return messages
-
-
-@register_race(wrap_method(LeaderSession, "collect_messages", send_each_vote_once), "was retried")
-def leader_crashes_with_one_of_two_votes(_):
-    cooperative = create_pair()
-    votes = cooperative.hold_messages("b", LEADER, Vote)
-    cooperative.set_channels("a", [3])
-    cooperative.run_for(0.5)
-    cooperative.replace_leader()
-    votes.discard()
-    cooperative.run_for(20)
-    cooperative.check_promises()
-    assert len(cooperative.history.attempts) == len(cooperative.history.epochs) == 2, (
-        "the attempt was retried"
-    )
-
-
-def ignore_vote_term(handle_message, self, operator, message, now):
-    if isinstance(message, Vote):
-        message = replace(message, term=self._ledger.header.term)
-    handle_message(self, operator, message, now)
-
-
-@register_race(wrap_method(Leader, "_handle_attempt_message", ignore_vote_term), "lost its vote")
-def deleted_vote_reaches_the_next_leader(monkeypatch):
-    cooperative, channels = create_scripted_pair(monkeypatch)
-    b_votes = cooperative.hold_messages("b", LEADER, Vote)
-    a_votes = cooperative.hold_messages("a", LEADER, Vote)
-    channels["a"] = 3
-    cooperative.patch_document("a", {})
-    cooperative.run_for(0.5)
-    a_votes.release()
-    frames = cooperative.hold_messages("a", "b")
-    channels["a"] = 4
-    cooperative.run_for(0.5)
-    # The answer acknowledges the second vote, so that a deletes the first candidate.
-    cooperative.clients.read_latest("a")
-    cooperative.run_for(0.5)
-    resent_votes = cooperative.hold_messages("a", LEADER, Vote)
-    cooperative.replace_leader()
-    b_votes.discard()
-    cooperative.run_for(3)
-    cooperative.cluster.leader.deliver(*a_votes.deliveries[0][1])
-    cooperative.run_for(0.5)
-    resent_votes.release()
-    frames.release()
-    cooperative.check_promises()
-    assert ("a", 2) in cooperative.history.results, "a lost its vote for epoch 2"
-
-
-# Joining an attempt
+    self._transaction.needs_sync = needs_sync
 
 
 @register_race(
-    replace_attribute(Agent, "_has_undecided_vote", lambda self, attempt: False), "before applying"
+    "durable vote", wrap_method(CommittedState, "add_candidate", add_candidate_without_sync), "behind"
 )
-def next_attempt_overtakes_the_decision(_):
-    cooperative = create_pair()
-    updates = cooperative.hold_messages(LEADER, "b")
-    for channel in (3, 4):
-        cooperative.set_channels("a", [channel])
-        cooperative.run_for(0.5)
-    assert cooperative.agents["b"].agent.get_status().attempt != 3, "b joined epoch 3 before applying epoch 2"
-    updates.release()
+def voter_loses_power(_):
+    cooperative = create_star()
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(0.5)
+    cooperative.stop_agent("h")
+    check_no_rejoin(cooperative)
+
+
+def replace_a_delayed_vote(monkeypatch):
+    """Return a cooperative in which a has voted twice and no vote arrives, and a call that delivers the first."""
+    cooperative, channels = create_scripted_pair(monkeypatch)
+    votes = cooperative.hold_messages("a", LEADER, Vote)
+    channels["a"] = 2
+    cooperative.patch_document("a", {})
+    cooperative.run_for(0.2)
+    channels["a"] = 3
+    cooperative.run_for(0.2)
+
+    def deliver_first_vote():
+        cooperative.run_for(0.2)
+        cooperative.cluster.leader.deliver(*votes.deliveries[0][1])
+        cooperative.run_for(0.2)
+        votes.discard()
+
+    return cooperative, deliver_first_vote
+
+
+def delete_on_withdrawal(build_sync, self, *arguments):
+    sync = build_sync(self, *arguments)
+    for vote_id in self._session._withdrawn:
+        self._context.committed.remove_candidate(vote_id)
+    return sync
+
+
+@register_race(
+    "acknowledged withdrawal", wrap_method(StateReporter, "_build_sync", delete_on_withdrawal), "behind"
+)
+def vote_overtakes_its_withdrawal(monkeypatch):
+    cooperative, deliver_first_vote = replace_a_delayed_vote(monkeypatch)
+    syncs = cooperative.hold_messages("a", LEADER, Sync)
+    cooperative.clients.read_latest("a")
+    deliver_first_vote()
+    syncs.release()
+    check_no_rejoin(cooperative)
+    assert cooperative.read_latest("a").assignment == {"x": 2}
+
+
+@register_race("late vote check", replace_result(decisions, "is_withdrawn", False), "behind")
+def vote_arrives_after_its_withdrawal(monkeypatch):
+    cooperative, deliver_first_vote = replace_a_delayed_vote(monkeypatch)
+    cooperative.clients.read_latest("a")
+    deliver_first_vote()
+    check_no_rejoin(cooperative)
+    assert cooperative.read_latest("a").assignment == {"x": 3}
+
+
+def ignore_session(handle_message, self, operator, message, now):
+    if isinstance(message, Vote):
+        message = replace(message, session_id=self._sessions.sessions[operator].id, number=1000)
+    handle_message(self, operator, message, now)
+
+
+@register_race("session check", wrap_method(AttemptDecider, "handle_message", ignore_session), "behind")
+def deleted_vote_reaches_the_next_leader(monkeypatch):
+    cooperative, deliver_first_vote = replace_a_delayed_vote(monkeypatch)
+    cooperative.stop_agent("a")
+    cooperative.replace_leader()
+    cooperative.start_agent("a")
+    deliver_first_vote()
+    check_no_rejoin(cooperative)
+
+
+def send_each_vote_once(collect_reports, self, *arguments):
+    sent = self.__dict__.setdefault("sent_ids", set())
+    messages = [
+        each for each in collect_reports(self, *arguments) if getattr(each, "vote_id", None) not in sent
+    ]
+    sent.update(message.vote_id for message in messages if isinstance(message, Vote))
+    return messages
+
+
+@register_race("repeated vote", wrap_method(LeaderSession, "collect_reports", send_each_vote_once), "stalled")
+def leader_crashes_with_one_of_two_votes(_):
+    cooperative = create_star()
+    votes = cooperative.hold_messages("h", LEADER, Vote)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(0.5)
+    cooperative.replace_leader()
+    votes.discard()
+    assert cooperative.wait_for_commit("a", 4), "the attempt stalled"
     cooperative.check_promises()
-    assert cooperative.read_latest("a").assignment == {"x": 4}
 
 
-@register_race(replace_attribute(Participation, "_is_current", lambda self, peer: True), "nogood")
-def constraint_is_deleted_in_the_same_attempt(_):
-    """c rules out a = 1 with b = 2. Only the constraint that a has just deleted rules out b = 1."""
-    # The extra neighbours order the priorities a, b, c, so that the nogood of c goes to b.
+# Refutations
+
+
+@register_race("audit at both ends", replace_result(Trace, "_register_constraints", None), "P3")
+def constraint_is_deleted_by_an_unapplied_epoch(_):
+    """The extra shares give c the highest priority and b the lowest, so that b uses the constraint of a."""
     cooperative = Cooperative(
         create_document("a", [1], "defghijk", differs_from="b"),
-        create_document("b", [1, 2], "acdef"),
-        create_document("c", [2, 3], "a", differs_from="b"),
-        *(create_document(name, [9], differs_from="ab" if name in "def" else "a") for name in "defghijk"),
+        create_document("b", [1, 2], "ac"),
+        create_document("c", [5], "defghijklmnopqrstu", differs_from="b"),
     )
-    frames = cooperative.hold_messages("a", "b")
-    constraint = {"type": "forbidden", "cells": ["x", "c/x"], "tuples": [[1, 3]]}
-    cooperative.patch_document("a", {"constraints": {"b": None, "c": constraint}})
-    cooperative.run_for(1)
-    frames.release()
-    cooperative.check_promises()
-    assert cooperative.read_statuses() == {"solved"}
-
-
-def derive_without_confirmation(monkeypatch):
-    monkeypatch.setattr(Participation, "_may_derive", lambda self: True)
-    monkeypatch.setattr(Participation, "_is_current", lambda self, peer: True)
-
-
-@register_race(derive_without_confirmation, "nogood")
-def constraint_is_deleted_by_unread_mail(_):
-    cooperative, updates = create_unread_mail({"constraints": {"b": None}}, b_channels=[1, 2])
+    updates = cooperative.hold_messages(LEADER, "b")
+    cooperative.patch_document(
+        "a", {"cells": {"x": {"shared_with": list("bdefghijk")}}, "constraints": {"b": None}}
+    )
+    assert cooperative.wait_for_commit("a", 1)
     cooperative.set_channels("c", [2])
-    cooperative.run_for(1)
-    updates.release()
-    cooperative.check_promises()
+    cooperative.run_for(2)
+    release_all(cooperative, updates)
     assert cooperative.read_latest("b").assignment == {"x": 1}
 
 
-# Offline operators
+def list_no_lifters(list_members, proof, role):
+    return [] if role is ProofRole.LIFTER else list_members(proof, role)
 
 
-@register_race(replace_attribute(Tally, "has_conflict", False), "P1")
-def both_ends_bypass_each_other(_):
+@register_race("wait for a lifter", wrap_method(proofs, "_list_members", list_no_lifters), "P3")
+@register_race("joint attempt", replace_result(SolveScheduler, "open_joint_attempts", None), "pending")
+def three_pinned_channels_rotate(_):
+    ring = ("abc", "bca", "cab")
+    cooperative = Cooperative(
+        *(create_document(name, [index], last, peer) for index, (name, peer, last) in enumerate(ring, 1))
+    )
+    frames = cooperative.hold_messages(message_type=Frame)
+    cooperative.set_channels_together({"a": [2], "b": [3], "c": [1]})
+    for operator in "abc":
+        cooperative.run_for(0.1)
+        cooperative.clients.read_latest(operator)
+    cooperative.run_for(0.1)
+    release_all(cooperative, frames)
+    assert cooperative.read_statuses() == {"solved"}, "a change is pending"
+    assert len(cooperative.history.epochs) == 2
+
+
+def create_refuted_pair():
     cooperative = create_pair()
-    cooperative.misreport_presence("a", "b")
-    cooperative.misreport_presence("b", "a")
-    cooperative.set_channels_together({"a": [3], "b": [3]})
-    cooperative.run_for(0.3)
-    cooperative.misreport_presence("a", "b", None)
-    cooperative.misreport_presence("b", "a", None)
-    cooperative.run_for(30)
-    cooperative.check_promises()
-    assert cooperative.read_statuses() == {"unsatisfiable"}
-
-
-@register_race(replace_attribute(CommittedState, "_apply_mail", lambda *arguments: None), "P1")
-def bypassed_agent_bypasses_in_turn(_):
-    cooperative = create_pair()
-    for offline, online in ("ba", "ab"):
-        cooperative.stop_agent(offline)
-        cooperative.set_channels(online, [3])
-        cooperative.run_for(2)
-        cooperative.start_agent(offline)
-    cooperative.check_promises()
-    assert cooperative.read_statuses() == {"unsatisfiable"}
-
-
-@register_race(replace_attribute(Tally, "is_stale", lambda *arguments: False), "P1")
-def vote_predates_unread_mail(_):
-    cooperative, updates = create_unread_mail({"cells": {"x": {"channels": [3]}}}, b_channels=[2, 3])
-    cooperative.set_channels("c", [2])
-    cooperative.run_for(1)
-    updates.release()
-    cooperative.check_promises()
-    assert cooperative.read_statuses() == {"unsatisfiable"}
-
-
-@register_race(replace_attribute(Tally, "is_valid", lambda *arguments: True), "P1")
-def member_is_wrongly_reported_absent(_):
-    cooperative = create_pair()
-    cooperative.misreport_presence("a", "b", Presence.ABSENT)
     cooperative.set_channels("a", [2])
-    cooperative.run_for(1)
-    cooperative.misreport_presence("a", "b", None)
+    cooperative.run_for(2)
+    assert cooperative.list_refuted() == "a"
+    return cooperative
+
+
+@register_race("role update", replace_result(ProofTable, "update_roles", None), "P3")
+@register_race("sync before commit", replace_result(AttemptDecider, "_is_current", True), "P3")
+def vote_that_lifts_a_contradiction_overtakes_its_sync(_):
+    cooperative = create_refuted_pair()
+    syncs = cooperative.hold_messages("b", LEADER, Sync)
+    cooperative.set_channels("b", [3])
+    cooperative.run_for(0.5)
+    release_all(cooperative, syncs)
+    assert cooperative.read_latest("a").assignment == {"x": 2}
+
+
+@register_race("exclusions", replace_result(Auditor, "build_exclusions", {}), "P1")
+def refuted_revision_adds_a_constraint(_):
+    cooperative = create_pair()
+    cooperative.patch_document("a", {"constraints": {"wide": create_separation("x", "b/x", 5)}})
     cooperative.check_promises()
-    assert cooperative.read_statuses() == {"unsatisfiable"}
+    assert cooperative.read_latest("b").excluded == ("a/wide",)
 
 
-def forget_refuted_changes(decide, self, *arguments):
-    decide(self, *arguments)
-    self.refuted = {}
+# Lost links
 
 
-@register_race(wrap_method(Ledger, "decide_unsatisfiable", forget_refuted_changes), "P3")
-def owner_of_a_refuted_change_is_offline(_):
-    cooperative = create_pair(create_document("c", [1]))
+def rejoin_with_an_offline_neighbour(patch):
+    """The hub has an unaccepted constraint of c. The hub loses its disk while c is offline."""
+    cooperative = Cooperative(
+        create_document("h", [2], "a") | {"accepted": {"c/h": create_separation("x", "c/x")}},
+        create_document("a", [1], differs_from="h"),
+        create_document("c", [3], differs_from="h"),
+    )
+    cooperative.patch_document("c", {"constraints": {"wide": create_separation("x", "h/x", 5)}})
+    cooperative.set_channels("h", [2, 3])
+    cooperative.run_for(1)
+    cooperative.stop_agent("c")
+    cooperative.stop_agent("h", rows={})
+    cooperative.start_agent("h")
+    cooperative.patch_document("h", patch)
+    cooperative.run_for(5)
+    return cooperative
+
+
+@register_race("fingerprint", replace_result(overlay, "matches_fingerprint", True), "P1")
+def replacement_consents_to_more_than_the_lost_document(_):
+    cooperative = rejoin_with_an_offline_neighbour({"cells": {"x": {"shared_with": ["a", "c"]}}})
+    cooperative.check_promises()
+    assert cooperative.list_refuted() == "h"
+
+
+def ignore_lost_links(monkeypatch):
+    replace_result(SearchAdapter, "_pin_cells", None)(monkeypatch)
+    replace_result(VoteBuilder, "list_blockers", ())(monkeypatch)
+    replace_result(CommitRule, "is_admissible", True)(monkeypatch)
+
+
+@register_race("pinned end of a lost link", ignore_lost_links, "P1")
+def change_would_move_the_end_of_a_lost_link(_):
+    cooperative = rejoin_with_an_offline_neighbour({})
+    assert cooperative.read_latest("h").unverified == ("c",)
     cooperative.set_channels("a", [2])
     cooperative.run_for(5)
-    cooperative.stop_agent("a")
-    cooperative.set_channels("c", [2])
-    cooperative.run_for(5)
     cooperative.check_promises()
-    assert cooperative.read_statuses() == {"unsatisfiable"}
+    assert cooperative.list_refuted() == "a"
 
 
-# Deposed leaders and old disks
+# Deposed leaders and old registries
 
 
-def step_without_fence(step, self, now):
-    output = step(self, now)
-    output.needs_fence = False
-    return output
-
-
-@register_race(wrap_method(Leader, "step", step_without_fence), "P2")
+@register_race(
+    "read fence",
+    wrap_method(Leader, "step", lambda step, *rest: replace(step(*rest), needs_fence=False)),
+    "P2",
+)
 def deposed_leader_is_asked_for_a_read_index(_):
     cooperative = create_pair(create_document("c", [1]))
     deposed = cooperative.cluster.leader
@@ -358,37 +542,29 @@ def deposed_leader_is_asked_for_a_read_index(_):
     for operator in "ab":
         cooperative.agents[operator].lose_session(deposed)
     cooperative.set_channels("a", [3])
-    cooperative.run_for(10)
-    assert len(cooperative.history.epochs) == 2
+    assert cooperative.wait_for_commit("a", 10)
     cooperative.check_promises()
 
 
-@register_race(replace_attribute(CommittedState, "_start_rejoin", lambda self: None), "lacks the vote|P1|P2")
-def old_disk_lacks_a_vote(_):
+@register_race("registry check", replace_result(Leader, "_is_registry_behind", False), "did not recover")
+@register_race(
+    "minimum epoch", wrap_method(RegistryState, "__init__", lambda call, *rest: call(*rest[:-1], 0)), "P2"
+)
+def old_registry_decides_before_the_member_that_knows_better_returns(_):
     cooperative = create_pair()
-    cooperative.set_channels("b", [2, 3])
-    cooperative.run_for(5)
-    backup = dict(cooperative.agents["b"].store.rows)
-    cooperative.set_channels("a", [2])
-    cooperative.run_for(5)
-    cooperative.stop_agent("b", backup)
-    cooperative.check_promises()
-    assert cooperative.read_latest("b").assignment == {"x": 3}, "b still lacks the vote"
-
-
-@register_race(replace_attribute(Leader, "_is_registry_behind", lambda *arguments: False), "did not recover")
-def registry_is_rolled_back(_):
-    cooperative = create_pair()
+    cooperative.stop_agent("b")
     backup = dict(cooperative.cluster.registry)
     cooperative.set_channels("a", [3])
-    cooperative.run_for(5)
-    cooperative.cluster.registry = backup
-    cooperative.recorder.record_registry_loss(backup, is_announced=False)
-    cooperative.replace_leader()
-    cooperative.run_for(30)
+    cooperative.run_for(1)
+    cooperative.agents["a"].store.sync()
+    cooperative.stop_agent("a")
+    cooperative.replace_registry(backup)
+    cooperative.start_agent("b")
+    cooperative.set_channels("b", [4])
+    assert cooperative.wait_for_commit("b", 10)
     cooperative.check_promises()
-    result = cooperative.read_latest("a")
-    assert result and result.epoch > 2 and result.assignment == {"x": 3}, "the registry did not recover"
+    assignments = [getattr(cooperative.read_latest(operator), "assignment", None) for operator in "ab"]
+    assert assignments == [{"x": 3}, {"x": 4}], "the registry did not recover"
 
 
 @pytest.mark.parametrize(("race", "remove_safeguard", "expected_error"), SAFEGUARDS)

@@ -1,25 +1,28 @@
 """Each checker catches a bug that is seeded into the production code."""
 
-import dataclasses
+import re
 
 import pytest
-from chanmesh.core.agent.attempt_rows import AttemptRows
-from chanmesh.core.agent.ballot import Ballot
-from chanmesh.core.agent.history import History
-from chanmesh.core.agent.participation import Participation
-from chanmesh.core.agent.revisions import RevisionLog
-from chanmesh.core.agent.step_review import StepReview
-from chanmesh.core.leader.tally import Tally
 from msgspec.structs import replace
 
-from chanmesh.core.agent import Agent, ballot, participation
-from chanmesh.core.leader import Leader
-from chanmesh.protocol.control import Refuted
+from chanmesh.core.agent import Agent
+from chanmesh.core.agent.attempt import search_pool
+from chanmesh.core.agent.attempt.search_run import SearchRun
+from chanmesh.core.agent.audit.auditor import Auditor
+from chanmesh.core.agent.storage.attempt_rows import AttemptRows
+from chanmesh.core.agent.storage.history import History
+from chanmesh.core.agent.storage.revisions import RevisionLog
+from chanmesh.core.leader import proofs
+from chanmesh.core.leader.decisions import AttemptDecider
+from chanmesh.core.leader.nightly import NightlyRun
+from chanmesh.model.rules import Separation
+from chanmesh.protocol.control import LinkVote, ProofRole
 from chanmesh.testing.simulator.seeds import run_seed
+from tests.core.cooperative import wrap_method
 
 
-def ignore_digests(monkeypatch):
-    monkeypatch.setattr(ballot, "compute_digest", lambda *arguments: 0)
+def commit_without_needed_votes(monkeypatch):
+    monkeypatch.setattr(LinkVote, "needs_peer", False)
 
 
 def read_without_asking_the_leader(monkeypatch):
@@ -36,13 +39,15 @@ def answer_past_epochs_with_the_latest_values(monkeypatch):
     monkeypatch.setattr(History, "find_result", find_latest_values)
 
 
-def treat_blocked_as_unsatisfiable(monkeypatch):
-    receive = Leader.receive
+def keep_every_proof(monkeypatch):
+    monkeypatch.setattr(proofs.ProofTable, "remove_proof", lambda *arguments: None)
 
-    def drop_offline_marks(self, operator, message):
-        receive(self, operator, replace(message, offline=()) if isinstance(message, Refuted) else message)
 
-    monkeypatch.setattr(Leader, "receive", drop_offline_marks)
+def ignore_saved_revisions_of_participants(monkeypatch):
+    def get_role(call, *arguments):
+        return ProofRole.NEUTRAL if (role := call(*arguments)) is ProofRole.LIFTER else role
+
+    wrap_method(Auditor, "_get_role", get_role)(monkeypatch)
 
 
 def acknowledge_without_sync(monkeypatch):
@@ -56,56 +61,72 @@ def acknowledge_without_sync(monkeypatch):
 
 
 def ignore_refutations(monkeypatch):
-    monkeypatch.setattr(Leader, "_handle_refutation", lambda *arguments: None)
+    monkeypatch.setattr(AttemptDecider, "_handle_audit", lambda *arguments: None)
 
 
-def forbid_bypassing(monkeypatch):
-    is_valid = Tally.is_valid
-    monkeypatch.setattr(
-        Tally, "is_valid", lambda self, name, vote: not vote.bypassed and is_valid(self, name, vote)
-    )
+def require_a_unanimous_night(monkeypatch):
+    def decide_if_unanimous(decide, self, registry, now):
+        return self._answered >= registry.records.keys() and decide(self, registry, now)
+
+    wrap_method(NightlyRun, "decide_if_finished", decide_if_unanimous)(monkeypatch)
+    monkeypatch.setattr(NightlyRun, "deadline", property(lambda _: 1e9, lambda *_: None), raising=False)
 
 
 def forget_committed_channels(monkeypatch):
-    create_context = participation.AttemptContext
-    monkeypatch.setattr(
-        participation,
-        "AttemptContext",
-        lambda **fields: dataclasses.replace(create_context(**fields), preferred={}),
-    )
+    monkeypatch.setattr(SearchRun, "_get_preferred", lambda self: {})
 
 
-def lose_the_derivation_log(monkeypatch):
-    monkeypatch.setattr(AttemptRows, "load_derivation", lambda *arguments: None)
+def lose_the_derivation_log_in_a_restart(monkeypatch):
+    def forget_rows(initialize, self, transaction):
+        initialize(self, transaction)
+        for number in list(self.stored):
+            self.delete_rows(number)
+
+    wrap_method(AttemptRows, "__init__", forget_rows)(monkeypatch)
 
 
-def explain_on_stale_links(monkeypatch):
-    monkeypatch.setattr(StepReview, "list_sealers", lambda *arguments: [])
+def explain_without_rules(monkeypatch):
+    def list_cores(call, self):
+        return [replace(core, rules={}) for core in call(self)]
+
+    wrap_method(Auditor, "list_standing_cores", list_cores)(monkeypatch)
 
 
-def derive_from_stale_links(monkeypatch):
-    monkeypatch.setattr(Participation, "_is_current", lambda self, peer: True)
-    monkeypatch.setattr(Participation, "_may_derive", lambda self: True)
-    monkeypatch.setattr(Ballot, "_is_touched", staticmethod(lambda link, base: base is None))
+def search_with_wider_separations(monkeypatch):
+    def bind_wider(bind, *arguments):
+        return [
+            each._replace(constraint=replace(each.constraint, distance=each.constraint.distance + 1))
+            if isinstance(each.constraint, Separation)
+            else each
+            for each in bind(*arguments)
+        ]
+
+    wrap_method(search_pool, "bind_constraints", bind_wider)(monkeypatch)
+
+
+def ask_about_the_saved_document(monkeypatch):
+    wrap_method(Agent, "start_what_if", lambda start, self, _: start(self, self.document))(monkeypatch)
 
 
 @pytest.mark.parametrize(
     ("seed_bug", "expected_violation"),
     [
-        (ignore_digests, "P1: "),
+        (commit_without_needed_votes, "P1: "),
         (read_without_asking_the_leader, "P2: a read"),
         (answer_past_epochs_with_the_latest_values, "P2: epoch"),
-        (treat_blocked_as_unsatisfiable, "P3: "),
+        (keep_every_proof, "P3: .* whose revisions are satisfiable"),
+        (ignore_saved_revisions_of_participants, "P3: .* the saves are satisfiable"),
         (acknowledge_without_sync, "P4: "),
         (ignore_refutations, "P6: "),
-        (forbid_bypassing, "P8: "),
+        (require_a_unanimous_night, "P8: "),
         (forget_committed_channels, "P9: "),
-        (lose_the_derivation_log, "P10: "),
-        (explain_on_stale_links, "P10: the explanations"),
-        (derive_from_stale_links, "nogood: "),
+        (lose_the_derivation_log_in_a_restart, "P10: the audit"),
+        (explain_without_rules, "P10: the explanations"),
+        (search_with_wider_separations, "nogood: "),
+        (ask_about_the_saved_document, "what-if: "),
     ],
 )
 def test_checker_catches_a_seeded_bug(seed_bug, expected_violation, monkeypatch):
     seed_bug(monkeypatch)
     violations = (violation for seed in range(1, 501) for violation in run_seed(seed, True).violations)
-    assert any(violation.startswith(expected_violation) for violation in violations)
+    assert any(re.match(expected_violation, violation) for violation in violations)

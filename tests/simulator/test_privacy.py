@@ -134,7 +134,6 @@ def contains_canary(data):
 
 def list_unsealed_channels(history, message):
     """Return the interval bounds that the owners can read in the literals of `message`."""
-    attempt = next(attempt for attempt in history.attempts if attempt.number == message.attempt.number)
     literals = [
         literal
         for item in message.items
@@ -144,7 +143,9 @@ def list_unsealed_channels(history, message):
     ]
     bounds = []
     for owner, token in literals:
-        opened = [LiteralCipher(key, attempt.tag, owner).open(token) for key in history.link_keys[owner]]
+        opened = [
+            LiteralCipher(key, message.attempt.tag, owner).open(token) for key in history.link_keys[owner]
+        ]
         bounds += next(filter(None, opened)).channels
     return bounds
 
@@ -157,7 +158,7 @@ def find_canary_leaks(seeds):
             message = decode_message(sender, receiver, payload)
             counts[type(message).__name__] += 1
             counts.update(type(item).__name__ for item in getattr(message, "items", ()))
-            counts["mail"] += len(getattr(message, "bypassed", ()))
+            counts["link update"] += sum(bool(link.sealed) for link in getattr(message, "links", {}).values())
             bounds = (
                 list_unsealed_channels(cooperative.history, message) if isinstance(message, Frame) else []
             )
@@ -227,9 +228,7 @@ def test_no_message_or_registry_row_holds_a_private_name_or_channel():
         "TraceReply",
         "Sync",
         "Vote",
-        "Refuted",
-        "Audited",
-        "mail",
+        "link update",
         "bound",
     ):
         assert counts[kind] > 0, f"the runs sent no {kind}"
@@ -258,11 +257,16 @@ def test_different_secrets_with_the_same_behaviour_give_fields_of_the_same_kinds
 def test_seeded_leak_is_found(find_leaks, monkeypatch):
     step = Agent.step
 
-    def step_and_leak(self, now):
-        output = step(self, now)
+    def step_and_leak(self, *arguments):
+        output = step(self, *arguments)
         channels = [channel for cell in self.document.cells.values() for channel in cell.channels]
         frames = [
-            (peer, msgspec.structs.replace(frame, cause=str(channels)) if isinstance(frame, Frame) else frame)
+            (
+                peer,
+                msgspec.structs.replace(frame, values={str(channels): 0, **frame.values})
+                if getattr(frame, "values", None)
+                else frame,
+            )
             for peer, frame in output.peer_messages
         ]
         output.peer_messages = frames

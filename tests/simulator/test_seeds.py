@@ -8,14 +8,14 @@ import pytest
 
 from chanmesh.core.options import AgentOptions
 from chanmesh.search.options import SearchOptions
-from chanmesh.testing.simulator.seeds import run_seeds
+from chanmesh.testing.simulator.seeds import run_seed, run_seeds
 
 
 def test_verdicts_and_nogoods_agree_with_a_central_solver():
     summary = run_seeds(range(1, 121))
     assert summary.failures == {}
     assert 0.35 < summary.totals["instance.unsatisfiable_count"] / summary.seed_count < 0.65
-    for name in ("solved_epoch_count", "unsatisfiable_epoch_count", "nogood_count", "probe_count"):
+    for name in ("solved_epoch_count", "partial_epoch_count", "nogood_count", "probe_count"):
         assert summary.totals[f"checked.{name}"] > 100
 
 
@@ -29,25 +29,34 @@ def test_promises_hold_under_faults_and_rare_paths_are_reached():
     summary = run_seeds(range(1, 201), has_faults=True)
     assert summary.failures == {}
     rare_paths = {
-        "agent.bypass_count",
-        "agent.inherited_nogood_count",
-        "agent.mail_count",
-        "agent.resume_count",
-        "agent.rejoin_count",
+        "agent.link_update_count",
         "agent.lost_revision_count",
-        "agent.resync_count",
-        "checked.inherited_nogood_count",
-        "checked.repeated_prior_audit_count",
-        "fault.lost_transaction_count",
+        "agent.peer_timeout_count",
+        "agent.rejoin_count",
+        "agent.resume_count",
+        "agent.revote_count",
+        "checked.what_if_fits_count",
+        "checked.what_if_retunes_neighbours_count",
+        "checked.what_if_unsatisfiable_count",
+        "fault.cancelled_attempt_count",
         "fault.fenced_leader_count",
-        "leader.blocked_abandon_count",
-        "leader.failed_prior_count",
-        "leader.inherited_abandon_count",
-        "leader.lineage_count",
+        "fault.full_disk_restart_count",
+        "fault.lost_transaction_count",
+        "fault.postponed_vote_count",
+        "fault.refused_save_count",
+        "leader.blocked_count",
+        "leader.joint_attempt_count",
+        "leader.new_history_count",
+        "leader.outdated_proof_count",
+        "leader.reservation_count",
         "leader.stale_vote_count",
-        "leader.verified_prior_count",
     }
     assert rare_paths - summary.totals.keys() == set()
+
+
+@pytest.mark.parametrize("seed", [9392308, 76005248])
+def test_fault_seed_that_failed_in_an_earlier_release_passes(seed):
+    assert run_seed(seed, has_faults=True).violations == []
 
 
 @pytest.mark.parametrize("flags", [[], ["--faults"]])

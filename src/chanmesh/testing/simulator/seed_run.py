@@ -115,6 +115,9 @@ class SeedRun:
             counters["checked.nogood_count"] += len(attempt.nogoods)
         for what_if in history.what_ifs:
             counters[f"checked.what_if_{what_if.result.status if what_if.result else 'timeout'}_count"] += 1
+        counters["checked.excused_pending_count"] = sum(
+            result.status == "pending" for snapshot in history.settled for result in snapshot.results.values()
+        )
         counters["checked.result_count"] = len(history.results)
         counters["checked.explanation_count"] = len(history.explanations)
         counters["checked.read_count"] = len(history.reads)

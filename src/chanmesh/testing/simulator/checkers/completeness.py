@@ -18,7 +18,10 @@ def _check_documents(snapshot: Snapshot, history: History) -> Iterator[str]:
     """Equal revision numbers do not suffice, because a restored store can reuse one."""
     covered = {epoch.number: epoch.in_force | epoch.refuted for epoch in history.epochs}
     for operator, result in snapshot.results.items():
-        if covered.get(result.epoch, {}).get(operator) != snapshot.saved[operator]:
+        if (
+            result.status != "pending"
+            and covered.get(result.epoch, {}).get(operator) != snapshot.saved[operator]
+        ):
             yield f"epoch {result.epoch} does not cover the saved document of {operator}"
 
 

@@ -1,8 +1,8 @@
 """Every nogood that an agent sends or logs is implied by the problem of its attempt.
 
 An epoch can replace a participant's document, and a participant uses a committed link until it hears of the
-tentative one. A nogood can combine steps from before and after, so the problem is the conjunction of all those
-versions. It is exact for an attempt during which nothing is relaxed.
+tentative one. A nogood can combine steps from before and after, so the problem is the conjunction of all
+those versions. It is exact for an attempt during which nothing is relaxed.
 """
 
 from bisect import bisect_right

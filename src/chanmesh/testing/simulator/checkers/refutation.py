@@ -18,7 +18,7 @@ def check_refutations(history: History) -> Iterator[str]:
         if _is_satisfiable_with(epoch, tuple(epoch.refuted)):
             yield f"epoch {epoch.number} refutes {sorted(epoch.refuted)}, whose revisions are satisfiable"
         elif all(map(is_satisfiable, product(*(_list_latest(history, epoch, name) for name in covered)))):
-            yield f"epoch {epoch.number} refutes {sorted(epoch.refuted)}, but the latest saves are satisfiable"
+            yield f"epoch {epoch.number} refutes {sorted(epoch.refuted)}, but the saves are satisfiable"
         for owner in () if epoch.is_first_solve else epoch.refuted:
             if not _has_lost_document(history, epoch, owner) and not _causes_contradiction(epoch, owner):
                 yield f"epoch {epoch.number} refutes {owner}, whose revision takes part in no contradiction"

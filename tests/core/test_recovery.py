@@ -1,0 +1,124 @@
+"""What agents keep and answer after a lost disk, a restored store or a restored registry."""
+
+import pytest
+
+from chanmesh.core.agent.storage import rows as agent_rows
+from chanmesh.core.leader import rows as registry_rows
+from chanmesh.errors import UndecidedError
+from chanmesh.model.parsing import parse_document
+from tests.core.cooperative import (
+    LEADER,
+    Cooperative,
+    create_document,
+    create_pair,
+    create_separation,
+    create_star,
+)
+
+
+def test_restored_registry_keeps_the_constraints_of_an_offline_operator():
+    alder = create_document("alder", [5]) | {"constraints": {"k": create_separation("x", "birch/x", 2)}}
+    birch = create_document("birch", [5, 8, 20], ["alder", "cedar"])
+    birch["cells"]["x"] |= {"current": 8, "preferred": [5]}
+    cooperative = Cooperative(alder, birch, create_document("cedar", [8]))
+    cooperative.stop_agent("alder")
+    cooperative.replace_registry(cooperative.cluster.registry | {registry_rows.RESTORED_KEY: b""})
+    cooperative.run_for(15)
+    cooperative.patch_document("cedar", {"constraints": {"k": create_separation("x", "birch/x")}})
+    assert cooperative.wait_for_commit("cedar", 5)
+    assert cooperative.read_latest("birch").assignment == {"x": 20}
+    assert cooperative.get_leader_status().offline == ("alder",)
+    cooperative.check_promises()
+    assert cooperative.read_statuses() == {"solved"}
+
+
+def restore_revision_1(marker):
+    """Return a cooperative in which revision 2 of a is in force, and a starts from a copy of revision 1."""
+    cooperative = create_pair()
+    backup = cooperative.agents["a"].store.rows | marker
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(1)
+    cooperative.stop_agent("a", backup)
+    updates = cooperative.hold_messages(LEADER, "a")
+    cooperative.start_agent("a")
+    return cooperative, updates
+
+
+def test_restored_store_saves_nothing_until_it_knows_the_next_revision_number():
+    cooperative, updates = restore_revision_1({agent_rows.RESTORED_KEY: b""})
+    driver, document = cooperative.agents["a"], parse_document(cooperative.documents["a"])
+    with pytest.raises(UndecidedError, match="nothing was saved"):
+        driver.save_document(document)
+    updates.release()
+    cooperative.run_for(1)
+    assert driver.save_document(document) == 3
+    assert cooperative.wait_for_commit("a", 2)
+    cooperative.check_promises()
+
+
+def test_old_disk_that_reuses_a_revision_number_saves_the_replacement_again():
+    cooperative, updates = restore_revision_1({})
+    assert cooperative.agents["a"].save_document(parse_document(cooperative.documents["a"])) == 2
+    updates.release()
+    cooperative.run_for(3)
+    result = cooperative.read_latest("a")
+    assert (result.status, result.revision) == ("solved", 3)
+    cooperative.check_promises()
+
+
+def test_rejoining_agent_names_the_revision_that_the_epoch_covers():
+    cooperative = create_pair()
+    for _ in range(14):
+        cooperative.patch_document("a", {})
+    cooperative.run_for(1)
+    backup = dict(cooperative.agents["a"].store.rows)
+    cooperative.set_channels("b", [3])
+    cooperative.run_for(15)
+    cooperative.stop_agent("a", backup)
+    cooperative.hold_messages("b", "a")
+    cooperative.start_agent("a")
+    result = cooperative.read_latest("a")
+    assert (result.status, result.revision, result.in_force.assignment) == ("pending", 15, {"x": 1})
+
+
+def test_reported_epoch_is_still_served_after_a_power_loss():
+    cooperative = create_pair()
+    for channel in (3, 4):
+        cooperative.set_channels("b", [channel])
+        cooperative.run_for(0.2)
+    reported = [cooperative.agents["a"].agent.get_result(epoch) for epoch in (2, 3)]
+    cooperative.stop_agent("a")
+    cooperative.set_channels("b", [5])
+    cooperative.start_agent("a")
+    assert [cooperative.agents["a"].agent.get_result(epoch) for epoch in (2, 3)] == reported
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_hub_rejoins_while_neighbours_are_offline_and_honours_their_constraints(disk):
+    leaves = [create_document(name, [channel], differs_from="h") for channel, name in enumerate("abc", 1)]
+    cooperative = Cooperative(create_document("h", [2, 3, 4], "abc"), *leaves)
+    backup = dict(cooperative.agents["h"].store.rows) if disk == "old" else {}
+    cooperative.set_channels("a", [0])
+    cooperative.run_for(15)
+    for operator in "bc":
+        cooperative.stop_agent(operator)
+    cooperative.stop_agent("h", backup)
+    cooperative.start_agent("h")
+    cooperative.clients.supply_lost_document("h")
+    cooperative.run_for(2)
+    assert cooperative.read_latest("h").assignment == {"x": 4}
+    cooperative.set_channels("a", [4])
+    assert not cooperative.wait_for_commit("a", 5)
+    assert set(cooperative.agents["a"].agent.get_status().waiting_for) & {"b", "c"}
+    cooperative.check_promises()
+    assert cooperative.list_refuted() == "a"
+
+
+def test_hub_rejoins_although_only_an_offline_neighbour_knows_one_of_its_channels():
+    cooperative = create_star()
+    cooperative.stop_agent("c")
+    cooperative.stop_agent("h", rows={})
+    cooperative.start_agent("h")
+    cooperative.clients.supply_lost_document("h")
+    assert cooperative.wait_for_commit("h", 30)
+    cooperative.check_promises()
