@@ -3,8 +3,12 @@
 from collections import Counter
 from random import Random
 
+from msgspec.structs import replace
+
 from chanmesh.checkers.problem import merge_patch
+from chanmesh.core.agent.attempt import search_pool
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, LeaderOptions
+from chanmesh.model.rules import Separation
 from chanmesh.protocol.control import Presence
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
@@ -54,6 +58,8 @@ class ScriptedNetwork:
     def __init__(self, scheduler):
         self.scheduler = scheduler
         self.holds = []
+        self.delays_s = {}
+        """By sender, if not `DELAY_S`."""
         self.sent = []
         """(sender, receiver, payload) of every message."""
 
@@ -63,7 +69,7 @@ class ScriptedNetwork:
             if hold.matches(sender, receiver, arguments[-1]):
                 hold.deliveries.append((deliver, arguments))
                 return
-        self.scheduler.call_later(DELAY_S, deliver, *arguments)
+        self.scheduler.call_later(self.delays_s.get(sender, DELAY_S), deliver, *arguments)
 
     def open_flow(self, sender, receiver):
         pass
@@ -283,3 +289,15 @@ def wrap_method(owner, name, wrapper):
         monkeypatch.setattr(owner, name, lambda *arguments: wrapper(original, *arguments))
 
     return apply_patch
+
+
+def search_with_wider_separations(monkeypatch):
+    def bind_wider(bind, *arguments):
+        return [
+            each._replace(constraint=replace(each.constraint, distance=each.constraint.distance + 1))
+            if isinstance(each.constraint, Separation)
+            else each
+            for each in bind(*arguments)
+        ]
+
+    wrap_method(search_pool, "bind_constraints", bind_wider)(monkeypatch)

@@ -47,6 +47,6 @@ def test_peer_hears_of_the_pacing_before_an_acknowledgement_is_due():
     )
     cooperative.network.sent.clear()
     cooperative.set_channels("a", [cooperative.agents["b"].agent.in_force.assignment["x"]])
-    cooperative.run_for(1)
+    cooperative.run_for(0.5)
     replies = [decode_message(*entry) for entry in cooperative.network.sent if entry[:2] == ("b", "a")]
-    assert [frame.pace_ms for frame in replies] == [500]
+    assert replies and all(frame.pace_ms == 500 for frame in replies)

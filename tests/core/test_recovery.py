@@ -114,11 +114,13 @@ def test_hub_rejoins_while_neighbours_are_offline_and_honours_their_constraints(
     assert cooperative.list_refuted() == "a"
 
 
-def test_hub_rejoins_although_only_an_offline_neighbour_knows_one_of_its_channels():
+def test_hub_waits_for_the_only_neighbour_that_knows_one_of_its_channels():
     cooperative = create_star()
     cooperative.stop_agent("c")
     cooperative.stop_agent("h", rows={})
     cooperative.start_agent("h")
     cooperative.clients.supply_lost_document("h")
-    assert cooperative.wait_for_commit("h", 30)
+    assert not cooperative.wait_for_commit("h", 5)
+    assert cooperative.agents["h"].agent.get_status().waiting_for == ("c",)
     cooperative.check_promises()
+    assert cooperative.read_statuses() == {"solved"}

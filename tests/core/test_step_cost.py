@@ -1,7 +1,5 @@
 """Steps, frames and durable writes that an agent must not spend."""
 
-
-
 from chanmesh.core.agent.attempt import state
 from chanmesh.protocol.control import Sync, Vote
 from chanmesh.protocol.peer import Frame

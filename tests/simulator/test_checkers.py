@@ -6,19 +6,16 @@ import pytest
 from msgspec.structs import replace
 
 from chanmesh.core.agent import Agent
-from chanmesh.core.agent.attempt import search_pool
 from chanmesh.core.agent.attempt.search_run import SearchRun
 from chanmesh.core.agent.audit.auditor import Auditor
-from chanmesh.core.agent.storage.attempt_rows import AttemptRows
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.leader import proofs
 from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.nightly import NightlyRun
-from chanmesh.model.rules import Separation
-from chanmesh.protocol.control import LinkVote, ProofRole
+from chanmesh.protocol.control import LinkVote
 from chanmesh.testing.simulator.seeds import run_seed
-from tests.core.cooperative import wrap_method
+from tests.core.cooperative import search_with_wider_separations, wrap_method
 
 
 def commit_without_needed_votes(monkeypatch):
@@ -40,14 +37,7 @@ def answer_past_epochs_with_the_latest_values(monkeypatch):
 
 
 def keep_every_proof(monkeypatch):
-    monkeypatch.setattr(proofs.ProofTable, "remove_proof", lambda *arguments: None)
-
-
-def ignore_saved_revisions_of_participants(monkeypatch):
-    def get_role(call, *arguments):
-        return ProofRole.NEUTRAL if (role := call(*arguments)) is ProofRole.LIFTER else role
-
-    wrap_method(Auditor, "_get_role", get_role)(monkeypatch)
+    monkeypatch.setattr(proofs, "_is_void", lambda proof: False)
 
 
 def acknowledge_without_sync(monkeypatch):
@@ -73,16 +63,20 @@ def require_a_unanimous_night(monkeypatch):
 
 
 def forget_committed_channels(monkeypatch):
-    monkeypatch.setattr(SearchRun, "_get_preferred", lambda self: {})
+    def prefer_last_channels(self):
+        return {
+            name: cell.channels[-1] for name, cell in self._context.committed.index.document.cells.items()
+        }
+
+    monkeypatch.setattr(SearchRun, "_get_preferred", prefer_last_channels)
 
 
-def lose_the_derivation_log_in_a_restart(monkeypatch):
-    def forget_rows(initialize, self, transaction):
-        initialize(self, transaction)
-        for number in list(self.stored):
-            self.delete_rows(number)
+def delete_the_derivation_log_after_the_verdict(monkeypatch):
+    def delete_rows(self):
+        for number in self._context.rows.stored.keys() - self._attempts.open.keys():
+            self._context.rows.delete_rows(number)
 
-    wrap_method(AttemptRows, "__init__", forget_rows)(monkeypatch)
+    monkeypatch.setattr(Agent, "_delete_unused_rows", delete_rows)
 
 
 def explain_without_rules(monkeypatch):
@@ -90,18 +84,6 @@ def explain_without_rules(monkeypatch):
         return [replace(core, rules={}) for core in call(self)]
 
     wrap_method(Auditor, "list_standing_cores", list_cores)(monkeypatch)
-
-
-def search_with_wider_separations(monkeypatch):
-    def bind_wider(bind, *arguments):
-        return [
-            each._replace(constraint=replace(each.constraint, distance=each.constraint.distance + 1))
-            if isinstance(each.constraint, Separation)
-            else each
-            for each in bind(*arguments)
-        ]
-
-    wrap_method(search_pool, "bind_constraints", bind_wider)(monkeypatch)
 
 
 def ask_about_the_saved_document(monkeypatch):
@@ -115,12 +97,11 @@ def ask_about_the_saved_document(monkeypatch):
         (read_without_asking_the_leader, "P2: a read"),
         (answer_past_epochs_with_the_latest_values, "P2: epoch"),
         (keep_every_proof, "P3: .* whose revisions are satisfiable"),
-        (ignore_saved_revisions_of_participants, "P3: .* the saves are satisfiable"),
         (acknowledge_without_sync, "P4: "),
         (ignore_refutations, "P6: "),
         (require_a_unanimous_night, "P8: "),
         (forget_committed_channels, "P9: "),
-        (lose_the_derivation_log_in_a_restart, "P10: the audit"),
+        (delete_the_derivation_log_after_the_verdict, "P10: the audit"),
         (explain_without_rules, "P10: the explanations"),
         (search_with_wider_separations, "nogood: "),
         (ask_about_the_saved_document, "what-if: "),

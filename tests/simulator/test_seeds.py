@@ -54,6 +54,13 @@ def test_promises_hold_under_faults_and_rare_paths_are_reached():
     assert rare_paths - summary.totals.keys() == set()
 
 
+def test_unrelated_changes_stay_quick_beside_every_kind_of_lasting_fault():
+    summary = run_seeds(range(1, 4), has_faults=True, is_liveness=True)
+    assert summary.failures == {}
+    assert len(summary.latencies_s) == 360
+    assert sum(name.startswith("fault.") for name in summary.totals) == 9
+
+
 @pytest.mark.parametrize("seed", [9392308, 76005248])
 def test_fault_seed_that_failed_in_an_earlier_release_passes(seed):
     assert run_seed(seed, has_faults=True).violations == []

@@ -7,6 +7,7 @@ from chanmesh.checkers.problem import JsonObject
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import Result
 from chanmesh.model.what_if import WhatIfResult
+from chanmesh.search.derivation import Codebook
 from chanmesh.search.messages import Nogood
 
 
@@ -39,6 +40,8 @@ class Attempt:
     """Those with which each operator took part. An epoch can replace one while the attempt runs."""
     nogoods: dict[Nogood, None] = field(default_factory=dict)
     """Those that were sent or logged."""
+    codebooks: dict[tuple[str, bytes], Codebook] = field(default_factory=dict)
+    """By (owner, handle)."""
 
 
 class Read(NamedTuple):
@@ -96,8 +99,19 @@ class WhatIf(NamedTuple):
     may_time_out: bool
 
 
+class TimedRequest(NamedTuple):
+    """A request that needs no faulty operator."""
+
+    description: str
+    started_at: float
+    latency_s: float
+    """The measurement ends just after `timeout_s`."""
+    timeout_s: float
+
+
 @dataclass(slots=True)
 class History:
+    starts_unsatisfiable: bool = False
     submitted: dict[str, list[JsonObject]] = field(default_factory=dict)
     """The documents that each operator gave to its agent."""
     saves: dict[str, list[tuple[float, SavedRevision]]] = field(default_factory=dict)
@@ -116,6 +130,7 @@ class History:
     explanations: list[list[Explanation]] = field(default_factory=list)
     """Every agent's, for each settled snapshot whose audit is verified."""
     probes: list[Probe] = field(default_factory=list)
+    timed_requests: list[TimedRequest] = field(default_factory=list)
     what_ifs: list[WhatIf] = field(default_factory=list)
     unexplained_stall_count: int = 0
     """Attempts that the leader retried for silence, although nothing was lost and nobody left."""

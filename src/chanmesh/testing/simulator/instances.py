@@ -144,6 +144,9 @@ class InstanceGenerator:
                 relation["distance"] = random.choice([1, 1, 1, 1, 2, 2, 3])
             case "offset":
                 relation["distance"] = abs(random.choice(channels) - random.choice(channels))
+            case "intermodulation":
+                relation["distance"] = self._field_random.choice([1, 1, 2])
+                relation["transmitters"] = self._field_random.choice([2, 3])
             case "max_distinct":
                 relation["count"] = random.randint(1, len(cells) - 1)
             case "forbidden" | "allowed":
@@ -260,7 +263,10 @@ class InstanceGenerator:
         if len(names) < 2:
             return None
         cells = self._random.sample(names, self._random.randint(2, min(3, len(names))))
-        return {"rules": {self._create_name("r"): self._create_relation(cells, is_rule=True)}}
+        name, rule = self._create_name("r"), self._create_relation(cells, is_rule=True)
+        if rule.get("transmitters") == 3:
+            rule["cells"] = names[:4]
+        return {"rules": {name: rule}}
 
     def _remove_rule(self, document: JsonObject) -> JsonObject | None:
         return {"rules": {self._random.choice(list(document["rules"])): None}} if document["rules"] else None

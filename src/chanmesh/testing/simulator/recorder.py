@@ -15,8 +15,9 @@ from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, Revision
 from chanmesh.protocol.peer import Frame, PeerMessage
-from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
+from chanmesh.search.derivation import LOG_PREFIX, Codebook, decode_derivation
 from chanmesh.search.messages import Backtrack
+from chanmesh.search.spaces.messages import SpaceNogoods, SpaceValues
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.history import Attempt, Epoch, History, SavedRevision
 from chanmesh.testing.simulator.network import COORDINATOR
@@ -40,6 +41,12 @@ def convert_document(document: Document) -> JsonObject:
     """Return `document` as plain JSON values, equal to its decoded row."""
     converted: JsonObject = msgpack.decode(msgpack.encode(document))
     return converted
+
+
+def _add_codebook(attempt: Attempt, codebook: Codebook) -> None:
+    key = (codebook.owner, codebook.handle)
+    if len(codebook.channels) >= len(attempt.codebooks.get(key, codebook).channels):
+        attempt.codebooks[key] = codebook
 
 
 class Recorder(Observer):
@@ -99,7 +106,10 @@ class Recorder(Observer):
                 saved = self._revisions[revision] = SavedRevision(int(name), msgpack.decode(document))
                 self.history.saves.setdefault(driver.operator, []).append((self._scheduler.now, saved))
             elif table == "attempt" and data and name.partition("/")[2].startswith(LOG_PREFIX):
-                self._attempts[int(name.partition("/")[0])].nogoods[decode_derivation(data).nogood] = None
+                attempt, derivation = self._attempts[int(name.partition("/")[0])], decode_derivation(data)
+                attempt.nogoods[derivation.nogood] = None
+                for codebook in derivation.codebooks:
+                    _add_codebook(attempt, codebook)
             elif key == agent_rows.HEADER_KEY and data:
                 self._record_link_keys(driver.operator, msgpack.decode(data, type=agent_rows.Header).secret)
         if self._applied_epochs.get(driver.operator) != driver.agent.applied_epoch:
@@ -119,8 +129,13 @@ class Recorder(Observer):
                 attempt.documents.setdefault(operator, []).append(convert_document(document))
         for _, message in output.peer_messages:
             for item in message.items if isinstance(message, Frame) else ():
+                attempt = self._attempts[message.attempt.number]
                 if isinstance(item, Backtrack):
-                    self._attempts[message.attempt.number].nogoods[item.nogood] = None
+                    attempt.nogoods[item.nogood] = None
+                elif isinstance(item, SpaceNogoods):
+                    attempt.nogoods.update(dict.fromkeys(item.nogoods))
+                elif isinstance(item, SpaceValues) and item.cell:
+                    _add_codebook(attempt, Codebook(operator, item.handle, item.cell, item.channels))
 
     def _record_link_keys(self, operator: str, secret: bytes) -> None:
         if secret in self._secrets:

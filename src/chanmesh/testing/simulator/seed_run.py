@@ -1,6 +1,5 @@
 """One seed: a random instance under changes and faults, healing, and probes of P8, P9 and a what-if."""
 
-from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
 from random import Random
@@ -13,6 +12,7 @@ from chanmesh.testing.simulator.checkers.availability import check_progress
 from chanmesh.testing.simulator.checkers.completeness import check_snapshot
 from chanmesh.testing.simulator.clients import Clients, get_saved_revision
 from chanmesh.testing.simulator.cluster import Cluster, Timing
+from chanmesh.testing.simulator.counters import collect_counters
 from chanmesh.testing.simulator.events import EventPlan
 from chanmesh.testing.simulator.faults import FaultInjector
 from chanmesh.testing.simulator.history import Probe, Snapshot, WhatIf
@@ -45,7 +45,6 @@ class SeedRun:
         self._generator = InstanceGenerator(
             Random(plan.getrandbits(64)), is_colouring=tuning.random() < 0.1, has_locks=tuning.random() < 0.25
         )
-        self._is_satisfiable = is_satisfiable(self._generator.documents.values())
         self.network = LossyNetwork(
             scheduler,
             random,
@@ -58,6 +57,7 @@ class SeedRun:
         timing = Timing(sync_s=plan.choice([0.002, 0.02, 0.1]), registry_s=plan.choice([0.004, 0.05]))
         self.recorder = Recorder(scheduler, trace)
         self.history = self.recorder.history
+        self.history.starts_unsatisfiable = not is_satisfiable(self._generator.documents.values())
         options = draw_options(tuning, timing, agent_options)
         self.recorder.log(f"{options}")
         self.cluster = Cluster(scheduler, random, self.network, *options, self.recorder)
@@ -95,35 +95,10 @@ class SeedRun:
                 self._probe_what_if(snapshot, may_time_out=bool(is_lossy))
         for driver in self.cluster.agents.values():
             self.recorder.read_past_epochs(driver)
-        counters = self.collect_counters()
+        counters = collect_counters(self.cluster, self.history)
         if not (self.history.has_lost_disk or counters["fault.lose_registry_count"]):
             rejoin_count = 0 if counters["fault.revoke_and_enrol_count"] else counters["agent.rejoin_count"]
             self.history.unexplained_recovery_count = rejoin_count + counters["leader.new_history_count"]
-
-    def collect_counters(self) -> Counter[str]:
-        counters = Counter({f"fault.{name}": count for name, count in self.cluster.counters.items()})
-        counters.update({f"fault.{name}": count for name, count in self.network.counters.items()})
-        for driver in self.cluster.agents.values():
-            counters.update({f"agent.{name}": count for name, count in driver.get_counters().items()})
-        for leader in self.cluster.leaders:
-            counters.update({f"leader.{name}": count for name, count in leader.leader.counters.items()})
-        history = self.history
-        counters["checked.solved_epoch_count"] = sum(not epoch.refuted for epoch in history.epochs)
-        counters["checked.partial_epoch_count"] = sum(bool(epoch.refuted) for epoch in history.epochs)
-        counters["instance.unsatisfiable_count"] = int(not self._is_satisfiable)
-        for attempt in history.attempts.values():
-            counters["checked.nogood_count"] += len(attempt.nogoods)
-        for what_if in history.what_ifs:
-            counters[f"checked.what_if_{what_if.result.status if what_if.result else 'timeout'}_count"] += 1
-        counters["checked.excused_pending_count"] = sum(
-            result.status == "pending" for snapshot in history.settled for result in snapshot.results.values()
-        )
-        counters["checked.result_count"] = len(history.results)
-        counters["checked.explanation_count"] = len(history.explanations)
-        counters["checked.read_count"] = len(history.reads)
-        counters["checked.restart_count"] = len(history.restarts)
-        counters["checked.probe_count"] = len(history.probes)
-        return +counters
 
     def _run_for(self, duration_s: float, is_done: Callable[[], bool] = lambda: False) -> None:
         scheduler = self._scheduler
@@ -217,9 +192,12 @@ class SeedRun:
         offline, operator = self._plan.sample(list(self.cluster.agents), 2)
         self.recorder.log(f"{offline} stops")
         self.cluster.agents[offline].crash(self.cluster.random)
-        document, may_retune = self._create_independent_change(snapshot, operator, offline)
-        change = partial(self._clients.save_document, document)
-        snapshot = self._probe(f"change of {operator}", offline, snapshot, change, may_retune)
+        if (document := self._create_independent_change(snapshot, operator, offline)) is not None:
+            change = partial(self._clients.save_document, document)
+            snapshot = self._probe(f"change of {operator}", offline, snapshot, change, may_retune=True)
+        document = merge_patch(snapshot.saved[operator].document, {"cells": {"probe": {"channels": [1, 2]}}})
+        addition = partial(self._clients.save_document, document)
+        snapshot = self._probe(f"new cell of {operator}", offline, snapshot, addition, may_retune=False)
         self._probe(
             "nightly", offline, snapshot, partial(self._events.request_solve, False), may_retune=False
         )
@@ -239,8 +217,8 @@ class SeedRun:
 
     def _create_independent_change(
         self, snapshot: Snapshot, operator: str, offline: str
-    ) -> tuple[JsonObject, bool]:
-        """Return a document that is solvable without `offline` moving, and whether it forces retuning."""
+    ) -> JsonObject | None:
+        """Return a document that forces a retuning and is solvable without `offline` moving, if any."""
         documents = {name: saved.document for name, saved in snapshot.saved.items()}
         fixed = snapshot.results[offline].assignment or {}
         documents[offline] = merge_patch(
@@ -250,7 +228,7 @@ class SeedRun:
         for cell, channel in (snapshot.results[operator].assignment or {}).items():
             channels = [other for other in documents[operator]["cells"][cell]["channels"] if other != channel]
             patch = {"channels": channels, "locked": None, "preferred": None}
-            document = merge_patch(documents[operator], {"cells": {cell: patch}})
+            document: JsonObject = merge_patch(documents[operator], {"cells": {cell: patch}})
             if channels and is_satisfiable({**documents, operator: document}.values()):
-                return document, True
-        return merge_patch(documents[operator], {"cells": {"probe": {"channels": [1, 2]}}}), False
+                return document
+        return None

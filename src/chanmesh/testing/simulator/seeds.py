@@ -12,7 +12,10 @@ from typing import Any, NamedTuple
 
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.testing.simulator.checkers import check_history
+from chanmesh.testing.simulator.counters import collect_counters
+from chanmesh.testing.simulator.liveness import CHANGE_TIMEOUT_S, LivenessRun
 from chanmesh.testing.simulator.recorder import Trace
+from chanmesh.testing.simulator.scenario import summarize_latencies
 from chanmesh.testing.simulator.seed_run import SeedRun
 
 MAX_REPORTED_FAILURES = 50
@@ -29,6 +32,7 @@ class SeedOutcome(NamedTuple):
     seed: int
     violations: list[str]
     counters: Counter[str]
+    latencies_s: list[float]
 
 
 @dataclass(slots=True)
@@ -40,9 +44,11 @@ class Summary:
     totals: Counter[str] = field(default_factory=Counter)
     seed_counts: Counter[str] = field(default_factory=Counter)
     """For each counter, the number of seeds that reached it."""
+    latencies_s: list[float] = field(default_factory=list)
 
     def add_outcome(self, outcome: SeedOutcome) -> None:
         self.seed_count += 1
+        self.latencies_s += outcome.latencies_s
         self.totals.update(outcome.counters)
         self.seed_counts.update(outcome.counters.keys())
         if outcome.violations:
@@ -53,6 +59,7 @@ class Summary:
             "seed_count": self.seed_count,
             "failure_count": len(self.failures),
             "duration_s": round(self.duration_s, 1),
+            **({"change_latency_s": summarize_latencies(self.latencies_s)} if self.latencies_s else {}),
             "totals": dict(sorted(self.totals.items())),
             "seeds_that_reached": dict(sorted(self.seed_counts.items())),
             "failures": dict(list(self.failures.items())[:MAX_REPORTED_FAILURES]),
@@ -64,8 +71,9 @@ def run_seed(
     has_faults: bool = False,
     agent_options: AgentOptions = DEFAULT_AGENT_OPTIONS,
     trace: Trace | None = None,
+    is_liveness: bool = False,
 ) -> SeedOutcome:
-    run = SeedRun(seed, has_faults, agent_options, trace)
+    run = (LivenessRun if is_liveness else SeedRun)(seed, has_faults, agent_options, trace)
     errors = []
     try:
         run.run()
@@ -73,9 +81,12 @@ def run_seed(
         run.recorder.log(traceback.format_exc())
         frame = traceback.extract_tb(error.__traceback__)[-1]
         errors.append(f"exception: {error!r} in {frame.name}")
-    counters = run.collect_counters()
+    counters = collect_counters(run.cluster, run.history)
     errors += [f"counter: {name} is not 0" for name in ERROR_COUNTERS if counters[f"agent.{name}"]]
-    return SeedOutcome(seed, check_history(run.history) + errors, counters)
+    latencies_s = [
+        each.latency_s for each in run.history.timed_requests if each.timeout_s == CHANGE_TIMEOUT_S
+    ]
+    return SeedOutcome(seed, check_history(run.history) + errors, counters, latencies_s)
 
 
 def run_seeds(
@@ -85,9 +96,12 @@ def run_seeds(
     process_count: int = 1,
     trace: Trace | None = None,
     on_progress: Callable[[int], None] = lambda seed_count: None,
+    is_liveness: bool = False,
 ) -> Summary:
     summary, started_at = Summary(), perf_counter()
-    run = partial(run_seed, has_faults=has_faults, agent_options=agent_options, trace=trace)
+    run = partial(
+        run_seed, has_faults=has_faults, agent_options=agent_options, trace=trace, is_liveness=is_liveness
+    )
     with ExitStack() as stack:
         outcomes: Iterable[SeedOutcome] = map(run, seeds)
         if min(process_count, len(seeds)) > 1:

@@ -5,10 +5,12 @@ from random import Random
 from typing import Any, TypeVar
 
 from chanmesh.core.options import AgentOptions, LeaderOptions
-from chanmesh.search.options import LocalSearchOptions, SearchOptions
+from chanmesh.search.options import LocalSearchOptions, SearchOptions, SpaceOptions
 from chanmesh.testing.simulator.cluster import Timing
 
-Options = TypeVar("Options", AgentOptions, LeaderOptions, SearchOptions, LocalSearchOptions, Timing)
+Options = TypeVar(
+    "Options", AgentOptions, LeaderOptions, SearchOptions, LocalSearchOptions, SpaceOptions, Timing
+)
 
 _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
     SearchOptions: {
@@ -21,6 +23,7 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "has_counting": [False],
         "counting_delay_s": [0.0],
     },
+    SpaceOptions: {"delay_s": [0.0], "min_dead_end_count": [1], "count": [0, 8, 8]},
     LocalSearchOptions: {"start_activity": [0.5], "min_weight": [0]},
     AgentOptions: {
         "history_length": [3],
@@ -52,7 +55,9 @@ def draw_options(
         return dataclasses.replace(options, **changes)
 
     search = dataclasses.replace(
-        vary_options(base.search), local_search=vary_options(base.search.local_search)
+        vary_options(base.search),
+        local_search=vary_options(base.search.local_search),
+        spaces=vary_options(base.search.spaces),
     )
     agent_options = dataclasses.replace(vary_options(base), search=search)
     return vary_options(timing), agent_options, vary_options(LeaderOptions())

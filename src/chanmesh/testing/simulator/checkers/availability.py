@@ -1,4 +1,4 @@
-"""P8: a nightly run, or a change that does not need the offline operator, is decided without it."""
+"""P8: a nightly run, or a change that does not need a faulty operator, is decided without it."""
 
 from collections.abc import Iterator
 
@@ -7,6 +7,9 @@ from chanmesh.testing.simulator.history import History, Probe
 
 
 def check_availability(history: History) -> Iterator[str]:
+    for request in history.timed_requests:
+        if request.latency_s > request.timeout_s:
+            yield f"{request.description} at {request.started_at} s took over {request.timeout_s} s"
     for probe in history.probes:
         for violation in check_progress(probe):
             yield f"{probe.action} with {probe.offline or 'nobody'} offline: {violation}"

@@ -15,6 +15,7 @@ from chanmesh.checkers.central_sat import Encoder
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_domain
 from chanmesh.search.derivation import open_literal
 from chanmesh.search.messages import Nogood, SealedLiteral
+from chanmesh.search.wire_types import decode_coded_token
 from chanmesh.testing.simulator.checkers.counting_claims import (
     Variables,
     index_variables_by_alias,
@@ -72,7 +73,7 @@ def _check_attempt(tag: bytes, attempt: Attempt, epochs: Sequence[Epoch], histor
     clauses += [[-a, -b] for cell in encoder.literals for a, b in combinations(cell.values(), 2)]
     variables = dict(zip(problem.cells, encoder.literals, strict=True))
     literals = {literal for nogood in attempt.nogoods for term in nogood.terms for literal in term}
-    opened = {literal: _find_variables(literal, tag, variables, history) for literal in literals}
+    opened = {literal: _find_variables(literal, tag, attempt, variables, history) for literal in literals}
     has_claim = any(nogood.claim for nogood in attempt.nogoods)
     aliases = index_variables_by_alias(variables, history.link_keys, tag) if has_claim else {}
     with Solver(name="minisat22", bootstrap_with=clauses) as solver:
@@ -95,10 +96,20 @@ def _check_attempt(tag: bytes, attempt: Attempt, epochs: Sequence[Epoch], histor
 
 
 def _find_variables(
-    literal: SealedLiteral, tag: bytes, variables: Mapping[Cell, Variables], history: History
+    literal: SealedLiteral,
+    tag: bytes,
+    attempt: Attempt,
+    variables: Mapping[Cell, Variables],
+    history: History,
 ) -> list[int] | None:
-    """Return the variables that make `literal` true, or None if no link key opens it."""
-    owner = literal[0]
+    """Return the variables that make `literal` true, or None if no link key or codebook opens it."""
+    owner, token = literal
+    if (coded := decode_coded_token(token)) is not None:
+        handle, codes = coded
+        if (codebook := attempt.codebooks.get((owner, handle))) is None:
+            return None
+        channels = {channel for code, channel in enumerate(codebook.channels) if codes >> code & 1}
+        return [each for channel, each in variables[owner, codebook.cell].items() if channel in channels]
     cells = [cell for operator, cell in variables if operator == owner]
     for key in history.link_keys.get(owner, ()):
         if (content := open_literal(literal, key, tag, cells)) is not None:

@@ -1,11 +1,13 @@
 """P3: a central solver confirms what each epoch refutes."""
 
 from collections.abc import Iterator
-from itertools import combinations, product
+from itertools import combinations, islice, product
 
-from chanmesh.checkers.problem import JsonObject
-from chanmesh.testing.simulator.history import Epoch, History
+from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
 from chanmesh.testing.simulator.oracle import is_satisfiable
+
+_MAX_COMBINATION_COUNT = 2_000
+"""Beyond this many satisfiable combinations of saves, the checker reports a violation."""
 
 
 def check_refutations(history: History) -> Iterator[str]:
@@ -14,25 +16,30 @@ def check_refutations(history: History) -> Iterator[str]:
             yield f"the revisions in force in epoch {epoch.number} are unsatisfiable"
         if not epoch.refuted:
             continue
-        covered = epoch.in_force | epoch.refuted
         if _is_satisfiable_with(epoch, tuple(epoch.refuted)):
             yield f"epoch {epoch.number} refutes {sorted(epoch.refuted)}, whose revisions are satisfiable"
-        elif all(map(is_satisfiable, product(*(_list_latest(history, epoch, name) for name in covered)))):
+        elif _are_saves_satisfiable(history, epoch):
             yield f"epoch {epoch.number} refutes {sorted(epoch.refuted)}, but the saves are satisfiable"
         for owner in () if epoch.is_first_solve else epoch.refuted:
             if not _has_lost_document(history, epoch, owner) and not _causes_contradiction(epoch, owner):
                 yield f"epoch {epoch.number} refutes {owner}, whose revision takes part in no contradiction"
 
 
-def _list_latest(history: History, epoch: Epoch, operator: str) -> list[JsonObject]:
-    """Return the documents that the leader may take for the latest. A read tells it of every earlier save."""
+def _are_saves_satisfiable(history: History, epoch: Epoch) -> bool:
+    """Return whether each combination of saves that the leader may take for the latest is satisfiable."""
+    covered = epoch.in_force | epoch.refuted
+    options = [sorted(_list_latest(history, epoch, name), key=covered[name].__ne__) for name in covered]
+    candidates = islice(product(*options), _MAX_COMBINATION_COUNT)
+    return all(is_satisfiable(each.document for each in revisions) for revisions in candidates)
+
+
+def _list_latest(history: History, epoch: Epoch, operator: str) -> list[SavedRevision]:
+    """Return the saves of `operator` before `epoch`, from the newest that a read has told the leader of."""
     reads = [
         read for read in history.reads if read.result.operator == operator and read.ended_at < epoch.time
     ]
     number = reads[-1].acknowledged_revision if reads and operator not in history.lost_disks else 0
-    return [
-        each.document for time, each in history.saves[operator] if time < epoch.time and each.number >= number
-    ]
+    return [each for time, each in history.saves[operator] if time < epoch.time and each.number >= number]
 
 
 def _has_lost_document(history: History, epoch: Epoch, owner: str) -> bool:

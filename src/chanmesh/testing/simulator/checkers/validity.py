@@ -73,7 +73,7 @@ def _list_constraints(problem: Problem, operator: str) -> set[tuple[str, str, Ha
     constraints: set[tuple[str, str, Hashable]] = set()
     for relation in problem.relations:
         section, _, name = relation.entry.partition(".")
-        if section == "constraints":
+        if section == "constraints" and any(problem.cells[index][0] == operator for index in relation.cells):
             neighbour, terms = get_neighbour(relation.definition), get_terms(relation.definition)
             if relation.operator == operator:
                 constraints.add((neighbour, name, terms))
