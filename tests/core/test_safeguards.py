@@ -417,12 +417,13 @@ def accept_step(self):
     return True
 
 
-@register_race("audit", replace_attribute(ProofStepVerifier, "continue_step", accept_step), "P3")
+@register_race("audit", replace_attribute(ProofStepVerifier, "continue_step", accept_step), "a is refuted")
 def search_derives_an_unsound_empty_nogood(monkeypatch):
     search_with_wider_separations(monkeypatch)
     cooperative = Cooperative(create_document("a", [1], differs_from="b"), create_document("b", [9], "a"))
     cooperative.set_channels("a", [8])
-    cooperative.check_promises()
+    cooperative.run_for(5)
+    assert not cooperative.list_refuted(), "a is refuted"
     assert cooperative.sum_counters()["failed_audit_count"]
 
 
