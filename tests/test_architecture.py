@@ -56,6 +56,7 @@ UNRESTRICTED = {
     "testing.__init__",
     "testing.injection",
     "testing.next_release",
+    "testing.stuck_disk",
 }
 SANS_IO_PACKAGES = ("search", "protocol", "core")
 IO_MODULES = {

@@ -20,7 +20,11 @@ from chanmesh.testing.history.format import read_history
 from chanmesh.testing.launcher.chaos.clients import ChangeTiming
 from chanmesh.testing.launcher.chaos.faults import FAULT_WEIGHTS
 from chanmesh.testing.launcher.chaos.run import FaultOptions, LoadOptions, record_history, run_chaos
-from chanmesh.testing.launcher.chaos.workload import MIN_OPERATOR_COUNT, generate_chaos_changes
+from chanmesh.testing.launcher.chaos.workload import (
+    MIN_OPERATOR_COUNT,
+    generate_chaos_changes,
+    generate_what_ifs,
+)
 from chanmesh.testing.launcher.driver import ClusterDriver
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.manifests import Access, read_manifest
@@ -70,7 +74,8 @@ def _add_load_options(command: Callable[..., None]) -> Callable[..., None]:
     ) -> None:
         workload = generate_workload(kind, operators, seed)
         changes = generate_chaos_changes(workload, seed, duration, rate)
-        load = LoadOptions(seed, duration, read_rate, recovery_timeout, cold_solve_interval)
+        what_ifs = generate_what_ifs(workload, seed, duration)
+        load = LoadOptions(seed, duration, read_rate, recovery_timeout, cold_solve_interval, what_ifs)
         command(workload=workload, changes=changes, load=load, **arguments)
 
     return run_command

@@ -5,10 +5,11 @@ logic of the agents.
 """
 
 import math
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
-from itertools import accumulate, pairwise
+from collections.abc import Collection, Iterable, Iterator
+from functools import cache, cached_property, partial
+from itertools import accumulate, groupby, pairwise
 
 from msgspec import Struct
 
@@ -17,19 +18,24 @@ from chanmesh.checkers.refuted import check_fields, check_refuted_counts, get_in
 from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S
 from chanmesh.errors import InputError
 from chanmesh.testing.history.documents import DocumentLog
-from chanmesh.testing.history.epochs import Report, check_refutation, check_solution, list_possible_documents
+from chanmesh.testing.history.epochs import Report, check_solution, list_possible_documents
 from chanmesh.testing.history.format import (
     AssignmentRead,
+    Audit,
     DocumentRead,
     Event,
     Fault,
     Healed,
     Initial,
+    Listing,
     QuietNightly,
     Request,
     Violation,
+    WhatIf,
     Write,
 )
+from chanmesh.testing.history.listings import check_consent_listings, check_explanations
+from chanmesh.testing.history.refutations import RefutationChecker
 
 
 class HistoryReport(Struct):
@@ -48,7 +54,11 @@ def check_history(events: Iterable[Event], solver_timeout_s: float = DEFAULT_TIM
         *checker.collect_reports(),
         *checker.check_covered_revisions(),
         *checker.check_retained_channels(),
+        *checker.check_retained_results(),
+        *checker.check_feeds(),
         *checker.check_epochs(),
+        *checker.check_what_ifs(),
+        *checker.check_listings(),
         *checker.check_liveness(),
         *checker.check_quiet_nightly(),
     ]
@@ -68,13 +78,10 @@ class _Checker:
         self.counts: Counter[str] = Counter()
         self.convergence_s: float | None = None
         self._events = events
-        self._solver_timeout_s = solver_timeout_s
         self._reads: list[tuple[AssignmentRead, JsonObject]] = []
         self._by_epoch: dict[int, dict[str, Report]] = defaultdict(dict)
         self._by_operator: dict[str, dict[int, Report]] = defaultdict(dict)
-        documents = {
-            event.document["operator"]: event.document for event in events if isinstance(event, Initial)
-        }
+        documents = {event.document["operator"]: event for event in events if isinstance(event, Initial)}
         if not documents:
             raise InputError("the history has no initial documents")
         writes: dict[str, list[Write]] = defaultdict(list)
@@ -100,6 +107,8 @@ class _Checker:
             operator: DocumentLog(document, writes[operator], loss_times[operator])
             for operator, document in documents.items()
         }
+        writers = [operator for operator, log in self._logs.items() if len(log.versions) > 1]
+        self._refutations = RefutationChecker(self._logs, writers, solver_timeout_s)
 
     def check_durability(self) -> Iterator[Violation]:
         for log in self._logs.values():
@@ -177,33 +186,126 @@ class _Checker:
                     )
 
     def check_retained_channels(self) -> Iterator[Violation]:
-        """`in_force` vanishes only with a disk or the registry, and `unverified` needs a lost disk."""
-        first_epochs = {
-            operator: min((epoch for epoch, report in reports.items() if report.in_force), default=math.inf)
-            for operator, reports in self._by_operator.items()
-        }
+        """Channels are missing, uncovered or unverified only from a loss until the recovery from it."""
         for read, result in self._reads:
-            operator, until = read.operator, read.completed_at
-            if self._logs[operator].has_lost_disk(-math.inf, until):
-                continue
+            operator, epoch, until = read.operator, result["epoch"], read.completed_at
             prefix = f"{operator}: the read at {read.invoked_at:.3f} s"
+            in_force = get_in_force(result)
             if (
-                not get_in_force(result)
-                and result["epoch"] >= first_epochs.get(operator, math.inf)
-                and not any(at <= until for at in self._registry_loss_times)
+                (in_force is None or result["revision"] < in_force["revision"])
+                and (solved := self._find_last_solved(operator, epoch, until))
+                and not self._is_recovering(operator, epoch, until)
+                and not self._has_lost_registry(self._get_earliest_decision(solved.result["epoch"]), until)
+            ):
+                defect = "an in_force that its epoch lacks" if in_force else "no in_force"
+                yield Violation("P8", f"{prefix} has {defect}, but epoch {solved.result['epoch']} was solved")
+            for neighbour in result.get("unverified", ()):
+                logs = [self._logs[name] for name in (operator, neighbour) if name in self._logs]
+                if not any(log.has_lost_disk(-math.inf, until) for log in logs):
+                    yield Violation("P1", f"{prefix} has {neighbour!r} unverified, but neither lost its disk")
+
+    def _find_last_solved(self, operator: str, epoch: int, until: float) -> Report | None:
+        """Return the last report before `epoch`, or for it by `until`, whose epoch has its channels."""
+        reports = self._by_operator[operator]
+        epochs = [
+            number
+            for number, report in reports.items()
+            if report.in_force and report.is_covered and (number, report.completed_at) <= (epoch, until)
+        ]
+        return reports[max(epochs)] if epochs else None
+
+    def _is_recovering(self, operator: str, epoch: int, until: float) -> bool:
+        """Return whether `operator` lost its disk, and had no later write in force before `epoch`."""
+        solved = self._find_last_solved(operator, epoch, until)
+        since = solved.in_force.invoked_at if solved and solved.in_force else -math.inf
+        return self._logs[operator].has_lost_disk(since, until)
+
+    @cached_property
+    def _latest_reads(self) -> tuple[list[int], list[float]]:
+        """The ascending epochs that were read as the latest, and the last start of a read up to each."""
+        reads = sorted(
+            (result["epoch"], read.invoked_at) for read, result in self._reads if read.epoch is None
+        )
+        return [epoch for epoch, _ in reads], list(accumulate((at for _, at in reads), max))
+
+    def _get_earliest_decision(self, epoch: int) -> float:
+        """Return a time at which `epoch` had not been decided."""
+        epochs, times = self._latest_reads
+        return times[index - 1] if (index := bisect_left(epochs, epoch)) else -math.inf
+
+    def _has_lost_registry(self, since: float, until: float) -> bool:
+        return any(since <= at <= until for at in self._registry_loss_times)
+
+    def check_retained_results(self) -> Iterator[Violation]:
+        """An agent keeps answering for an epoch that it has reported, unless it loses its disk."""
+        for read in self._events:
+            if not isinstance(read, AssignmentRead) or read.outcome != "refused":
+                continue
+            report = self._by_operator[read.operator].get(read.epoch or 0)
+            if (
+                report
+                and report.saved
+                and report.completed_at < read.invoked_at
+                and not self._logs[read.operator].has_lost_disk(report.saved.invoked_at, read.completed_at)
             ):
                 yield Violation(
-                    "P8", f"{prefix} has no in_force, but epoch {first_epochs[operator]} was solved"
+                    "P2",
+                    f"{read.operator}: the read at {read.invoked_at:.3f} s was refused ({read.error}), but "
+                    f"epoch {read.epoch} was reported at {report.completed_at:.3f} s",
                 )
-            for neighbour in result.get("unverified", ()):
-                if neighbour not in self._logs or not self._logs[neighbour].has_lost_disk(-math.inf, until):
-                    yield Violation("P1", f"{prefix} has {neighbour!r} unverified, but neither lost its disk")
+
+    def check_feeds(self) -> Iterator[Violation]:
+        """Between the epoch that a client has seen and the feed's reply, the channels change at most once."""
+        list_epochs = cache(lambda operator: sorted(self._by_operator[operator]))
+        for read, result in self._reads:
+            if not read.after or self._is_recovering(read.operator, read.after, read.completed_at):
+                continue
+            self.counts["checked_feed_count"] += 1
+            epochs = list_epochs(read.operator)
+            epochs = epochs[bisect_left(epochs, read.after) : bisect_right(epochs, result["epoch"])]
+            answers = (get_in_force(self._by_operator[read.operator][epoch].result) for epoch in epochs)
+            states = [channels for channels, _ in groupby(each["assignment"] for each in answers if each)]
+            if len(states) > 2:
+                yield Violation(
+                    "P2",
+                    f"{read.operator}: the feed after epoch {read.after} continued with epoch "
+                    f"{result['epoch']}, and skipped the channels {states[1]}",
+                )
+
+    def check_what_ifs(self) -> Iterator[Violation]:
+        """A what-if applies to the saved document, so a refutation that omits the new cell may be of that."""
+        for event in self._events:
+            if not isinstance(event, WhatIf) or event.result is None:
+                continue
+            ((name, cell),), status = event.patch["cells"].items(), event.result["status"]
+            self.counts[f"what_if_{status}_count"] += 1
+            prefix = f"{event.operator}: the what-if at {event.invoked_at:.3f} s is {status!r}"
+            if status == "unsatisfiable":
+                if event.is_satisfiable and name in event.result["explanation"]["cells"]:
+                    yield Violation("P3", f"{prefix}, but {event.patch} has a solution")
+            elif status != "undecided":
+                if event.result["assignment"].get(name) not in cell["channels"]:
+                    yield Violation("P1", f"{prefix}, but {name!r} has no channel of {cell['channels']}")
+                if not event.is_satisfiable and name not in event.result.get("unbound", ()):
+                    yield Violation("P1", f"{prefix}, but {event.patch} has no solution")
+
+    def check_listings(self) -> Iterator[Violation]:
+        for event in self._events:
+            if isinstance(event, Audit):
+                self.counts["audit_count"] += 1
+                if event.state != "verified":
+                    yield Violation("P10", f"the audit at {event.at:.3f} s is {event.state!r}")
+        if listings := [event for event in self._events if isinstance(event, Listing)]:
+            self.counts["listing_count"] = len(listings)
+            reports = self._by_epoch[listings[0].epoch]
+            in_force = {name: each.in_force.document for name, each in reports.items() if each.in_force}
+            refuted = {name: each.refuted.document for name, each in reports.items() if each.refuted}
+            yield from check_consent_listings(listings, in_force, refuted)
+            yield from check_explanations(listings, in_force, refuted)
 
     def _has_lost_both(self, operator: str, since: float, until: float) -> bool:
         """Only the operator's store and the registry know which revision was covered."""
-        return self._logs[operator].has_lost_disk(since, until) and any(
-            since <= at <= until for at in self._registry_loss_times
-        )
+        return self._logs[operator].has_lost_disk(since, until) and self._has_lost_registry(since, until)
 
     def check_epochs(self) -> Iterator[Violation]:
         for epoch, reports in sorted(self._by_epoch.items()):
@@ -217,42 +319,81 @@ class _Checker:
                 ] += 1
                 self.counts["fully_read_epoch_count"] += len(reports) == len(self._logs)
                 self.counts["checked_relation_count"] += len(problem.relations)
-                known = {name: each for name, each in reports.items() if not self._is_recovering(name, each)}
-                for message in check_solution(problem, known):
+                recovering = {
+                    operator
+                    for operator, report in reports.items()
+                    if not report.in_force and self._is_recovering(operator, epoch, report.completed_at)
+                }
+                for message in check_solution(problem, reports, recovering):
                     yield Violation("P1", f"epoch {epoch}: {message}")
             if any(report.refuted for report in reports.values()):
-                yield from self._check_refutation(epoch, reports)
+                yield from self._check_refutations(epoch, reports)
 
-    def _is_recovering(self, operator: str, report: Report) -> bool:
-        """Return whether `operator` may have a revision in force that it lost with its disk."""
-        return report.in_force is None and self._logs[operator].has_lost_disk(-math.inf, report.completed_at)
-
-    def _check_refutation(self, epoch: int, reports: dict[str, Report]) -> Iterator[Violation]:
+    def _check_refutations(self, epoch: int, reports: dict[str, Report]) -> Iterator[Violation]:
+        """A refuted revision contradicts those in force, alone or with others that do not do so alone."""
         decided_by = min(report.completed_at for report in reports.values())
-        refutations = [report.result for report in reports.values() if report.refuted]
-        has_unread_owner = len(refutations) < refutations[0].get("refuted_count", 0)
-        changed, unchanged = [], []
-        for operator, log in self._logs.items():
-            if len(log.versions) == 1 or log.versions[1].invoked_at > decided_by:
-                unchanged.append(log.versions[0].document)
-            elif operator in reports and (saved := reports[operator].saved):
-                changed.append([saved.document])
-            else:
-                revisions = {
-                    number: report.in_force.revision
-                    for number, report in self._by_operator[operator].items()
-                    if report.in_force
-                    and not (
-                        self._has_lost_both(operator, report.in_force.invoked_at, decided_by)
-                        if number < epoch
-                        else self._has_lost_both(operator, -math.inf, report.completed_at)
-                    )
-                }
-                changed.append(list_possible_documents(log, revisions, epoch, decided_by, has_unread_owner))
-        outcome = check_refutation(changed, unchanged, self._solver_timeout_s)
-        self.counts[f"{outcome}_refutation_count"] += 1
-        if outcome == "false":
-            yield Violation("P3", f"epoch {epoch} refutes revisions, but a central solver found a solution")
+        owners = {operator: report.refuted.document for operator, report in reports.items() if report.refuted}
+        has_unread_owner = len(owners) < reports[min(owners)].result.get("refuted_count", 0)
+
+        @cache
+        def list_candidates(operator: str, may_be_refuted: bool) -> list[JsonObject]:
+            report = reports.get(operator)
+            may_be_refuted &= has_unread_owner and not (report and report.saved)
+            if report and report.in_force and report.is_covered and not may_be_refuted:
+                return [report.in_force.document]
+            return self._list_possible_documents(operator, epoch, decided_by, may_be_refuted)
+
+        def list_documents(refuted: Collection[str], operator: str) -> list[JsonObject]:
+            return [owners[operator]] if operator in refuted else list_candidates(operator, False)
+
+        def is_confirmed(owner: str, refuted: Collection[str]) -> bool:
+            in_force = reports[owner].in_force
+            return self._refutations.is_confirmed_nearby(
+                owners[owner], in_force.document if in_force else None, partial(list_documents, refuted)
+            )
+
+        def list_saved_documents(operator: str) -> list[JsonObject]:
+            return [owners[operator]] if operator in remaining else list_candidates(operator, True)
+
+        remaining = [owner for owner in owners if not is_confirmed(owner, [owner])]
+        if len(remaining) > 1:
+            remaining = [owner for owner in remaining if not is_confirmed(owner, remaining)]
+        for is_writers_only in (True, False):
+            remaining = [
+                owner
+                for owner in remaining
+                if not self._refutations.is_confirmed(partial(list_documents, [owner]), is_writers_only)
+            ]
+        if len(remaining) > 1 and self._refutations.is_confirmed(partial(list_documents, remaining), False):
+            remaining = []
+        if len(remaining) < len(owners):
+            self.counts["confirmed_refutation_count"] += len(owners) - len(remaining)
+        if not remaining:
+            return
+        if self._refutations.is_false(list_saved_documents):
+            self.counts["false_refutation_count"] += len(remaining)
+            names = ", ".join(remaining)
+            yield Violation("P3", f"epoch {epoch} refutes {names}, but a central solver found a solution")
+        else:
+            self.counts["undecided_refutation_count"] += len(remaining)
+
+    def _list_possible_documents(
+        self, operator: str, epoch: int, decided_by: float, may_be_refuted: bool
+    ) -> list[JsonObject]:
+        log = self._logs[operator]
+        if len(log.versions) == 1 or log.versions[1].invoked_at > decided_by:
+            return [log.versions[0].document]
+        revisions = {
+            number: report.in_force.revision
+            for number, report in self._by_operator[operator].items()
+            if report.in_force
+            and not (
+                self._has_lost_both(operator, report.in_force.invoked_at, decided_by)
+                if number < epoch
+                else self._has_lost_both(operator, -math.inf, report.completed_at)
+            )
+        }
+        return list_possible_documents(log, revisions, epoch, decided_by, may_be_refuted)
 
     def check_liveness(self) -> Iterator[Violation]:
         healed = next((event for event in reversed(self._events) if isinstance(event, Healed)), None)
@@ -286,3 +427,5 @@ class _Checker:
                     in_force = get_in_force(report.result)
                     if operator in earlier and in_force != get_in_force(earlier[operator].result):
                         yield Violation("P9", f"{operator}: epoch {epoch} retunes cells without any change")
+                    if report.result.get("unverified") and not report.result.get("refuted_count"):
+                        yield Violation("P6", f"{operator}: epoch {epoch} still has unverified neighbours")

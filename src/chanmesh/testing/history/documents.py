@@ -3,11 +3,12 @@
 import math
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.errors import InputError
-from chanmesh.testing.history.format import AssignmentRead, DocumentRead, Violation, Write
+from chanmesh.testing.history.format import AssignmentRead, DocumentRead, Initial, Violation, Write
 
 
 class Version(NamedTuple):
@@ -20,11 +21,16 @@ class Version(NamedTuple):
 class DocumentLog:
     """A revision number names several versions only if a disk was lost between them."""
 
-    def __init__(self, document: JsonObject, writes: Sequence[Write], loss_times: Sequence[float]) -> None:
-        self.operator: str = document["operator"]
+    def __init__(self, initial: Initial, writes: Sequence[Write], loss_times: Sequence[float]) -> None:
+        self.operator: str = initial.document["operator"]
         self.violations: list[Violation] = []
-        self.versions = [Version(1, document, -math.inf)]
-        self._floors = [(-math.inf, 1)]
+        self.versions = [
+            Version(revision, document, -math.inf)
+            for revision, document in enumerate(
+                accumulate(initial.patches, merge_patch, initial=initial.document), 1
+            )
+        ]
+        self._floors = [(-math.inf, len(self.versions))]
         """(time, the least revision that the agent holds from then on)."""
         self._loss_times = loss_times
         self._is_base_known = True

@@ -18,10 +18,12 @@ Outcome = Literal["ok", "refused", "unknown"]
 """`refused` promises that nothing changed. `unknown` is a lost reply, a timeout or a server error."""
 
 
-class Initial(Struct, tag="initial", gc=False):
+class Initial(Struct, tag="initial", omit_defaults=True, gc=False):
     """A document that was acknowledged as revision 1 before the history began."""
 
     document: JsonObject
+    patches: tuple[JsonObject, ...] = ()
+    """Acknowledged as the following revisions, also before the history began."""
 
 
 class Request(Struct, kw_only=True, omit_defaults=True, gc=False):
@@ -48,6 +50,32 @@ class AssignmentRead(Request, tag="assignment", kw_only=True):
     epoch: int | None = None
     """The requested epoch. None asks for the latest, with or without a long poll."""
     result: JsonObject | None = None
+    after: int | None = None
+    """Set if the read follows the feed, in which the client has seen this epoch."""
+
+
+class WhatIf(Request, tag="what_if", kw_only=True):
+    """`patch` adds one cell with one constraint. `is_satisfiable` is known from its construction."""
+
+    patch: JsonObject
+    is_satisfiable: bool
+    result: JsonObject | None = None
+
+
+class Listing(Struct, tag="listing", gc=False):
+    """What an agent lists while `epoch` is the latest, and covers every change."""
+
+    operator: str
+    epoch: int
+    neighbour_constraints: list[JsonObject]
+    explanation: JsonObject | None
+
+
+class Audit(Struct, tag="audit", gc=False):
+    """The outcome of an audit of the refutations that stand after the repair."""
+
+    at: float
+    state: str
 
 
 class Fault(Struct, tag="fault", omit_defaults=True, gc=False):
@@ -75,11 +103,13 @@ class QuietNightly(Struct, tag="quiet_nightly", gc=False):
     epoch: int
 
 
-Event = Initial | Write | DocumentRead | AssignmentRead | Fault | Healed | QuietNightly
+Event = (
+    Initial | Write | DocumentRead | AssignmentRead | WhatIf | Listing | Audit | Fault | Healed | QuietNightly
+)
 
 
 class Violation(Struct, frozen=True):
-    promise: Literal["P1", "P2", "P3", "P4", "P6", "P8", "P9"]
+    promise: Literal["P1", "P2", "P3", "P4", "P6", "P8", "P9", "P10", "P11"]
     message: str
 
 

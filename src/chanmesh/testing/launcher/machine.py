@@ -33,6 +33,8 @@ T = TypeVar("T")
 
 SUPERVISION_INTERVAL_S = 0.2
 STOP_GRACE_S = 15.0
+STUCK_DIRECTORY = "stuck"
+"""If a bundle has this directory when its agents start, they run under `testing.stuck_disk`."""
 
 
 def _get_listen_host(host: str) -> str:
@@ -76,12 +78,18 @@ class Machine:
         if process.role == "etcd":
             member = convert_to_etcd_member(process)
             return build_etcd_command(member, members, directory / "data", directory / ETCD_TLS_DIRECTORY)
-        command = [sys.executable, "-m", "chanmesh", process.role, f"--data-dir={directory}"]
+        can_hang = process.role == "agent" and (self.directory / STUCK_DIRECTORY).is_dir()
+        module = "chanmesh.testing.stuck_disk" if can_hang else "chanmesh"
+        command = [sys.executable, "-m", module, process.role, f"--data-dir={directory}"]
         listen_host = _get_listen_host(process.host)
         command += [f"--listen={format_address(listen_host, process.port)}", f"--advertise={process.address}"]
         command += [f"--api-listen={format_address(listen_host, process.api_port)}"]
         command += [] if is_loopback_host(listen_host) else ["--insecure-api"]
         if process.role == "coordinator":
+            if not is_loopback_host(listen_host):
+                # A free port would be outside the range that the hosts open to each other.
+                last_port = max(other.api_port for other in self.processes.values())
+                command += [f"--replica-port={last_port + 1 + self.list_names('coordinator').index(name)}"]
             command += ["--hold", "--no-nightly", *(f"--etcd={member.client_url}" for member in members)]
             return command + ([f"--etcd-tls-dir={directory / ETCD_TLS_DIRECTORY}"] if members else [])
         conditions = dataclasses.asdict(options.conditions)

@@ -26,6 +26,8 @@ from chanmesh.testing.workloads.network import list_neighbours
 T = TypeVar("T")
 
 MAX_CONCURRENT_READ_COUNT = 500
+MAX_FOLLOWER_COUNT = 20
+LISTING_COUNT = 300
 NEIGHBOUR_READ_COUNT = 8
 """How many neighbours are asked for the epoch that covered a change, so that its links can be checked."""
 FINAL_READ_BUDGET = 20_000
@@ -51,7 +53,13 @@ class _Writer:
 
 
 class ClientLoad:
-    def __init__(self, recorder: Recorder, documents: Sequence[Document], seed: int) -> None:
+    def __init__(
+        self,
+        recorder: Recorder,
+        documents: Sequence[Document],
+        seed: int,
+        earlier_changes: Iterable[Change] = (),
+    ) -> None:
         self.timings: list[ChangeTiming] = []
         self._epochs: dict[int, None] = {}
         self._refuted_epochs: dict[tuple[str, int], int] = {}
@@ -63,9 +71,14 @@ class ClientLoad:
         self._writers: dict[str, _Writer] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._failure: BaseException | None = None
+        self._followed: set[str] = set()
+        for change in earlier_changes:
+            writer = self._get_writer(change.operator)
+            writer.document, writer.revision = merge_patch(writer.document, change.patch), writer.revision + 1
 
     async def run_changes(self, changes: Sequence[Change], read_rate: float, duration_s: float = 0.0) -> None:
         """Submit `changes` at their times, with `read_rate` reads a second, for at least `duration_s`."""
+        await _map_concurrently(self._read_assignment, self._writers)
         started_at = self._recorder.get_time()
         reader = self._start_task(self._generate_reads(read_rate))
         try:
@@ -75,6 +88,14 @@ class ClientLoad:
             await asyncio.sleep(started_at + duration_s - self._recorder.get_time())
         finally:
             reader.cancel()
+            self._followed.clear()
+
+    async def run_what_ifs(self, what_ifs: Sequence[tuple[Change, bool]]) -> None:
+        """Try each change at its time. The second item says whether it is satisfiable."""
+        started_at = self._recorder.get_time()
+        for change, is_satisfiable in what_ifs:
+            await asyncio.sleep(started_at + change.at_s - self._recorder.get_time())
+            self._start_task(self._recorder.run_what_if(change.operator, change.patch, is_satisfiable))
 
     async def handle_disk_loss(self, operators: Sequence[str]) -> None:
         """Call while `operators` are stopped. Each then restores its document from its own copy."""
@@ -95,6 +116,7 @@ class ClientLoad:
         timeout_s: float,
         request_nightly: Callable[[], Awaitable[object]] | None = None,
         wait_for_solves: Callable[[], Awaitable[object]] | None = None,
+        run_audit: Callable[[], Awaitable[str]] | None = None,
     ) -> None:
         """Call once every fault is repaired. A missed `timeout_s` is for the checker to report."""
         self._recorder.record_healing(timeout_s)
@@ -110,7 +132,10 @@ class ClientLoad:
             await self._read_past_epochs()
             if request_nightly is not None:
                 async with asyncio.timeout(timeout_s):
-                    await self._run_quiet_nightly(request_nightly)
+                    result = await self._run_quiet_nightly(request_nightly)
+                    await self._read_listings(result.epoch)
+                if result.refuted_count and run_audit is not None:
+                    self._recorder.record_audit(await run_audit())
         await self.close()
 
     async def close(self) -> None:
@@ -149,7 +174,9 @@ class ClientLoad:
             if writer.needs_replacement:
                 await self._wait_for_session(operator)
                 change_count = len(writer.backlog)
-                write = await self._recorder.write_document(operator, "PUT", writer.document)
+                write = await self._recorder.write_document(
+                    operator, "PUT", {"accepted": {}, "declined": {}} | writer.document
+                )
             else:
                 change_count = 1
                 write = await self._recorder.write_document(operator, "PATCH", writer.backlog[0][0])
@@ -217,7 +244,10 @@ class ClientLoad:
             is_writer = bool(self._writers) and random.random() < 0.5
             operator = random.choice(list(self._writers) if is_writer else self._operators)
             draw = random.random()
-            if draw < 0.1:
+            if draw < 0.01 and operator not in self._followed and len(self._followed) < MAX_FOLLOWER_COUNT:
+                self._followed.add(operator)
+                self._start_task(self._follow_feed(operator))
+            elif draw < 0.1:
                 self._start_task(self._recorder.read_document(operator))
             elif draw < 0.2 and self._epochs:
                 self._start_task(self._read_assignment(operator, after=max(self._epochs)))
@@ -225,6 +255,27 @@ class ClientLoad:
                 self._start_task(self._read_assignment(operator, epoch=random.choice(list(self._epochs))))
             else:
                 self._start_task(self._read_assignment(operator))
+
+    async def _follow_feed(self, operator: str) -> None:
+        """Pause between reads, so that the feed has to replay changes."""
+        epoch = 0
+        while operator in self._followed:
+            if result := await self._read_assignment(operator, after=epoch):
+                epoch = max(epoch, result.epoch)
+            await asyncio.sleep(self._random.choice((0.05, 0.05, 0.25, 2)))
+
+    async def _read_listings(self, epoch: int) -> None:
+        """Read a sample of operators, the owners of refuted revisions, and those that explanations name."""
+        operators = set(self._random.sample(self._operators, min(LISTING_COUNT, len(self._operators))))
+        operators.update(operator for operator, _ in self._refuted_epochs)
+        visited: set[str] = set()
+
+        async def read_listing(operator: str) -> None:
+            visited.add(operator)
+            operators.update(await self._recorder.read_listing(operator, epoch))
+
+        while remaining := operators - visited:
+            await _map_concurrently(read_listing, remaining)
 
     async def _read_epoch(self, epoch: int, operators: Iterable[str]) -> None:
         await _map_concurrently(lambda operator: self._read_assignment(operator, epoch=epoch), operators)
@@ -239,13 +290,14 @@ class ClientLoad:
             for epoch in self._random.sample(epochs, count):
                 await self._read_epoch(epoch, operators)
 
-    async def _run_quiet_nightly(self, request_nightly: Callable[[], Awaitable[object]]) -> None:
+    async def _run_quiet_nightly(self, request_nightly: Callable[[], Awaitable[object]]) -> Result:
         epoch = (await self._wait_for_coverage(self._operators[0])).epoch
         await self._read_epoch(epoch, self._operators)
         self._recorder.record_quiet_nightly(epoch)
         await request_nightly()
         result = await self._wait_for_result(self._operators[0], lambda: 1, after=epoch)
         await self._read_epoch(result.epoch, self._operators)
+        return result
 
 
 async def _map_concurrently(function: Callable[[T], Awaitable[object]], items: Iterable[T]) -> None:

@@ -1,15 +1,19 @@
-"""A local cluster whose processes can be partitioned, and whose disks can be replaced."""
+"""A local cluster whose processes can be partitioned, and whose disks can fill, hang or be replaced."""
 
+import contextlib
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Self
+
+import psutil
 
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.testing.launcher.chaos.relays import RelayProcess, Route
 from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.launcher.machine import STUCK_DIRECTORY
 
 
 class ChaosCluster(LocalCluster):
@@ -28,6 +32,7 @@ class ChaosCluster(LocalCluster):
         ]
 
     async def __aenter__(self) -> Self:
+        (self.directory / STUCK_DIRECTORY).mkdir()
         await self.relays.start(self.routes)
         return await super().__aenter__()
 
@@ -48,6 +53,25 @@ class ChaosCluster(LocalCluster):
                 argument = f"{prefix}:{ports[port]}"
             command.append(argument)
         return command
+
+    @contextlib.contextmanager
+    def fill_disk(self, name: str) -> Iterator[None]:
+        """Set the file size limit of process `name` to 0, so that every write to a file fails. Linux only."""
+        process = self.table.find_process(name)
+        assert process is not None
+        limits = process.rlimit(psutil.RLIMIT_FSIZE)
+        process.rlimit(psutil.RLIMIT_FSIZE, (0, limits[1]))
+        yield
+        process.rlimit(psutil.RLIMIT_FSIZE, limits)
+
+    @contextlib.contextmanager
+    def block_commits(self, operators: Sequence[str]) -> Iterator[None]:
+        paths = [self.directory / STUCK_DIRECTORY / operator for operator in operators]
+        for path in paths:
+            path.touch()
+        yield
+        for path in paths:
+            path.unlink()
 
     def list_registry_processes(self) -> list[str]:
         return self.list_names("etcd") or self.list_names("coordinator")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 from collections import Counter
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
@@ -10,7 +11,7 @@ from typing import NamedTuple
 
 from chanmesh.testing.launcher.chaos.clients import ClientLoad
 from chanmesh.testing.launcher.chaos.cluster import ChaosCluster, restore_snapshot, take_snapshot
-from chanmesh.testing.launcher.chaos.recorder import Recorder
+from chanmesh.testing.launcher.chaos.recorder import RETRY_INTERVAL_S, Recorder
 from chanmesh.testing.launcher.chaos.relays import Partition
 from chanmesh.testing.launcher.polling import join_tasks
 
@@ -24,6 +25,8 @@ FAULT_WEIGHTS = {
     "kill-all": 0.5,
     "old-registry": 0.5,
     "empty-registry": 0.5,
+    "stuck-disk": 2,
+    **({"full-disk": 2} if sys.platform == "linux" else {}),
 }
 _TARGET_WEIGHTS = {"agent": 4, "hub": 2, "leader": 2, "coordinator": 1, "etcd": 2}
 _DURATION_FRACTIONS = (0.0, 0.1, 0.3, 0.6, 1.0)
@@ -48,7 +51,8 @@ def plan_faults(
     while kinds and at_s < duration_s:
         (kind,) = random.choices(kinds, [FAULT_WEIGHTS[kind] for kind in kinds])
         targets = [target for target in _TARGET_WEIGHTS if has_etcd or target != "etcd"]
-        targets = ["agent", "hub"] if kind.endswith("-disk") else targets
+        if kind.endswith("-disk"):
+            targets = ["agent", "hub", "leader"] if kind == "full-disk" else ["agent", "hub"]
         (target,) = random.choices(targets, [_TARGET_WEIGHTS[target] for target in targets])
         fault_s = max_fault_s * random.choice(_DURATION_FRACTIONS) * random.uniform(0.7, 1)
         faults.append(PlannedFault(at_s, kind, target, fault_s, random.getrandbits(32)))
@@ -86,7 +90,14 @@ class FaultInjector:
                 await self._replace_registry(fault)
                 return
             self._recorder.record_fault(fault.kind, names)
-            if fault.kind.endswith("-disk"):
+            if fault.kind == "full-disk":
+                await self._wait_for_listener(names[0])
+                with cluster.fill_disk(names[0]):
+                    await asyncio.sleep(fault.duration_s)
+            elif fault.kind == "stuck-disk":
+                with cluster.block_commits(self._choose_operators(names[0], random)):
+                    await asyncio.sleep(fault.duration_s)
+            elif fault.kind.endswith("-disk"):
                 await self._replace_stores(fault, names[0], random)
             elif fault.kind == "pause":
                 cluster.pause_process(names[0])
@@ -156,12 +167,25 @@ class FaultInjector:
                 await asyncio.to_thread(take_snapshot, paths)
             await asyncio.sleep(3 + fault.duration_s)
 
-    async def _replace_stores(self, fault: PlannedFault, name: str, random: Random) -> None:
+    async def _wait_for_listener(self, name: str) -> None:
+        """A process that starts on a full disk exits with an error, which would end the run."""
+        process = self._cluster.processes[name]
+        while True:
+            with contextlib.suppress(OSError):
+                (await asyncio.open_connection(process.host, process.api_port))[1].close()
+                break
+            await asyncio.sleep(RETRY_INTERVAL_S)
+        await asyncio.sleep(RETRY_INTERVAL_S)
+
+    def _choose_operators(self, name: str, random: Random) -> list[str]:
         """Choose operators by their number of changes so far, because their stores fall behind soonest."""
         hosted = self._cluster.processes[name].operators
         change_counts = Counter(timing.operator for timing in self._load.timings)
         weights = [change_counts[operator] + 1 / len(hosted) for operator in hosted]
-        operators = sorted(set(random.choices(hosted, weights, k=random.randint(1, _MAX_LOST_DISK_COUNT))))
+        return sorted(set(random.choices(hosted, weights, k=random.randint(1, _MAX_LOST_DISK_COUNT))))
+
+    async def _replace_stores(self, fault: PlannedFault, name: str, random: Random) -> None:
+        operators = self._choose_operators(name, random)
         paths = [path for operator in operators for path in self._cluster.list_store_paths(operator)]
         await self._age_snapshot(fault, [name], paths)
         async with self._stop_processes([name]):

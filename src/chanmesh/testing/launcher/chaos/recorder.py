@@ -1,6 +1,7 @@
 """Sends client requests and appends each one, with its reply and times, to a history file."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Awaitable, Iterable, Mapping
 from itertools import count
@@ -16,33 +17,51 @@ from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.testing.history.format import (
     AssignmentRead,
+    Audit,
     DocumentRead,
     Event,
     Fault,
     Healed,
     Initial,
+    Listing,
     Outcome,
     QuietNightly,
+    Request,
+    WhatIf,
     Write,
 )
+from chanmesh.testing.launcher.driver import retry_request
+from chanmesh.testing.workloads.files import Change
 
 T = TypeVar("T")
 
 REQUEST_TIMEOUT_S = 15.0
 RETRY_INTERVAL_S = 0.25
+WHAT_IF_TIMEOUT_S = 5.0
 _REFUSALS = (InputError, ConflictError, EpochUnavailableError, AuthenticationError, RateLimitError)
 
 
 class Recorder:
-    """A context manager. Each of `documents` must be its operator's saved revision, and that must be 1."""
+    """A context manager. `documents` were saved as revision 1, then `earlier_changes`, and nothing else."""
 
-    def __init__(self, clients: Mapping[str, AgentClient], documents: Iterable[Document], path: Path) -> None:
+    def __init__(
+        self,
+        clients: Mapping[str, AgentClient],
+        documents: Iterable[Document],
+        path: Path,
+        earlier_changes: Iterable[Change] = (),
+    ) -> None:
         self.clients = clients
         self._file = path.open("wb")
         self._started_at = time.monotonic()
         self._serials = count(1)
+        patches: dict[str, list[JsonObject]] = {}
+        for change in earlier_changes:
+            patches.setdefault(change.operator, []).append(change.patch)
         for document in documents:
-            self._append_event(Initial(msgspec.to_builtins(document)))
+            self._append_event(
+                Initial(msgspec.to_builtins(document), tuple(patches.get(document.operator, ())))
+            )
 
     def __enter__(self) -> Self:
         return self
@@ -64,6 +83,9 @@ class Recorder:
 
     def record_quiet_nightly(self, epoch: int) -> None:
         self._append_event(QuietNightly(self.get_time(), epoch))
+
+    def record_audit(self, state: str) -> None:
+        self._append_event(Audit(self.get_time(), state))
 
     async def write_document(self, operator: str, method: Literal["PUT", "PATCH"], body: JsonObject) -> Write:
         """Repeat the write under one idempotency key until it is acknowledged or refused."""
@@ -96,7 +118,9 @@ class Recorder:
     ) -> Result | None:
         """Send one read, and return None if it failed."""
         timeout_s = None if after is None and revision is None else poll_timeout_s
-        read = AssignmentRead(**self._start_request(operator), epoch=epoch)
+        read = AssignmentRead(
+            **self._start_request(operator), epoch=epoch, after=after if revision is None else None
+        )
         request = self.clients[operator].get_assignment(
             epoch=epoch, after=after, revision=revision, timeout_s=timeout_s
         )
@@ -108,13 +132,26 @@ class Recorder:
         self._append_event(read)
         return result
 
+    async def run_what_if(self, operator: str, patch: JsonObject, is_satisfiable: bool) -> None:
+        event = WhatIf(**self._start_request(operator), patch=patch, is_satisfiable=is_satisfiable)
+        request = self.clients[operator].run_what_if(patch=patch, timeout_s=WHAT_IF_TIMEOUT_S)
+        event.result = msgspec.to_builtins(await self._await_reply(event, request))
+        self._append_event(event)
+
+    async def read_listing(self, operator: str, epoch: int) -> tuple[str, ...]:
+        """Record the listings while `epoch` is the latest. Return the neighbours in the explanation."""
+        client, explanation = self.clients[operator], None
+        with contextlib.suppress(EpochUnavailableError):
+            explanation = await retry_request(client.get_explanation)
+        constraints = await retry_request(client.list_neighbour_constraints)
+        self._append_event(Listing(operator, epoch, *msgspec.to_builtins((constraints, explanation))))
+        return explanation.neighbours if explanation else ()
+
     def _start_request(self, operator: str) -> dict[str, Any]:
         now = self.get_time()
         return {"operator": operator, "invoked_at": now, "completed_at": now, "outcome": "unknown"}
 
-    async def _await_reply(
-        self, event: Write | DocumentRead | AssignmentRead, reply: Awaitable[T]
-    ) -> T | None:
+    async def _await_reply(self, event: Request, reply: Awaitable[T]) -> T | None:
         outcome: Outcome = "unknown"
         try:
             async with asyncio.timeout(REQUEST_TIMEOUT_S):

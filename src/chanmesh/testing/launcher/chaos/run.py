@@ -8,9 +8,12 @@ from pathlib import Path
 
 import msgspec
 
+from chanmesh.client import AgentClient
 from chanmesh.coordinator.admin import SolveReceipt
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.document import Document
+from chanmesh.net.descriptors import get_open_file_limit
+from chanmesh.net.http_client import create_session
 from chanmesh.testing.launcher.chaos.clients import ChangeTiming, ClientLoad
 from chanmesh.testing.launcher.chaos.cluster import ChaosCluster
 from chanmesh.testing.launcher.chaos.faults import FAULT_WEIGHTS, FaultInjector, plan_faults
@@ -35,6 +38,8 @@ class LoadOptions:
     read_rate: float = 200.0
     recovery_timeout_s: float = 120.0
     cold_solve_interval_s: float | None = None
+    what_ifs: Sequence[tuple[Change, bool]] = ()
+    """Changes to try, each with whether it is satisfiable."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,9 +58,24 @@ async def record_history(
     history_path: Path,
     inject_faults: Callable[[Recorder, ClientLoad], Awaitable[None]] | None = None,
     on_progress: ProgressCallback = ignore_progress,
+    earlier_changes: Sequence[Change] = (),
 ) -> list[ChangeTiming]:
-    """Run the clients on a solved cluster. Faults must be repaired when `inject_faults` and the load end."""
-    clients = {operator: driver.get_agent_client(operator) for operator in driver.urls}
+    """Run the clients on a cluster that has a verdict on `documents` after `earlier_changes`.
+
+    Faults must be repaired when `inject_faults` and the load end.
+    """
+    # A user's client detects a silent machine through the socket options of this session.
+    is_closing = len(driver.agent_processes) >= get_open_file_limit() // 2
+    session = create_session(limit=0, use_dns_cache=False, force_close=is_closing)
+    tokens = driver.access.operator_tokens
+    clients = {name: AgentClient(url, name, tokens[name], session) for name, url in driver.urls.items()}
+
+    async def run_audit() -> str:
+        try:
+            async with asyncio.timeout(options.recovery_timeout_s):
+                return (await retry_request(driver.get_cooperative_client().audit_refutation)).state
+        except (ChanmeshError, TimeoutError) as error:
+            return f"{type(error).__name__}: {error}"
 
     async def request_nightly() -> SolveReceipt:
         return await retry_request(lambda: driver.get_cooperative_client().request_solve("nightly"))
@@ -87,10 +107,11 @@ async def record_history(
             await asyncio.sleep(1)
         on_progress("Recording: seconds", total_s, total_s)
 
-    with Recorder(clients, documents, history_path) as recorder:
-        load = ClientLoad(recorder, documents, options.seed)
+    with Recorder(clients, documents, history_path, earlier_changes) as recorder:
+        load = ClientLoad(recorder, documents, options.seed, earlier_changes)
         operations = [
             load.run_changes(changes, options.read_rate, options.duration_s),
+            load.run_what_ifs(options.what_ifs),
             request_cold_solves(),
             report_time(),
         ]
@@ -98,10 +119,11 @@ async def record_history(
             faults = [asyncio.ensure_future(inject_faults(recorder, load))] if inject_faults else []
             await join_tasks([*map(asyncio.create_task, operations), *faults])
             on_progress("Reading after the repair", 0, 1)
-            await load.finish(options.recovery_timeout_s, request_nightly, wait_for_cold_solve)
+            await load.finish(options.recovery_timeout_s, request_nightly, wait_for_cold_solve, run_audit)
             on_progress("Reading after the repair", 1, 1)
         finally:
-            await load.close()
+            async with session:
+                await load.close()
     return load.timings
 
 

@@ -1,0 +1,77 @@
+"""Checks explanations (P10) and consent listings (P11), which are read once every change has a verdict."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping, Sequence
+
+from chanmesh.checkers.problem import JsonObject, build_problem, get_neighbour, get_terms
+from chanmesh.testing.history.format import Listing, Violation
+from chanmesh.testing.history.refutations import find_contradictory_region
+
+
+def check_consent_listings(
+    listings: Sequence[Listing], in_force: Mapping[str, JsonObject], owners: Collection[str]
+) -> Iterator[Violation]:
+    """An operator lists exactly the neighbours' constraints that bind it.
+
+    The `owners` of refuted revisions list the consent of those revisions, so they are skipped.
+    """
+    binding: dict[str, dict[str, JsonObject]] = defaultdict(dict)
+    for operator, entry, _, definition in build_problem(in_force.values()).relations:
+        section, _, name = entry.partition(".")
+        if section == "constraints":
+            binding[get_neighbour(definition)][f"{operator}/{name}"] = definition
+    for listing in listings:
+        if listing.operator in owners or listing.operator not in in_force:
+            continue
+        expected = {name: get_terms(definition) for name, definition in binding[listing.operator].items()}
+        listed = {
+            f"{item['operator']}/{item['name']}": get_terms(item["bound"])
+            for item in listing.neighbour_constraints
+            if item["bound"] and item["operator"] in in_force
+        }
+        for name in sorted({name for name, _ in expected.items() ^ listed.items()}):
+            yield Violation(
+                "P11",
+                f"{listing.operator}: {name!r} is listed as binding on {listed.get(name)}; "
+                f"expected {expected.get(name)}",
+            )
+
+
+def check_explanations(
+    listings: Sequence[Listing],
+    in_force: Mapping[str, JsonObject],
+    refuted: Mapping[str, JsonObject],
+) -> Iterator[Violation]:
+    """Explanations hold only their operators' entries, and those around each owner's have no solution."""
+    explanations = {listing.operator: listing.explanation for listing in listings if listing.explanation}
+    documents: dict[str, JsonObject] = {}
+    for operator in explanations:
+        cells = in_force.get(operator, {}).get("cells", {}) | refuted.get(operator, {}).get("cells", {})
+        cells |= explanations[operator]["cells"]
+        shared = {
+            name: {**cell, "shared_with": explanations[operator]["neighbours"]}
+            for name, cell in cells.items()
+        }
+        documents[operator] = {"operator": operator, "cells": shared, "rules": {}, "constraints": {}}
+    for operator, explanation in explanations.items():
+        entries = [
+            (operator, section, *item)
+            for section in ("rules", "constraints")
+            for item in explanation[section].items()
+        ]
+        entries += [
+            (item["operator"], "constraints", item["name"], item["constraint"])
+            for item in explanation["neighbour_constraints"]
+        ]
+        for author, section, name, entry in entries:
+            sources = [each[author] for each in (in_force, refuted) if author in each]
+            if sources and not any(name in source.get(section, {}) for source in sources):
+                yield Violation(
+                    "P10", f"{operator}: the explanation has {section}.{name}, which {author} lacks"
+                )
+            elif sources and author in documents:
+                documents[author][section][name] = entry
+    problem = build_problem(documents.values())
+    for owner in refuted:
+        if not find_contradictory_region(problem, {cell for cell in problem.cells if cell[0] == owner}):
+            yield Violation("P10", f"{owner} is refuted, but the entries of the explanations have a solution")
