@@ -1,4 +1,4 @@
-"""Contradictory and undecidable changes among chosen operators of a running network."""
+"""Contradictory, undecidable and slow changes among chosen operators of a running network."""
 
 import re
 from collections.abc import Sequence
@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from benchmarks.session import Session
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.regions.kinds import generate_embedding
@@ -69,8 +70,27 @@ def build_undecidable(operators: Sequence[str], seed: int, prefix: str) -> Distu
     return Disturbance(phases, Change(0, operators[0], {"cells": {guard: {"channels": [1]}}}))
 
 
-def retract_undecidable(trigger: Change) -> Change:
-    """Return the change that reverts the `trigger` of `build_undecidable`."""
+def build_chain(operators: Sequence[str], name: str) -> Disturbance:
+    """Return a chain of equal cells called `name`, which all have to follow that of `operators[0]`."""
+    cells = [Change(0, operator, {"cells": {name: {"channels": [0]}}}) for operator in operators]
+    links = []
+    for previous, operator in zip(cells, operators[1:], strict=False):
+        previous.patch["cells"][name]["shared_with"] = [operator]
+        equality = {"type": "offset", "cells": [name, f"{previous.operator}/{name}"], "distance": 0}
+        links.append(
+            Change(0, operator, {"cells": {name: {"channels": [0, 1]}}, "constraints": {name: equality}})
+        )
+    return Disturbance((cells, links), Change(0, operators[0], {"cells": {name: {"channels": [1]}}}))
+
+
+async def prepare_disturbances(session: Session, disturbances: Sequence[Disturbance]) -> None:
+    """Apply everything but the triggers."""
+    for phase in zip(*(disturbance.phases for disturbance in disturbances), strict=True):
+        await session.apply_changes([change for changes in phase for change in changes])
+
+
+def retract_trigger(trigger: Change) -> Change:
+    """Return the change that reverts the `trigger` of `build_undecidable` or `build_chain`."""
     return Change(
         0, trigger.operator, {"cells": {guard: {"channels": [0]} for guard in trigger.patch["cells"]}}
     )

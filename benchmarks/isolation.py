@@ -1,6 +1,7 @@
 """The latency of unrelated additions while something is wrong elsewhere: `python -m benchmarks.isolation`.
 
-Each situation starts its own cluster of real processes under the reference WAN, and prints one JSON line.
+Each situation runs on real processes under the reference WAN, and prints one JSON line. Consecutive
+situations share a cluster, unless they need different ones or the earlier leaves contradictions.
 An addition is unrelated if its owner has no fault and no contradictory or undecidable change, and its cell
 fits the committed channels of the faulty operators. The stream holds only such additions.
 """
@@ -10,7 +11,7 @@ import contextlib
 import json
 import math
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass
 from random import Random
 from typing import Any, NamedTuple
@@ -19,8 +20,9 @@ import click
 import psutil
 import uvloop
 
-from benchmarks import disturbances
+from benchmarks import disturbances, fairness
 from benchmarks.cases import REFERENCE_WAN
+from benchmarks.load import apply_stream
 from benchmarks.session import CHANGE_RATE, LocalSession, Session, open_local_session
 from chanmesh.errors import ChanmeshError, EpochUnavailableError
 from chanmesh.testing.launcher.chaos.cluster import ChaosCluster
@@ -45,8 +47,9 @@ NIGHTLY_SAMPLE_SIZE = 200
 class Options:
     operator_count: int
     seed: int
-    rate: float | None
+    rates: tuple[float, ...]
     duration_s: float
+    long_change_s: float
     contradiction_count: int
     undecidable_count: int
     full_epoch_count: int
@@ -108,9 +111,11 @@ class Situation(NamedTuple):
 
 SITUATIONS = {
     "healthy": Situation(),
-    "all-at-once": Situation(),
-    "high-rate": Situation(rate=500.0),
     "hub-killed": Situation(),
+    "high-rate": Situation(rate=500.0),
+    "long-change": Situation(rate=100.0),
+    "busy-hub": Situation(rate=100.0),
+    "all-at-once": Situation(),
     "partition": Situation(cluster_type=ChaosCluster),
     "leader-killed": Situation(coordinator_count=3),
 }
@@ -165,8 +170,7 @@ async def start_disturbances(
         build([*(others.pop() for _ in range(span - 1)), hubs.pop()], random.getrandbits(32), f"d{index}_")
         for index, (build, span) in enumerate(builders)
     ]
-    for phase in zip(*(disturbance.phases for disturbance in planned), strict=True):
-        await session.apply_changes([change for changes in phase for change in changes])
+    await disturbances.prepare_disturbances(session, planned)
     triggers = [disturbance.trigger for disturbance in planned]
     contradictory, undecidable = (
         triggers[: options.contradiction_count],
@@ -187,43 +191,18 @@ async def count_owners(session: Session, changes: list[Change], status: str) -> 
     return [(await retry_request(client.get_assignment)).status for client in clients].count(status)
 
 
-def generate_additions(
-    session: Session, excluded: set[str], committed: dict[str, int], rate: float, duration_s: float
-) -> list[Change]:
-    """Return additions by operators outside `excluded`, with Poisson arrivals at `rate` a second.
-
-    `committed` maps the references of faulty operators' cells to their channels. An addition that fits
-    them on no channel loses its constraints on them.
-    """
-    random, at_s, changes = Random(session.seed), 0.0, []
-    stream = session.stream.generate_poisson({session.stream.add_cell: 1}, rate)
-    while at_s < duration_s:
-        change = next(change for change in stream if change.operator not in excluded)
-        (cell,) = filter(None, change.patch["cells"].values())
-        constraints = change.patch.get("constraints", {})
-        fixed = {
-            name: entry for name, entry in constraints.items() if entry and entry["cells"][1] in committed
-        }
-        if not any(
-            all(abs(channel - committed[entry["cells"][1]]) >= entry["distance"] for entry in fixed.values())
-            for channel in cell["channels"]
-        ):
-            constraints = {name: entry for name, entry in constraints.items() if name not in fixed}
-        changes.append(Change(at_s, change.operator, change.patch | {"constraints": constraints}))
-        at_s += random.expovariate(rate)
-    return changes
-
-
-async def measure_situation(situation: str, local: LocalSession, options: Options) -> Report:
+async def measure_situation(situation: str, rate: float, local: LocalSession, options: Options) -> Report:
+    if situation == "long-change":
+        return await fairness.measure_long_change(local.session, rate, options.long_change_s)
+    if situation == "busy-hub":
+        return await fairness.measure_busy_hub(local.session, rate, options.duration_s)
     session, cluster, driver, random = (
         local.session,
         local.cluster,
         local.cluster.driver,
         Random(options.seed),
     )
-    rate = options.rate or SITUATIONS[situation].rate
-    report: Report = {"situation": situation, "operator_count": options.operator_count, "seed": options.seed}
-    report |= {"rate": rate, "solve_s": (await session.measure_solve("cold"))["solve_s"]}
+    report: Report = {}
     faults = await plan_faults(situation, local, random)
     faulty = {operator for name in faults for operator in cluster.processes[name].operators}
     is_combined = situation == "all-at-once"
@@ -234,11 +213,11 @@ async def measure_situation(situation: str, local: LocalSession, options: Option
         for result in await driver.read_results(sorted(faulty))
         for cell, channel in (result.assignment or {}).items()
     }
-    changes = generate_additions(session, excluded, committed, rate, options.duration_s)
+    changes = session.generate_additions(excluded, committed, rate, options.duration_s)
 
     click.echo(f"{situation}: applying {len(changes)} additions", err=True)
-    started_at = time.monotonic()
-    tasks = [stream := asyncio.create_task(driver.apply_changes(changes))]
+    started_at, usages = time.monotonic(), cluster.measure_usage()
+    tasks = [stream := asyncio.create_task(apply_stream(driver, changes, rate))]
     await asyncio.sleep(FAULT_DELAY_S)
     async with contextlib.AsyncExitStack() as repairs:
         for name, inject_fault in faults.items():
@@ -252,8 +231,15 @@ async def measure_situation(situation: str, local: LocalSession, options: Option
     if is_combined:
         report["refuted_count"] = await count_owners(session, refuted, "unsatisfiable")
         report["undecided_count"] = await count_owners(session, undecided, "pending")
-        await session.apply_changes([disturbances.retract_undecidable(change) for change in undecided])
+        await session.apply_changes([disturbances.retract_trigger(change) for change in undecided])
     outcomes = await stream
+    if not faults:
+        cpu_s = {name: usage.cpu_s - usages[name].cpu_s for name, usage in cluster.measure_usage().items()}
+        report["cpu_s"] = {
+            "leader": round(cpu_s.pop("coordinator-0"), 1),
+            "hub": round(cpu_s[local.hub_process], 1),
+            "agents": round(sum(cpu_s.values()), 1),
+        }
     results = [outcome.result for outcome in outcomes]
     if is_combined:
         report["nightly_s"] = None
@@ -284,8 +270,23 @@ async def measure_situation(situation: str, local: LocalSession, options: Option
     return report | {"fully_verified_epoch_count": verified_count}
 
 
-async def run_situation(name: str, options: Options) -> Report:
-    situation = SITUATIONS[name]
+def group_situations(names: Iterable[str]) -> list[list[str]]:
+    """Split `names` into the runs of consecutive situations that can share a cluster."""
+    groups: list[list[str]] = []
+    for name in names:
+        if (
+            groups
+            and groups[-1][-1] != "all-at-once"
+            and SITUATIONS[name][1:] == SITUATIONS[groups[-1][0]][1:]
+        ):
+            groups[-1].append(name)
+        else:
+            groups.append([name])
+    return groups
+
+
+async def run_situations(names: list[str], options: Options) -> None:
+    situation = SITUATIONS[names[0]]
     async with open_local_session(
         "many-hubs",
         options.operator_count,
@@ -295,24 +296,36 @@ async def run_situation(name: str, options: Options) -> Report:
         situation.cluster_type,
         FAULTY_HUB_COUNT,
     ) as local:
-        return await local.cluster.supervise(measure_situation(name, local, options))
+        solve = await local.cluster.supervise(local.session.measure_solve("cold"))
+        header = {"operator_count": options.operator_count, "seed": options.seed, "solve_s": solve["solve_s"]}
+        for name in names:
+            for rate in options.rates or (SITUATIONS[name].rate,):
+                report = await local.cluster.supervise(measure_situation(name, rate, local, options))
+                click.echo(json.dumps({"situation": name, "rate": rate, **header, **report}))
 
 
 @click.command(context_settings={"show_default": True})
 @click.argument("situations", nargs=-1, type=click.Choice(list(SITUATIONS)))
 @click.option("--operators", "operator_count", default=20_000)
 @click.option("--seed", default=1)
-@click.option("--rate", type=float, help="Additions a second.  [default: 10; 500 for high-rate]")
+@click.option(
+    "--rate",
+    "rates",
+    type=float,
+    multiple=True,
+    help="Additions a second. Repeat it for a series.  [default: by situation]",
+)
 @click.option("--duration", "duration_s", default=60.0, help="Seconds of the stream.")
+@click.option("--long-change", "long_change_s", default=60.0, help="Seconds that the long change aims at.")
 @click.option("--contradictions", "contradiction_count", default=20, help="For all-at-once.")
 @click.option("--undecidable", "undecidable_count", default=5, help="For all-at-once.")
 @click.option("--full-epochs", "full_epoch_count", default=2, help="Random epochs to verify at every agent.")
 @click.option("--processes", "process_count", type=int, help="Agent processes.  [default: by core count]")
-@click.option("--timeout", "timeout_s", default=1800.0, help="Seconds for each situation.")
+@click.option("--timeout", "timeout_s", default=1800.0, help="Seconds for each cluster.")
 def main(situations: tuple[str, ...], **arguments: Any) -> None:
     """Print p50, p99 and the maximum latency of unrelated additions in SITUATIONS, by default in all."""
-    for situation in situations or SITUATIONS:
-        click.echo(json.dumps(uvloop.run(run_situation(situation, Options(**arguments)))))
+    for names in group_situations(situations or SITUATIONS):
+        uvloop.run(run_situations(names, Options(**arguments)))
 
 
 if __name__ == "__main__":

@@ -20,13 +20,14 @@ from chanmesh.checkers.problem import build_problem, get_neighbour, merge_patch
 from chanmesh.checkers.refuted import get_in_force
 from chanmesh.checkers.verify import check_assignments, verify_results
 from chanmesh.errors import ChanmeshError, EpochUnavailableError
+from chanmesh.model.document import Document
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.result import Result
 from chanmesh.testing.launcher.driver import ChangeOutcome, ClusterDriver
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.local import LocalCluster
 from chanmesh.testing.launcher.report import Report, sum_counters, summarize_distribution
-from chanmesh.testing.workloads.changes import ChangeStream
+from chanmesh.testing.workloads.changes import ChangeStream, Patch
 from chanmesh.testing.workloads.contradictions import generate_contradiction_changes
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.generate import generate_workload
@@ -54,6 +55,39 @@ class Session:
         changes = list(islice(self.stream.generate_poisson(weights, CHANGE_RATE), change_count))
         return [Change(change.at_s - changes[0].at_s, change.operator, change.patch) for change in changes]
 
+    def generate_additions(
+        self, excluded: set[str], committed: dict[str, int], rate: float, duration_s: float
+    ) -> list[Change]:
+        """Return additions by operators outside `excluded`, with Poisson arrivals at `rate` a second.
+
+        `committed` maps the references of faulty operators' cells to their channels. An addition that fits
+        them on no channel loses its constraints on them.
+        """
+        random, at_s, changes = Random(self.seed), 0.0, []
+
+        def add_cell(document: Document) -> Patch | None:
+            return None if document.operator in excluded else self.stream.add_cell(document)
+
+        stream = self.stream.generate_poisson({add_cell: 1}, rate)
+        while at_s < duration_s:
+            change = next(stream)
+            (cell,) = filter(None, change.patch["cells"].values())
+            constraints = change.patch.get("constraints", {})
+            fixed = {
+                name: entry for name, entry in constraints.items() if entry and entry["cells"][1] in committed
+            }
+            if not any(
+                all(
+                    abs(channel - committed[entry["cells"][1]]) >= entry["distance"]
+                    for entry in fixed.values()
+                )
+                for channel in cell["channels"]
+            ):
+                constraints = {name: entry for name, entry in constraints.items() if name not in fixed}
+            changes.append(Change(at_s, change.operator, change.patch | {"constraints": constraints}))
+            at_s += random.expovariate(rate)
+        return changes
+
     async def apply_changes(self, changes: Sequence[Change]) -> list[ChangeOutcome]:
         outcomes = await self.driver.apply_changes(changes)
         self.record_changes(changes)
@@ -64,6 +98,7 @@ class Session:
         self.changes += changes
         for change in changes:
             self.documents[change.operator] = apply_patch(self.documents[change.operator], change.patch)
+        gc.freeze()
 
     async def verify_solution(self, results: Sequence[Result] | None = None) -> list[Result]:
         """Raise unless `results`, by default the latest epoch's, solve the latest documents."""

@@ -234,12 +234,15 @@ class ClusterDriver:
         latencies_s = [answer.received_at - started_at for answer in answers]
         return SolveOutcome([answer.result for answer in answers], latencies_s, started_at)
 
-    async def apply_changes(self, changes: Sequence[Change]) -> list[ChangeOutcome]:
+    async def apply_changes(
+        self, changes: Sequence[Change], starts_at: float | None = None
+    ) -> list[ChangeOutcome]:
         """Submit each change `at_s` seconds from now, and return once each is committed or refuted.
 
         The load is open loop: a change waits only for the acknowledgement of its operator's previous one.
+        `starts_at`, on the monotonic clock, replaces the current time.
         """
-        started_at = time.monotonic()
+        started_at = starts_at or time.monotonic()
         locks = {change.operator: asyncio.Lock() for change in changes}
         outcomes: dict[int, ChangeOutcome] = {}
 
