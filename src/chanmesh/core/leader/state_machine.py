@@ -23,7 +23,7 @@ from chanmesh.core.leader.repeated_audit import RepeatedAudit
 from chanmesh.core.leader.rows import HEADER_KEY, RESTORED_KEY
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.solves import SolveScheduler
-from chanmesh.core.leader.status import AuditStatus, LeaderStatus, format_attempt_id
+from chanmesh.core.leader.status import AuditStatus, EpochSummary, LeaderStatus, format_attempt_id
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.core.timeline import UNSATISFIABLE
@@ -136,12 +136,16 @@ class Leader:
     def get_presence(self, operator: str) -> Presence:
         return self._sessions.get_presence(operator)
 
+    def list_summaries(self) -> tuple[EpochSummary, ...]:
+        """Return `get_status().history`, at a cost that does not grow with the members."""
+        return tuple(self._registry.list_summaries())
+
     def get_status(self, now: float) -> LeaderStatus:
         registry, sessions, nightly = self._registry, self._sessions, self._nightly
         return LeaderStatus(
             epoch=self.epoch,
             verdict=registry.verdict,
-            history=tuple(registry.list_summaries()),
+            history=self.list_summaries(),
             attempts=tuple(attempt.get_status(now) for attempt in self._attempts.open.values()),
             changes=tuple(self._changes.list_statuses(sessions, self._proofs.list_dependencies())),
             online_count=len(sessions.sessions),
