@@ -23,6 +23,7 @@ class LocalSearchOptions:
     first_adoption_delay_s: float = 2.5
     retuning_cost: float = 0.3
     retuning_selection_cost: float = 2.0
+    winner_weight: float = 4.0
     boundary_decay: float = 0.85
     conflict_memory_s: float = 5.0
     population_ticks: int = 10

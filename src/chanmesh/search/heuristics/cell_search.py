@@ -214,7 +214,7 @@ class CellSearch:
         self.membership, self._ended_generation = None, membership.probe.generation
         self._population_neighbours.clear()
         self._conflict_ticks, self._has_won = 0.0, status is Status.SOLVED
-        self.lanes.resample(np.zeros(1, np.intp))
+        self.lanes.keep_first_lane()
         if status is Status.OBSOLETE and self.cell.value:
             self.lanes.values[0] = self.cell.value.bit_length() - 1
 
@@ -234,8 +234,11 @@ class CellSearch:
                 self._candidate_channels.pop(neighbour, None)
             elif neighbour in edge_indices:
                 self._candidate_channels[neighbour] = neighbours.get_channel(neighbour)
+            probe = neighbours.probes.get(neighbour)
             for index in edge_indices.get(neighbour, ()):
                 indices[index] = None
+                if probe is not None and probe.status is Status.SOLVED and not self._has_won:
+                    self.lanes.raise_weight(index, self._options.winner_weight)
         for index in indices:
             self._refresh_edge(index)
 

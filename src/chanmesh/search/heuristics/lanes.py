@@ -83,6 +83,15 @@ class Lanes:
         self.costs = self.costs.take(sources)
         self.has_work = True
 
+    def keep_first_lane(self) -> None:
+        """Drop the other lanes, and all weights."""
+        self.resample(np.zeros(1, np.intp))
+        self._table = np.sign(self._table)
+        self._weights[:] = 1
+
+    def raise_weight(self, edge_index: int, weight: float) -> None:
+        self._weights[edge_index] = np.maximum(self._weights[edge_index], weight)
+
     def step(
         self,
         channel_costs: Costs,
