@@ -1,0 +1,58 @@
+"""Translates the channels of a cell's neighbours into rows of its table of tuple weights."""
+
+from collections.abc import Sequence
+from itertools import islice, repeat
+
+import numpy as np
+
+from chanmesh.search.heuristics.lanes import Indices, Lanes
+from chanmesh.search.heuristics.messages import LaneValues
+from chanmesh.search.heuristics.neighbours import Edge
+from chanmesh.search.problem import Cell
+
+_MAX_CACHED_ROW_COUNT = 2**14
+_MAX_TABLE_SIZE = 2**19
+
+
+class RowCache:
+    def __init__(self, cell: Cell, edges: Sequence[Edge], lanes: Lanes) -> None:
+        self._cell = cell
+        self._edges = edges
+        self._lanes = lanes
+        self._rows: dict[tuple[int, tuple[int | None, ...]], int] = {}
+        self._item_rows: dict[int, tuple[tuple[int, ...], Indices]] = {}
+        """By edge index: the channels of the neighbour's last item, and their rows."""
+
+    def evict_rows(self) -> bool:
+        """Return whether the table was full and has been emptied, so that each edge needs new rows."""
+        if (len(self._lanes.row_ids) - len(self._edges)) * len(self._cell.channels) < _MAX_TABLE_SIZE:
+            return False
+        for entries in (self._lanes.row_ids, self._rows, self._item_rows):
+            entries.clear()
+        return True
+
+    def get_row(self, edge_index: int, channels: tuple[int | None, ...]) -> int:
+        row = self._rows.get((edge_index, channels))
+        if row is None:
+            if len(self._rows) >= _MAX_CACHED_ROW_COUNT:
+                self._rows.clear()
+            mask = self._edges[edge_index].compute_mask(self._cell, channels)
+            row = self._rows[edge_index, channels] = self._lanes.get_row(edge_index, mask)
+        return row
+
+    def get_lane_rows(self, edge_index: int, items: Sequence[LaneValues]) -> Indices | int:
+        """Return the row of each lane, or one for all. `items` has the values of the edge's neighbours."""
+        if not any(item.indices for item in items):
+            return self.get_row(edge_index, tuple([item.channels[0] for item in items]))
+        if len(items) > 1:
+            columns = [
+                map(item.channels.__getitem__, item.indices) if item.indices else repeat(item.channels[0])
+                for item in items
+            ]
+            tuples = islice(zip(*columns, strict=False), len(self._lanes))
+            return np.array([self.get_row(edge_index, channels) for channels in tuples])
+        channels, cached = items[0].channels, self._item_rows.get(edge_index)
+        if cached is None or cached[0] != channels:
+            rows = np.array([self.get_row(edge_index, (channel,)) for channel in channels])
+            cached = self._item_rows[edge_index] = (channels, rows)
+        return cached[1].take(np.frombuffer(items[0].indices, np.uint8))
