@@ -1,6 +1,7 @@
 """The ciphers of one agent's links in one attempt, created when a literal first needs them."""
 
 from chanmesh.model.channel_sets import ChannelSet
+from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.problem import Cell, LocalProblem, Peer
 from chanmesh.search.sealing import (
     PSEUDONYM_BYTES,
@@ -10,8 +11,6 @@ from chanmesh.search.sealing import (
     hash_cell_name,
 )
 from chanmesh.search.wire_types import SealedLiteral
-
-_CACHE_LIMIT = 20_000
 
 
 class Keyring:
@@ -40,7 +39,7 @@ class Keyring:
             if cipher is None:
                 assert peer.key is not None
                 cipher = self._sealers[peer] = LiteralCipher(peer.key, self._attempt_tag, peer.name)
-            if len(sealed) >= _CACHE_LIMIT:
+            if len(sealed) >= MAX_CACHE_SIZE:
                 sealed.clear()
             literal = sealed[cell, channels] = (peer.name, cipher.seal(cell, channels, channel))
         return literal
@@ -49,7 +48,7 @@ class Keyring:
         """Return the wide mask of a literal about an own cell, or 0 while its link or cell is unknown."""
         mask = self._masks.get(token)
         if mask is None:
-            if len(self._opened) + len(self._masks) >= 2 * _CACHE_LIMIT:
+            if len(self._opened) + len(self._masks) >= 2 * MAX_CACHE_SIZE:
                 self._opened, self._masks = {}, {}
             mask = self._masks[token] = self._compute_mask(token, sender)
         return mask

@@ -1,7 +1,41 @@
-"""Search options. The defaults serve every workload; the switches exist for benchmarks and tests."""
+"""Every tuning value of the search, with its origin. Other modules define only sizes of wire formats.
+
+The defaults serve every workload. Benchmarks and tests vary the fields of the options, and nothing varies the
+constants. Without another source, a figure is from journal/search.md.
+"""
 
 from dataclasses import dataclass
 from math import inf
+
+DEAD_END_WEIGHT = 8
+"""In a priority, a dead end counts as this many constraints. Faster promotion retuned 2.4 times the cells."""
+CONFLICT_COST = 16
+"""The cost of making one other agent move. A move costs half, and a retuning a quarter."""
+PEER_WEIGHT_PER_COST = 8
+"""A conflict costs 1 more for this much of the peer's weight, so a small neighbour moves before a hub."""
+REPAIR_NODE_COUNT = 24
+MAX_EJECTED_COUNT = 3
+"""The nodes of an ejection chain, and the cells that a node ejects. Four in five agents need no SAT."""
+SLICE_CONFLICT_COUNT = 1_000
+STEP_CONFLICT_COUNT = 1_500
+MAX_STEP_SOLVER_CALL_COUNT = 2
+"""The budgets of one SAT search and of one step. They keep a step under 0.3 s on the FCC problems."""
+KEEP_VALUES_CONFLICT_COUNT = 200
+PROBE_CONFLICT_COUNT = 50
+MINIMIZATION_CONFLICT_COUNT = 20
+MAX_MINIMIZATION_CALL_COUNT = 24
+"""The budgets of optional SAT calls, chosen so that several fit into a step. A timeout only loses quality."""
+MINISAT_SLICE_COUNT = 8
+"""MiniSat is cheaper to create and to call, but resets its restart and clause limits at each call, so slices
+need not terminate. After this many timeouts in a row CaDiCaL, which keeps its limits, replaces it."""
+DURABLE_VALUES_WEIGHT = 64
+"""From this weight on, every move is written: losing it in a restart would disturb too many neighbours."""
+MAX_ROW_NOGOOD_COUNT = 32
+"""Nogoods share rows, which took storage from 33% to 13% of a hub's CPU (journal/search-nogoods.md)."""
+CONTACTS_PER_NOGOOD_QUOTA = 256
+"""An eviction is a frame to each contact, so this many contacts earn another `max_unpinned_nogoods`."""
+MAX_CACHE_SIZE = 4_096
+"""A cache is cleared at this many entries, about 1 MiB. It bounds memory, and was not tuned."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -9,10 +9,10 @@ from hashlib import blake2b
 from chanmesh.errors import PeerProtocolError
 from chanmesh.model.document import Document
 from chanmesh.search.interface import Priority
+from chanmesh.search.options import DEAD_END_WEIGHT
 
 UNKNOWN_PRIORITY = (0, 0)
 _FIELD_LIMIT = 2**32
-_DEAD_END_WEIGHT = 8
 TOP_RANK = 2**128
 """The rank of an offline peer, and of a restriction that depends on no other agent."""
 
@@ -33,7 +33,7 @@ def compute_level(weight: int, dead_end_count: int, max_level: int) -> int:
 
     A hub that has to yield moves widely shared cells, which can retune the whole network.
     """
-    return min((weight + _DEAD_END_WEIGHT * dead_end_count).bit_length(), max_level)
+    return min((weight + DEAD_END_WEIGHT * dead_end_count).bit_length(), max_level)
 
 
 def compute_weight(document: Document) -> int:

@@ -12,9 +12,8 @@ from chanmesh.model.document import Document
 from chanmesh.model.rules import BaseRule, Constraint, Rule
 from chanmesh.search.interface import BoundConstraint, Priority
 from chanmesh.search.local_solver.arc_consistency import compute_mask, prune_domains
+from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.priority import TOP_RANK, UNKNOWN_PRIORITY, compute_rank, compute_tie_break
-
-_MAX_RULE_MASK_COUNT = 2_048
 
 
 def iterate_bits(mask: int) -> Iterator[int]:
@@ -76,7 +75,7 @@ class Cell:
         key = other_channel * len(self.rules) + rule_index
         mask = self.rule_masks.get(key)
         if mask is None:
-            if len(self.rule_masks) >= _MAX_RULE_MASK_COUNT:
+            if len(self.rule_masks) >= MAX_CACHE_SIZE:
                 self.rule_masks.clear()
             rule, index, _ = self.rules[rule_index]
             conflicts = rule.get_conflicts(index, (other_channel, other_channel))

@@ -39,15 +39,12 @@ from chanmesh.search.abt.resolution import resolve_dead_end
 from chanmesh.search.local_solver.ejection_chain import Repair
 from chanmesh.search.local_solver.restrictions import Reason, Restrictions
 from chanmesh.search.local_solver.sat import Core
+from chanmesh.search.options import DURABLE_VALUES_WEIGHT, MAX_STEP_SOLVER_CALL_COUNT
 from chanmesh.search.priority import UNKNOWN_PRIORITY, compute_level
 from chanmesh.search.problem import Arc, Cell, Peer
 from chanmesh.search.scope import AttemptScope
 
 _PROGRESS_KEY = "progress"
-_MAX_STEP_SOLVER_CALL_COUNT = 2
-_START_SLOT_COUNT = 1_024
-_DURABLE_VALUES_WEIGHT = 64
-"""From this weight on, every move is written: losing it in a restart would disturb too many neighbours."""
 
 
 class _Progress(msgspec.Struct, array_like=True):
@@ -159,7 +156,7 @@ class Backtracking:
             self._exchange.evict_nogoods()
             self._exchange.send_subscriptions(state)
         writes = scope.outbox.output.writes
-        if writes or (self.moved_cells and scope.weight >= _DURABLE_VALUES_WEIGHT):
+        if writes or (self.moved_cells and scope.weight >= DURABLE_VALUES_WEIGHT):
             moved = dict(sorted(problem.get_channels().items() - scope.preferred.items()))
             writes[_PROGRESS_KEY] = msgspec.msgpack.encode(_Progress(scope.dead_end_count, moved))
 
@@ -167,7 +164,7 @@ class Backtracking:
         """Return whether the first choice still waits. Neighbours that choose at the same time conflict."""
         scope = self._scope
         if self._start_at is None:
-            fraction = scope.seed % _START_SLOT_COUNT / _START_SLOT_COUNT
+            fraction = scope.seed % 2**10 / 2**10
             self._start_at = now + fraction * scope.options.cold_start_window_s
         peers = self._problem.peers.values()
         self._may_delay_start = now < self._start_at and any(peer.view is None for peer in peers)
@@ -272,7 +269,7 @@ class Backtracking:
         self._dead_ends = [dead_end for dead_end in self._dead_ends if dead_end.is_valid(scope.rank)]
         relaxed = {reason for dead_end in self._dead_ends for reason in dead_end.relaxed}
         known_count = len(self._dead_ends)
-        max_call_count = scope.counters["solver_call_count"] + _MAX_STEP_SOLVER_CALL_COUNT
+        max_call_count = scope.counters["solver_call_count"] + MAX_STEP_SOLVER_CALL_COUNT
         while (conflicts := self._list_conflicts(relaxed)) or volunteers:
             if len(self._dead_ends) > known_count and (
                 scope.counters["solver_call_count"] >= max_call_count

@@ -12,13 +12,12 @@ from chanmesh.search.abt.nogood_rows import NogoodRows
 from chanmesh.search.abt.store import NogoodStore, StoredNogood
 from chanmesh.search.abt.subscriptions import Publisher, Subscriber
 from chanmesh.search.interface import AttemptContext
+from chanmesh.search.options import CONTACTS_PER_NOGOOD_QUOTA, MAX_CACHE_SIZE
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.wire_types import TOKEN_BYTES, Nogood, SealedTerm
 
 CONTACT_PREFIX = "contact/"
-_CONTACTS_PER_QUOTA = 256
-_MAX_SENT_COUNT = 4_096
 
 
 def has_exchange_rows(context: AttemptContext) -> bool:
@@ -34,7 +33,7 @@ def _add_key(keys: set[Hashable], key: Hashable) -> bool:
     """Return whether `key` is new to the bounded set `keys`."""
     if key in keys:
         return False
-    if len(keys) >= _MAX_SENT_COUNT:
+    if len(keys) >= MAX_CACHE_SIZE:
         keys.clear()
     keys.add(key)
     return True
@@ -186,7 +185,9 @@ class NogoodExchange:
     def evict_nogoods(self) -> None:
         """An eviction costs a frame for each contact, so an agent with many contacts evicts less often."""
         store = self.store
-        quota = self._scope.options.max_unpinned_nogoods * (1 + len(self._contacts) // _CONTACTS_PER_QUOTA)
+        quota = self._scope.options.max_unpinned_nogoods * (
+            1 + len(self._contacts) // CONTACTS_PER_NOGOOD_QUOTA
+        )
         if len(store.nogoods) <= self._pinned_count + quota:
             return
         evicted_ids = store.evict_nogoods(quota // 2)

@@ -9,10 +9,10 @@ from collections.abc import Iterator, Mapping
 import msgspec
 
 from chanmesh.search.abt.messages import Backtrack
+from chanmesh.search.options import MAX_ROW_NOGOOD_COUNT
 from chanmesh.search.outbox import Outbox
 
 NOGOOD_PREFIX = "nogood/"
-_MAX_BATCH_SIZE = 32
 _encode = msgspec.msgpack.Encoder().encode
 decode_nogood_row = msgspec.msgpack.Decoder(list[Backtrack]).decode
 
@@ -38,7 +38,7 @@ class NogoodRows:
 
     def add_nogood(self, item: Backtrack) -> None:
         writes = self._outbox.output.writes
-        if writes.get(self._last_key) is None or len(self._last_batch) >= _MAX_BATCH_SIZE:
+        if writes.get(self._last_key) is None or len(self._last_batch) >= MAX_ROW_NOGOOD_COUNT:
             self._last_number += 1
             self._last_key, self._last_batch = f"{NOGOOD_PREFIX}{self._last_number:010d}", []
             self._ids[self._last_key] = []

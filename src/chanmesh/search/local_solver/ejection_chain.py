@@ -8,11 +8,10 @@ proves nothing: the SAT solver decides.
 from collections.abc import Mapping, Sequence
 from operator import itemgetter
 
-from chanmesh.search.local_solver.restrictions import CONFLICT_COST, Restrictions
+from chanmesh.search.local_solver.restrictions import Restrictions
+from chanmesh.search.options import CONFLICT_COST, MAX_EJECTED_COUNT, REPAIR_NODE_COUNT
 from chanmesh.search.problem import Cell, LocalProblem, iterate_bits
 
-_NODE_BUDGET = 24
-_MAX_EJECTED_COUNT = 3
 _INFINITE_COST = 1 << 60
 
 
@@ -62,7 +61,7 @@ class Repair:
             if value != cell.value:
                 self.repair_cells((cell,), node_budget=1)
 
-    def repair_cells(self, candidates: Sequence[Cell], node_budget: int = _NODE_BUDGET) -> bool:
+    def repair_cells(self, candidates: Sequence[Cell], node_budget: int = REPAIR_NODE_COUNT) -> bool:
         """Apply the cheapest chain that starts at any of `candidates`. Return False if none was found."""
         self._best, self._best_cost = None, _INFINITE_COST
         for cell in candidates:
@@ -168,7 +167,7 @@ class Repair:
                 cost += move_cost
             if value & contested:
                 ejected = [other for other, mask in ejections.items() if mask & value]
-                if len(ejected) <= _MAX_EJECTED_COUNT:
+                if len(ejected) <= MAX_EJECTED_COUNT:
                     options.append((cost + sum(map(get_move_cost, ejected)), value, ejected))
             else:
                 options.append((cost, value, ()))

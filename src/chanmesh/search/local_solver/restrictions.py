@@ -9,12 +9,10 @@ from collections.abc import Iterable, Mapping, Set
 from typing import NamedTuple
 
 from chanmesh.search.abt.store import Clause, StoredNogood
+from chanmesh.search.options import CONFLICT_COST, MAX_CACHE_SIZE, PEER_WEIGHT_PER_COST
 from chanmesh.search.problem import Arc, Cell, LocalProblem, iterate_bits
 
 Reason = Arc | StoredNogood
-
-CONFLICT_COST = 16
-"""The cost of a value that makes one other agent move."""
 
 
 class Exclusion(NamedTuple):
@@ -63,7 +61,7 @@ class Layout:
             while mask:
                 found.append(self.find_cell(mask.bit_length() - 1))
                 mask &= (1 << found[-1].offset) - 1
-            if len(self._clause_cells) >= 10_000:
+            if len(self._clause_cells) >= MAX_CACHE_SIZE:
                 self._clause_cells.clear()
             cells = self._clause_cells[clause] = tuple(found)
         return cells
@@ -71,7 +69,7 @@ class Layout:
 
 def _get_conflict_cost(peer_weight: int) -> int:
     """A larger peer's cells have more constraints, so its move costs more."""
-    return CONFLICT_COST + peer_weight.bit_length() + peer_weight // 8
+    return CONFLICT_COST + peer_weight.bit_length() + peer_weight // PEER_WEIGHT_PER_COST
 
 
 def _project_clause(clause: Clause, cell: Cell) -> int:

@@ -13,19 +13,18 @@ from chanmesh.search.derivation import Certificate
 from chanmesh.search.learning.local_counting import LocalCounting
 from chanmesh.search.local_solver.ejection_chain import get_move_cost
 from chanmesh.search.local_solver.restrictions import JointClause, Layout, Restrictions
-from chanmesh.search.options import SearchOptions
+from chanmesh.search.options import (
+    KEEP_VALUES_CONFLICT_COUNT,
+    MAX_CACHE_SIZE,
+    MAX_MINIMIZATION_CALL_COUNT,
+    MINIMIZATION_CONFLICT_COUNT,
+    MINISAT_SLICE_COUNT,
+    PROBE_CONFLICT_COUNT,
+    SLICE_CONFLICT_COUNT,
+    STEP_CONFLICT_COUNT,
+    SearchOptions,
+)
 from chanmesh.search.problem import Cell, LocalProblem, iterate_bits
-
-_SLICE_CONFLICT_COUNT = 1_000
-_STEP_CONFLICT_COUNT = 1_500
-"""After this many conflicts in one step, cores and models are no longer improved and probes prove nothing."""
-_MINISAT_SLICE_COUNT = 8
-"""MiniSat is cheaper to create and to call, but resets its restart and clause limits at each call, so slices
-need not terminate. After this many timeouts in a row CaDiCaL, which keeps its limits, replaces it."""
-_MINIMIZATION_CONFLICT_COUNT = 20
-_PROBE_CONFLICT_COUNT = 50
-_MAX_MINIMIZATION_CALL_COUNT = 24
-_MAX_SELECTOR_COUNT = 4_000
 
 
 class Core(NamedTuple):
@@ -69,7 +68,7 @@ class LocalSolver:
     @property
     def is_exhausted(self) -> bool:
         """Whether the calls since `begin_step` have spent the step's conflict budget."""
-        return self._step_conflict_count >= _STEP_CONFLICT_COUNT
+        return self._step_conflict_count >= STEP_CONFLICT_COUNT
 
     def begin_step(self) -> None:
         self._step_conflict_count = 0
@@ -154,7 +153,7 @@ class LocalSolver:
 
     def probe(self, excluded: int, cells: Sequence[Cell] = ()) -> Probe:
         """Search briefly for a solution of the rules without the channels of the wide mask `excluded`."""
-        result = self._run([-bit - 1 for bit in iterate_bits(excluded)], _PROBE_CONFLICT_COUNT)
+        result = self._run([-bit - 1 for bit in iterate_bits(excluded)], PROBE_CONFLICT_COUNT)
         if result is False:
             return Probe({}, sum([1 << -literal - 1 for literal in self._get_core()]))
         model = self._solver.get_model() if result and cells else None
@@ -162,12 +161,10 @@ class LocalSolver:
 
     def solve(self, restrictions: Restrictions, values: Mapping[Cell, int]) -> dict[Cell, int] | Core | None:
         """Return values near `values`, or a core, or None if the slice ended first."""
-        if self._timeout_count == _MINISAT_SLICE_COUNT and self._solver_name == "minisat22":
+        if self._timeout_count == MINISAT_SLICE_COUNT and self._solver_name == "minisat22":
             self._solver_name = "cadical195"
             self._load_rules()
-        if len(self._selectors) + len(self._lemmas) > _MAX_SELECTOR_COUNT + 2 * len(
-            restrictions.joint_clauses
-        ):
+        if len(self._selectors) + len(self._lemmas) > MAX_CACHE_SIZE + 2 * len(restrictions.joint_clauses):
             self._load_rules()
         joint_clauses = {
             self._get_selector(clause): joint for clause, joint in restrictions.joint_clauses.items()
@@ -186,7 +183,7 @@ class LocalSolver:
         # The highest ranks come first, so that the core ends as high in the order as it can.
         groups.sort(key=itemgetter(0), reverse=True)
         assumptions = [*self._lemmas.values(), *(literal for _, literals in groups for literal in literals)]
-        result = self._run(assumptions, _SLICE_CONFLICT_COUNT)
+        result = self._run(assumptions, SLICE_CONFLICT_COUNT)
         if result is None:
             self._timeout_count += 1
             if self._options.has_counting:
@@ -220,11 +217,11 @@ class LocalSolver:
         core = self._get_core()
         candidates = [literal for literal in assumptions if literal in core]
         necessary: list[int] = []
-        for _ in range(_MAX_MINIMIZATION_CALL_COUNT):
+        for _ in range(MAX_MINIMIZATION_CALL_COUNT):
             if not candidates or self.is_exhausted:
                 break
             literal = candidates.pop()
-            if self._run(candidates + necessary, _MINIMIZATION_CONFLICT_COUNT) is False:
+            if self._run(candidates + necessary, MINIMIZATION_CONFLICT_COUNT) is False:
                 core = self._get_core()
                 candidates = [other for other in candidates if other in core]
                 necessary = [other for other in necessary if other in core]
@@ -241,7 +238,7 @@ class LocalSolver:
         keepable.sort(key=get_move_cost, reverse=True)
         kept = [cell.offset + values[cell].bit_length() for cell in keepable]
         while kept and not self.is_exhausted:
-            result = self._run(assumptions + kept, _SLICE_CONFLICT_COUNT // 5)
+            result = self._run(assumptions + kept, KEEP_VALUES_CONFLICT_COUNT)
             if result:
                 model = self._solver.get_model()
             if result is not False:
