@@ -110,10 +110,8 @@ class SpaceOptions:
     initial_activity: float = 0.05
     max_initial_degree: int = 40
     """A new member starts with that activity for each of this many constraints, so a hub is not first."""
-    conservative_fraction: float = 0.125
-    """The spaces that keep committed channels where they can. They come first in the selection."""
-    avoiding_fraction: float = 0.5
-    """The spaces that avoid conflicts with frozen cells. The others spread evenly, for a refutation."""
+    conservative_fraction: float = 0.25
+    """The spaces that prefer the channels with the fewest retunings. They come first in the selection."""
     region_radius: int = 8
     """The hops within which agents agree on a space. It is more than a town's diameter."""
     max_adoption_count: int = 16

@@ -1,8 +1,8 @@
-"""The frozen cells around the members. The spaces avoid their values, but derive nothing from them."""
+"""The frozen cells around the members. Their values only steer choices, and justify no nogood."""
 
 from collections.abc import Mapping
 
-from chanmesh.search.problem import Arc, Cell
+from chanmesh.search.problem import Arc, Cell, iterate_bits
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.spaces.directory import Directory
 from chanmesh.search.spaces.member import Member
@@ -20,16 +20,23 @@ class Boundary:
         return [arc for arc in cell.arcs if (arc.peer.name, arc.peer_cell) not in self._directory.neighbours]
 
     def update_costs(self, members: Mapping[Cell, Member]) -> None:
-        """Give each member the channels that conflict with frozen cells, and allow new invitations."""
+        """Order each member's channels by the retunings that they cause, and allow new invitations."""
         self._invited.clear()
+        initial_masks = self._scope.problem.initial_masks or {}
         for cell, member in members.items():
-            member.costly_mask = 0
-            for arc in self._list_frozen_arcs(cell):
-                member.costly_mask |= arc.mask
+            masks = [initial_masks.get(arc, arc.mask) for arc in cell.arcs]
+            masks += [arc.mask for arc in self._list_frozen_arcs(cell)]  # They count twice.
             for rule_index, (_, index, cells) in enumerate(cell.rules):
                 other = cells[index - 1]
-                if len(cells) == 2 and other not in members and other.arcs and other.channel is not None:
-                    member.costly_mask |= cell.get_rule_mask(rule_index, other.channel)
+                if (
+                    len(cells) == 2
+                    and (channel := other.get_channel(other.initial_value or other.value)) is not None
+                ):
+                    masks.append(cell.get_rule_mask(rule_index, channel))
+            member.costs = [0] * len(cell.channels)
+            for mask in masks:
+                for index in iterate_bits(mask):
+                    member.costs[index] += 1
 
     def invite_conflicts(self, member: Member, value: int) -> bool:
         """Return whether neighbours' frozen cells conflict with `value` of `member`, and invite them.

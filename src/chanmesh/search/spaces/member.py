@@ -41,8 +41,8 @@ class Member:
         """Those that do not come from `relations`."""
         self.indices: list[int] = []
         """The index in the domain of each code."""
-        self.costly_mask = 0
-        """The channels that conflict with frozen cells."""
+        self.costs: list[int] = []
+        """For each channel, how many other cells it displaces from their initial channels."""
         self.period = 1
         """The least number of ticks between two updates."""
         self.next_tick = 0
@@ -51,6 +51,7 @@ class Member:
         """The spaces in which the last update kept its value."""
         self._options = options
         self._all_spaces = (1 << options.count) - 1
+        self._conservative = (1 << int(options.count * options.conservative_fraction)) - 1
         self._random = random
         self._active: list[tuple[int, Reason]] = []
         """The reasons that hold in any space, each with those spaces."""
@@ -159,6 +160,11 @@ class Member:
             has_one |= spaces
         assigned = has_one & (ready | ~has_two)
         keepable = assigned & ~self._restarted
+        if self.cell.initial_value:
+            # A conservative space returns to the initial channel as soon as that is free.
+            index = self.cell.initial_value.bit_length() - 1
+            retuned = ~variable.values[self.indices.index(index)] if index in self.indices else -1
+            keepable &= ~(self._conservative & retuned & free[index])
         if self._restarted:
             self._restarted, self._code_limit = 0, code_limit
         values = [
@@ -190,33 +196,31 @@ class Member:
         return [self._all_spaces & ~spaces for spaces in blocked]
 
     def _choose_values(self, values: list[int], pending: int, free: list[int], code_limit: int) -> None:
-        """Give each of the `pending` spaces a free channel: a random one of the first tier that has any."""
+        """Give each of the `pending` spaces a free channel: a cheap one if it is conservative, else any."""
         cell, random = self.cell, self._random
-        used = self.convert_codes(-1) | cell.value
-        unused = [index for index in iterate_bits(cell.full_mask & ~used) if free[index] & pending]
-        for index in random.sample(unused, max(0, min(len(unused), code_limit - used.bit_count()))):
-            used |= 1 << index
-        conservative, avoiding = (
-            (1 << int(self._options.count * fraction)) - 1
-            for fraction in (self._options.conservative_fraction, self._options.avoiding_fraction)
-        )
-        if initial := cell.initial_value or cell.value:
-            pending ^= self._assign_spaces(values, initial.bit_length() - 1, pending & conservative, free)
-        later, pending, cheap = pending & ~avoiding, pending & avoiding, ~self.costly_mask
-        for tier, is_for_all in ((used & cheap, False), (cheap, False), (used, True), (cell.full_mask, True)):
-            if is_for_all:
-                pending, later = pending | later, 0
-            if not pending:
-                continue
-            indices = [index for index in iterate_bits(tier & cell.full_mask) if free[index] & pending]
-            random.shuffle(indices)
-            # Each pass offers a channel to a larger fraction of the spaces, so that all get similar shares.
-            for halving_count in (3, 1, 0) if not tier & ~used else (0,):
-                for index in indices:
-                    if spaces := pending & free[index]:
-                        for _ in range(halving_count):
-                            spaces &= random.getrandbits(MAX_SPACE_COUNT)
-                        pending ^= self._assign_spaces(values, index, spaces, free)
+        if cell.initial_value:
+            pending ^= self._assign_spaces(
+                values, cell.initial_value.bit_length() - 1, pending & self._conservative, free
+            )
+        indices = [index for index, spaces in enumerate(free) if spaces & pending]
+        random.shuffle(indices)
+        known = self.convert_codes(-1) | cell.value
+        # Each pass offers every channel to a fraction 2^-n of the remaining spaces.
+        for spaces, order, exponents in (
+            (pending & self._conservative, sorted(indices, key=self.costs.__getitem__), (1, 0)),
+            (pending & ~self._conservative, indices, (3, 1, 0)),
+        ):
+            for exponent in exponents:
+                for index in order if spaces else ():
+                    if (offered := spaces & free[index]) and (
+                        known >> index & 1 or known.bit_count() < code_limit
+                    ):
+                        known |= 1 << index
+                        for _ in range(exponent):
+                            offered &= random.getrandbits(MAX_SPACE_COUNT)
+                        spaces ^= self._assign_spaces(values, index, offered, free)
+            for index in order if spaces else ():
+                spaces ^= self._assign_spaces(values, index, spaces, free)
 
     def _assign_spaces(self, values: list[int], index: int, spaces: int, free: list[int]) -> int:
         """Give the channel at `index` to those of `spaces` in which it is free, and return them."""
