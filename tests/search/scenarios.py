@@ -41,6 +41,15 @@ def build_planted_colouring(seed, operator_count, cells_per_operator, colour_cou
     return build_documents(dict.fromkeys(colours, range(colour_count)), random.sample(pairs, edge_count))
 
 
+def build_mycielski_graph(cycle_size=9):
+    """One operator for each vertex of a triangle-free graph that three channels cannot colour."""
+    pairs = [(index, (index + step) % cycle_size) for index in range(cycle_size) for step in (1, -1)]
+    edges = [(f"u{first}/c", f"u{second}/c") for first, second in pairs[::2]]
+    edges += [(f"v{first}/c", f"u{second}/c") for first, second in pairs]
+    edges += [(f"v{index}/c", "apex/c") for index in range(cycle_size)]
+    return build_documents({cell: range(3) for edge in edges for cell in edge}, edges)
+
+
 def start_engine(cells, rules=None, committed=None, peer_channel=0, peer_priority=(20, 1)):
     """Cell x differs from the cell of a neighbour, which is higher by default."""
     engine = SearchEngine("a", SearchOptions(), seed=0)

@@ -14,15 +14,17 @@ from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.search.messages import SearchItem
 from chanmesh.search.options import SpaceOptions
 from chanmesh.search.spaces.messages import (
+    FollowedCell,
     SpaceInvitation,
     SpaceNogoods,
     SpaceProgress,
     SpaceSubscription,
     SpaceValues,
 )
-from chanmesh.search.wire_types import Nogood
+from chanmesh.search.wire_types import Nogood, decode_coded_token
 from chanmesh.testing.workloads.contradictions import CONTRADICTION_KINDS, add_contradiction
 from chanmesh.testing.workloads.generate import generate_workload
+from tests.search.correlation import Observer
 from tests.search.network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 from tests.search.random_instances import (
     assert_central_verdict,
@@ -31,7 +33,7 @@ from tests.search.random_instances import (
     build_near_clique,
     check_derivations,
 )
-from tests.search.scenarios import assert_solution, build_planted_colouring
+from tests.search.scenarios import assert_solution, build_mycielski_graph, build_planted_colouring
 
 SPACES = replace(BACKTRACKING_ONLY, spaces=SpaceOptions())
 CLIQUE = build_clique(list("abcdef"), 5)
@@ -146,7 +148,53 @@ def test_only_neighbours_get_channels_and_every_one_is_reported():
     assert counts[True] and counts[False]
 
 
-def test_an_invited_cell_without_dead_ends_shows_only_its_candidate():
+def test_a_non_neighbour_gets_only_codes_that_its_nogoods_name():
+    documents = add_contradiction(generate_workload("medium", 30, 5), "wheel", 5, span=15)
+    network, named, sent = SearchNetwork(documents, SPACES).start(), Counter(), Counter()
+
+    def record_frame(sender, receiver, items):
+        for item in items:
+            if isinstance(item, SpaceValues) and not item.cell:
+                sent[receiver, item.handle] |= sum(1 << code for code, each in enumerate(item.values) if each)
+                assert not item.dead_ends
+            for nogood in item.nogoods if isinstance(item, SpaceNogoods) else ():
+                for ((_, token),) in nogood.terms:
+                    handle, codes = decode_coded_token(token)
+                    named[receiver, handle] |= codes
+        return items
+
+    network.on_frame = record_frame
+    assert network.run() == "unsatisfiable"
+    assert any(sent.values()) and not any(codes & ~named[key] for key, codes in sent.items())
+
+
+def test_a_follower_decodes_no_larger_share_of_its_literals_than_under_plain_backtracking():
+    shares = []
+    for options in (SPACES, BACKTRACKING_ONLY):
+        observers = [
+            Observer(SearchNetwork(build_mycielski_graph(), options, seed).start()) for seed in range(3)
+        ]
+        assert [observer.run(600) for observer in observers] == ["unsatisfiable"] * 3
+        shares.append(sum(observer.compute_decoded_share() for observer in observers) / 3)
+    assert 0 < shares[0] <= shares[1]
+
+
+def test_before_the_fallback_no_value_of_a_space_depends_on_the_committed_channel():
+    def list_values(channel, fallback_delay_s):
+        options = replace(SPACES, spaces=SpaceOptions(fallback_delay_s=fallback_delay_s))
+        committed = {"a": {"c0": channel}, "b": {"c1": 0}}
+        network = SearchNetwork(build_clique(list("ab"), 9), options, committed=committed).start(["a"])
+        items = []
+        network.on_frame = lambda sender, receiver, frame: items.extend(frame) or []
+        network.engines["a"].receive("b", (), [SpaceInvitation("c0"), SpaceProgress(1, [], b"", 0)])
+        assert network.run_until_idle(20) and network.engines["a"].values == {"c0": channel}
+        return [item for item in items if isinstance(item, SpaceValues)]
+
+    assert list_values(3, 30) == list_values(7, 30) != []
+    assert list_values(3, 0) != list_values(7, 0)
+
+
+def test_an_invited_cell_without_dead_ends_shows_one_value():
     network = SearchNetwork(build_clique(list("ab"), 9), SPACES).start()
     assert network.run() == "solved"
     shown = set(network.shown["a", "b", "c0"])
@@ -155,7 +203,7 @@ def test_an_invited_cell_without_dead_ends_shows_only_its_candidate():
         network.schedule_step("a")
         assert network.run_until_idle(60)
         assert network.get_total("space_member_count") == member_count
-    assert network.item_counts["SpaceValues"] and network.shown["a", "b", "c0"] == shown
+    assert network.item_counts["SpaceValues"] and len(network.shown["a", "b", "c0"] - shown) <= 1
 
 
 def test_inconsistent_items_crash_nothing():
@@ -173,7 +221,9 @@ def test_inconsistent_items_crash_nothing():
                 }
                 return msgspec.structs.replace(item, **dict(random.sample(list(fields.items()), 2)))
             if isinstance(item, SpaceSubscription):
-                return SpaceSubscription([(handle, 0, 2**63 - 1, 1e9) for handle, *_ in item.entries] * 2)
+                return SpaceSubscription(
+                    [FollowedCell(each.handle, 0, b"\xff" * 64, 2**63 - 1, 1e9) for each in item.cells] * 2
+                )
             if isinstance(item, SpaceProgress):
                 return SpaceProgress(
                     random.choice([3, 2**32]), [b"\xff" * 32] * 9, b"\x01", 2**63 - 1, [bytes(8)] * 16

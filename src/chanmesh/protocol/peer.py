@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 from chanmesh.model.rules import Constraint
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.search.messages import Nogood, SearchItem
-from chanmesh.search.wire_types import Channel, Counter, NogoodId, OperatorNames
+from chanmesh.search.wire_types import Channel, Codebook, Counter, NogoodId, OperatorNames
 
 DIGEST_MODULUS = 1 << 128
 """Cancelling digests are summed modulo this number."""
@@ -114,6 +114,8 @@ class TraceRequest(Struct, frozen=True, array_like=True, tag=1, gc=False):
     """The link's constraints that the sender's steps use, as the receiver sees them."""
     declaration: Declaration | None
     """With `constraints`: the sender's end of the link."""
+    codebooks: tuple[Codebook, ...] = ()
+    """The meaning of the receiver's coded literals that the sender's steps assume."""
 
 
 class TraceReply(Struct, frozen=True, array_like=True, tag=2, gc=False):

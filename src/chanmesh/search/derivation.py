@@ -17,6 +17,7 @@ from chanmesh.model.channel_sets import ChannelSet
 from chanmesh.search.sealing import LiteralCipher, hash_cell_name
 from chanmesh.search.wire_types import (
     NOGOOD_ID_BYTES,
+    Codebook,
     CountingClaim,
     Footprint,
     Nogood,
@@ -49,15 +50,6 @@ class Certificate(Struct, frozen=True, array_like=True, gc=False):
     cells: tuple[CountedCell, ...]
     weights: tuple[tuple[int, int], ...]
     """(unit, weight) pairs."""
-
-
-class Codebook(Struct, frozen=True, array_like=True, gc=False):
-    """Code i of `handle` stands for `channels[i]` of `cell`. The owner only ever appends to `channels`."""
-
-    owner: str
-    handle: bytes
-    cell: str
-    channels: tuple[int, ...]
 
 
 class Derivation(Struct, frozen=True, array_like=True, gc=False):

@@ -110,8 +110,10 @@ class SpaceOptions:
     initial_activity: float = 0.05
     max_initial_degree: int = 40
     """A new member starts with that activity for each of this many constraints, so a hub is not first."""
+    fallback_delay_s: float = 30.0
+    """The head start of the other searches. An adoption can show a non-neighbour a channel in use."""
     conservative_fraction: float = 0.25
-    """The spaces that prefer the channels with the fewest retunings. They come first in the selection."""
+    """After that delay: the spaces that prefer the fewest retunings. They come first in the selection."""
     region_radius: int = 8
     """The hops within which agents agree on a space. It is more than a town's diameter."""
     max_adoption_count: int = 16

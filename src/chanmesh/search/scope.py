@@ -6,7 +6,6 @@ import msgspec
 
 from chanmesh.search.derivation import (
     Certificate,
-    Codebook,
     Derivation,
     Premise,
     compute_nogood_id,
@@ -26,7 +25,7 @@ from chanmesh.search.priority import (
     compute_tie_break,
 )
 from chanmesh.search.problem import LocalProblem, Peer
-from chanmesh.search.wire_types import CountingClaim, Nogood, SealedTerm
+from chanmesh.search.wire_types import Codebook, CountingClaim, Nogood, SealedTerm
 
 
 class AttemptScope:

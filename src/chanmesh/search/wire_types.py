@@ -42,6 +42,15 @@ Alias = Annotated[bytes, Meta(min_length=ALIAS_BYTES, max_length=ALIAS_BYTES)]
 Boundary = Annotated[int, Meta(ge=0, le=limits.MAX_CHANNEL + 1)]
 
 
+class Codebook(Struct, frozen=True, array_like=True, gc=False):
+    """Code i of `handle` stands for `channels[i]` of `cell`. The owner only ever appends to `channels`."""
+
+    owner: OperatorName
+    handle: Handle
+    cell: CellName
+    channels: Annotated[tuple[Channel, ...], Meta(max_length=MAX_CODE_COUNT)]
+
+
 class Footprint(Struct, frozen=True, array_like=True, gc=False, cache_hash=True):
     """The units of spectrum that a cell occupies, as a function of its channel."""
 

@@ -8,13 +8,18 @@ from collections.abc import Iterable
 
 from chanmesh import limits
 from chanmesh.errors import PeerProtocolError
-from chanmesh.search.derivation import Codebook
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.spaces.member import Member
-from chanmesh.search.spaces.messages import MAX_ACTIVITY, SpaceSubscription, SpaceValues, encode_spaces
+from chanmesh.search.spaces.messages import (
+    MAX_ACTIVITY,
+    FollowedCell,
+    SpaceSubscription,
+    SpaceValues,
+    encode_spaces,
+)
 from chanmesh.search.spaces.variable import Literal, Variable
-from chanmesh.search.wire_types import SealedTerm, decode_coded_token
+from chanmesh.search.wire_types import Codebook, SealedTerm, decode_bitmap, decode_coded_token, encode_bitmap
 
 
 class Directory:
@@ -33,7 +38,7 @@ class Directory:
         """By owner: the lowest rank of an own member that depends on each variable."""
         self._unsent_owners: dict[str, None] = {}
         self._members: dict[bytes, Member] = {}
-        self._followers: dict[Member, dict[Peer, int]] = {}
+        self._followers: dict[Member, dict[Peer, FollowedCell]] = {}
         self._outdated: dict[Member, dict[Peer, int]] = {}
         """The agents that must be sent a member's values, each with the tick at which that is due."""
         self._sent_code_counts: dict[tuple[Member, Peer], int] = {}
@@ -111,33 +116,41 @@ class Directory:
 
     def receive_subscription(self, sender: Peer, item: SpaceSubscription) -> None:
         previous = {member: followers.pop(sender, None) for member, followers in self._followers.items()}
-        for handle, rank, nogood_count, activity in item.entries:
-            if (member := self._members.get(handle)) is None:
-                self._scope.outbox.send_item(sender, handle, SpaceValues(handle, 0))
+        for entry in item.cells:
+            if (member := self._members.get(entry.handle)) is None:
+                self._scope.outbox.send_item(sender, entry.handle, SpaceValues(entry.handle, 0))
                 continue
-            member.variable.activity = min(member.variable.activity + activity, MAX_ACTIVITY)
-            self._scope.disclosure.record_cell_nogoods(member.cell, nogood_count)
-            self._followers[member][sender] = rank
-            if (previous_rank := previous[member]) is None or rank < member.variable.rank <= previous_rank:
+            member.variable.activity = min(member.variable.activity + entry.activity, MAX_ACTIVITY)
+            self._scope.disclosure.record_cell_nogoods(member.cell, entry.nogood_count)
+            self._followers[member][sender], old = entry, previous[member]
+            if (
+                old is None
+                or entry.rank < member.variable.rank <= old.rank
+                or decode_bitmap(entry.codes) & ~decode_bitmap(old.codes)
+            ):
                 self._outdated[member][sender] = 0
 
-    def follow_variable(self, variable: Variable, rank: int) -> None:
-        """An own member of `rank` depends on `variable`."""
+    def follow_variable(self, variable: Variable, rank: int, codes: int = 0) -> None:
+        """An own member of `rank` depends on `variable`: on `codes` of it, unless it is a neighbour."""
         if variable.owner != self._scope.operator:
             followed = self._followed.setdefault(variable.owner, {})
             if variable not in followed or rank < followed[variable]:
                 followed[variable], self._unsent_owners[variable.owner] = rank, None
+            if codes & ~variable.followed_codes and variable.codebook is None:
+                variable.followed_codes |= codes
+                self._unsent_owners[variable.owner] = None
 
     def renew_subscriptions(self) -> None:
         """Follow exactly the variables, and keep exactly the literals, that the members' reasons name."""
         self._unsent_owners, self._followed, self._literals = dict.fromkeys(self._followed), {}, {}
         for variable in self._variables.values():
-            variable.literals = {}
+            variable.literals, variable.followed_codes = {}, 0
         for member in self._members.values():
             literals = dict.fromkeys([literal for reason in member.reasons for literal in reason.literals])
             for literal in literals:
                 literal.variable.literals[literal.codes] = literal
-            for variable in dict.fromkeys([*member.relations, *(literal.variable for literal in literals)]):
+                self.follow_variable(literal.variable, member.variable.rank, literal.codes)
+            for variable in member.relations:
                 self.follow_variable(variable, member.variable.rank)
         for variable in self._variables.values():
             if variable.owner != self._scope.operator and variable not in self._followed.get(
@@ -162,7 +175,13 @@ class Directory:
         for owner in self._unsent_owners:
             followed = self._followed.get(owner, {})
             entries = [
-                (variable.handle, rank, variable.nogood_count, variable.activity)
+                FollowedCell(
+                    variable.handle,
+                    rank,
+                    encode_bitmap(variable.followed_codes),
+                    variable.nogood_count,
+                    variable.activity,
+                )
                 for variable, rank in followed.items()
             ]
             for variable in followed:
@@ -172,9 +191,9 @@ class Directory:
         self._unsent_owners = {}
         for member in changed_members:
             rank, outdated = member.variable.rank, self._outdated[member]
-            for peer, lowest_rank in self._followers[member].items():
-                if lowest_rank < rank and peer not in outdated:
-                    outdated[peer] = tick + self._compute_period(lowest_rank, rank) - 1
+            for peer, entry in self._followers[member].items():
+                if entry.rank < rank and peer not in outdated:
+                    outdated[peer] = tick + self._compute_period(entry.rank, rank) - 1
         for member, outdated in self._outdated.items():
             if due := [peer for peer, due_tick in outdated.items() if due_tick <= tick]:
                 self._send_values(member, due)
@@ -185,20 +204,24 @@ class Directory:
     def _send_values(self, member: Member, receivers: Iterable[Peer]) -> None:
         scope, variable, codebook = self._scope, member.variable, member.variable.codebook
         assert codebook is not None
-        fields = (
-            variable.handle,
-            variable.rank,
-            list(map(encode_spaces, variable.values)),
-            encode_spaces(variable.dead_ends),
+        values, dead_ends = list(map(encode_spaces, variable.values)), encode_spaces(variable.dead_ends)
+        readable = SpaceValues(
+            variable.handle, variable.rank, values, dead_ends, codebook.cell, codebook.channels
         )
-        coded = SpaceValues(*fields)
         for peer in receivers:
             if peer.is_offline:
                 continue
-            item = coded
-            if any([arc.cell is member.cell for arc in peer.arcs]):  # noqa: C419 (a generator is slower)
-                item = SpaceValues(*fields, codebook.cell, codebook.channels)
+            if member.cell in [arc.cell for arc in peer.arcs]:
+                scope.outbox.send_item(peer, variable.handle, readable)
                 if self._sent_code_counts.get((member, peer)) != len(codebook.channels):
                     self._sent_code_counts[member, peer] = len(codebook.channels)
                     scope.disclosure.record_channels(peer, member.cell, codebook.channels)
-            scope.outbox.send_item(peer, variable.handle, item)
+            elif (entry := self._followers[member].get(peer)) is not None:
+                codes = decode_bitmap(entry.codes) if entry.rank < variable.rank else 0
+                named = [
+                    spaces if codes >> code & 1 else b""
+                    for code, spaces in enumerate(values[: codes.bit_length()])
+                ]
+                scope.outbox.send_item(
+                    peer, variable.handle, SpaceValues(variable.handle, variable.rank, named)
+                )

@@ -9,13 +9,12 @@ from functools import partial
 from math import sqrt
 from random import Random
 
-from chanmesh.search.derivation import Codebook
 from chanmesh.search.options import SpaceOptions
 from chanmesh.search.problem import Cell, iterate_bits
 from chanmesh.search.spaces.messages import MAX_SPACE_COUNT
 from chanmesh.search.spaces.reasons import Reason, Relation, choose_reasons, resolve_reasons
 from chanmesh.search.spaces.variable import Literal, Variable
-from chanmesh.search.wire_types import MAX_CODE_COUNT
+from chanmesh.search.wire_types import MAX_CODE_COUNT, Codebook
 
 _TIE_BREAK_BITS = 20
 _ACTIVITY_SCALE = 2**12
@@ -43,6 +42,10 @@ class Member:
         """The index in the domain of each code."""
         self.costs: list[int] = []
         """For each channel, how many other cells it displaces from their initial channels."""
+        self.conservative_spaces = 0
+        """Those that prefer the initial channel, and then the cheapest. No other depends on the candidate."""
+        self.is_tight = False
+        """Whether higher cells have ever left it fewer than three channels."""
         self.period = 1
         """The least number of ticks between two updates."""
         self.next_tick = 0
@@ -51,7 +54,6 @@ class Member:
         """The spaces in which the last update kept its value."""
         self._options = options
         self._all_spaces = (1 << options.count) - 1
-        self._conservative = (1 << int(options.count * options.conservative_fraction)) - 1
         self._random = random
         self._active: list[tuple[int, Reason]] = []
         """The reasons that hold in any space, each with those spaces."""
@@ -154,17 +156,19 @@ class Member:
                     reason.update_rank()
                 active.append((spaces, reason))
         free = self._compute_free_spaces()
-        has_one = has_two = 0
+        has_one = has_two = has_three = 0
         for spaces in free:
+            has_three |= has_two & spaces
             has_two |= has_one & spaces
             has_one |= spaces
+        self.is_tight |= bool(active) and has_three != self._all_spaces
         assigned = has_one & (ready | ~has_two)
         keepable = assigned & ~self._restarted
         if self.cell.initial_value:
             # A conservative space returns to the initial channel as soon as that is free.
             index = self.cell.initial_value.bit_length() - 1
             retuned = ~variable.values[self.indices.index(index)] if index in self.indices else -1
-            keepable &= ~(self._conservative & retuned & free[index])
+            keepable &= ~(self.conservative_spaces & retuned & free[index])
         if self._restarted:
             self._restarted, self._code_limit = 0, code_limit
         values = [
@@ -200,15 +204,15 @@ class Member:
         cell, random = self.cell, self._random
         if cell.initial_value:
             pending ^= self._assign_spaces(
-                values, cell.initial_value.bit_length() - 1, pending & self._conservative, free
+                values, cell.initial_value.bit_length() - 1, pending & self.conservative_spaces, free
             )
         indices = [index for index, spaces in enumerate(free) if spaces & pending]
         random.shuffle(indices)
-        known = self.convert_codes(-1) | cell.value
+        known = self.convert_codes(-1)
         # Each pass offers every channel to a fraction 2^-n of the remaining spaces.
         for spaces, order, exponents in (
-            (pending & self._conservative, sorted(indices, key=self.costs.__getitem__), (1, 0)),
-            (pending & ~self._conservative, indices, (3, 1, 0)),
+            (pending & self.conservative_spaces, sorted(indices, key=self.costs.__getitem__), (1, 0)),
+            (pending & ~self.conservative_spaces, indices, (3, 1, 0)),
         ):
             for exponent in exponents:
                 for index in order if spaces else ():

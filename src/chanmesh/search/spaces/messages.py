@@ -28,7 +28,7 @@ class SpaceValues(Struct, frozen=True, array_like=True, tag=60, gc=False):
     dead_ends: SpaceSet = b""
     cell: CellName = ""
     channels: Annotated[tuple[Channel, ...], Meta(max_length=MAX_CODE_COUNT)] = ()
-    """The channel of each code. Only an operator with a constraint on the cell is sent it and `cell`."""
+    """The channel of each code. Only a neighbour of the cell is sent the last three fields."""
 
 
 class SpaceNogoods(Struct, frozen=True, array_like=True, tag=61, gc=False):
@@ -37,14 +37,21 @@ class SpaceNogoods(Struct, frozen=True, array_like=True, tag=61, gc=False):
     nogoods: list[Nogood]
 
 
+class FollowedCell(Struct, frozen=True, array_like=True, gc=False):
+    handle: Handle
+    rank: Counter
+    """The sender needs the values only while the cell's rank is above this."""
+    codes: Annotated[bytes, Meta(max_length=MAX_CODE_COUNT // 8)]
+    """A bitmap of the codes that the sender's nogoods name. A non-neighbour is sent no others."""
+    nogood_count: Counter
+    activity: Annotated[float, Meta(ge=0, le=MAX_ACTIVITY)]
+    """The nogoods about the cell that the sender derived since its last subscription, and their weight."""
+
+
 class SpaceSubscription(Struct, frozen=True, array_like=True, tag=62, gc=False):
     """Replaces the receiver's member cells that the sender follows."""
 
-    entries: Annotated[
-        list[tuple[Handle, Counter, Counter, Annotated[float, Meta(ge=0, le=MAX_ACTIVITY)]]],
-        Meta(max_length=limits.MAX_SUBSCRIPTION_COUNT),
-    ]
-    """(handle, the rank above which its values are needed, the new nogoods that name it, their activity)."""
+    cells: Annotated[list[FollowedCell], Meta(max_length=limits.MAX_SUBSCRIPTION_COUNT)]
 
 
 class SpaceInvitation(Struct, frozen=True, array_like=True, tag=63, gc=False):

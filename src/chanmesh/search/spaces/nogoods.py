@@ -73,7 +73,7 @@ class NogoodRouter:
             reason.last_used, has_stored = clock, True
             holder.reasons.append(reason)
             for literal in others:
-                directory.follow_variable(literal.variable, holder.variable.rank)
+                directory.follow_variable(literal.variable, holder.variable.rank, literal.codes)
         self._pending = []
         for owner, nogoods in outgoing.items():
             if not (peer := scope.learn_priority(owner, ())).is_offline:

@@ -1,8 +1,8 @@
 """One agent's part in the spaces: which cells are members, and what happens at each tick and heartbeat.
 
-A cell becomes a member when its dead ends persist, or when it is in the way of a member that has dead ends.
+A cell becomes a member when its dead ends persist, or when it is in the way of a member with little choice.
 Every other cell is frozen (see `boundary`), so the spaces search a relaxation, whose refutation is one of the
-whole problem. The region adopts as its candidate a solved space that no frozen cell conflicts with.
+whole problem. If no other search solves the region first, it adopts a solved space that fits those cells.
 """
 
 from collections.abc import Iterable, Mapping
@@ -50,6 +50,8 @@ class Region:
         self._tick = self._heartbeat = self._growth_heartbeat = self._adoption_count = 0
         self._tick_at = self._adoption_at = 0.0
         self._requested_at = inf
+        self._fallback_at = inf
+        """Until then, nothing that a non-neighbour is sent depends on a channel that is or will be in use."""
 
     def record_dead_end(self, cells: Iterable[Cell], now: float) -> bool:
         """The candidate's search found no values for `cells`. Return whether the spaces search them too."""
@@ -83,7 +85,9 @@ class Region:
 
     def receive_item(self, sender: Peer, item: SpaceItem) -> None:
         self._has_work = True
-        if isinstance(item, SpaceValues):
+        if self._selection.is_oversized:
+            self._selection.stop_peer(sender)
+        elif isinstance(item, SpaceValues):
             self._has_input = True
             self._directory.receive_values(sender, item)
         elif isinstance(item, SpaceNogoods):
@@ -110,7 +114,7 @@ class Region:
             self._requested_at = inf
             return values
         if self._heartbeat < self._selection.heartbeat:
-            self._begin_heartbeat()
+            self._begin_heartbeat(now)
         if self._has_work and now >= self._tick_at:
             # A late tick means that the CPU is short, so the spaces take less of it.
             lateness_s = max(0.0, now - self._requested_at)
@@ -130,15 +134,20 @@ class Region:
             variable = self._directory.get_variable(scope.operator, self._random.randbytes(HANDLE_BYTES))
             self._members[cell] = Member(cell, variable, self._options, self._random)
             scope.counters["space_member_count"] += 1
+            self._fallback_at = min(self._fallback_at, now + self._options.fallback_delay_s)
             self._directory.add_member(self._members[cell])
             self._selection.add_member(variable.handle, now)
             self._has_work = True
 
-    def _begin_heartbeat(self) -> None:
+    def _begin_heartbeat(self, now: float) -> None:
         """Reorder the members, as every agent of the region now does, and renew all soft state."""
         self._heartbeat, self._has_work, self._has_input = self._selection.heartbeat, True, True
         for member in self._members.values():
             member.begin_heartbeat(self._heartbeat, self._selection.promising_space)
+            if now >= self._fallback_at:
+                member.conservative_spaces = (
+                    1 << int(self._options.count * self._options.conservative_fraction)
+                ) - 1
         self._members = dict(sorted(self._members.items(), key=lambda entry: -entry[1].variable.rank))
         self._boundary.update_costs(self._members)
         self._directory.announce_ranks()
@@ -199,10 +208,13 @@ class Region:
         return changed_members
 
     def _grow_region(self, stable: int) -> None:
-        """Once for each heartbeat, invite the cells that are in the way of members with dead ends."""
+        """Once for each heartbeat, invite the cells that are in the way of tight members or culprits."""
         if stable and self._growth_heartbeat <= self._heartbeat:
             self._growth_heartbeat = self._heartbeat + 1
-            if cells := [cell for cell in self._members if self._scope.disclosure.get_value_limit(cell) > 1]:
+            get_limit = self._scope.disclosure.get_value_limit
+            if cells := [
+                cell for cell, member in self._members.items() if member.is_tight or get_limit(cell) > 1
+            ]:
                 indices = list(iterate_bits(stable))
                 for index in self._random.sample(
                     indices, min(len(indices), self._options.max_solver_call_count)
@@ -211,7 +223,7 @@ class Region:
 
     def _select_space(self, stable: int, now: float) -> Mapping[Cell, int]:
         """Return the values to adopt, if the region agrees on a solved space."""
-        space = self._selection.find_solved_space(stable)
+        space = self._selection.find_solved_space(stable if now >= self._fallback_at else 0)
         values = self._extend_space(space, self._members) if space else {}
         is_agreed = self._selection.propose_space(space if values else 0, now)
         if (

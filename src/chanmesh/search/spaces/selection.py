@@ -26,6 +26,7 @@ class Selection:
         self._lowest_handles: list[bytes] = []
         self._size = 0.0
         """The estimated number of members in the region."""
+        self._stopped: set[Peer] = set()
         self._stable: list[int] = []
         self._sent = _NO_PROGRESS
         self._send_at = self._next_heartbeat_at = self._deadline = -inf
@@ -57,6 +58,14 @@ class Selection:
     def is_oversized(self) -> bool:
         return self._size > self._options.max_region_size
 
+    def stop_peer(self, peer: Peer) -> None:
+        """Tell `peer`, once, that the region is oversized."""
+        if peer not in self._stopped:
+            self._stopped.add(peer)
+            self._outbox.send_item(
+                peer, "space-progress", replace(_NO_PROGRESS, lowest_handles=self._lowest_handles)
+            )
+
     def compute_tick_s(self) -> float:
         return self._options.tick_s * max(1.0, self._size / self._options.full_speed_region_size)
 
@@ -75,9 +84,9 @@ class Selection:
     def advance_clock(self, has_conflict: bool, now: float) -> bool:
         """Return whether to search. `has_conflict` says that the candidate of an own member has one."""
         if self.is_oversized:
-            if self._deadline > -inf:
-                self._deadline = self._send_at = -inf
-                self.propose_space(0, now)  # The neighbours stop too.
+            for peer in self.neighbours:
+                self.stop_peer(peer)
+            self.neighbours = {}
             return False
         is_due = has_conflict and now >= self._next_heartbeat_at
         if is_due or self._received_heartbeat > self.heartbeat:

@@ -1,12 +1,12 @@
 """A member cell of any operator, as the spaces see it: a random handle, and a code for each value.
 
 A cell's codes number its channels in the order of their first use. So a nogood names only values that the
-cell has had, and only the cell's neighbours can tell which channels those are.
+cell has had. Only the cell's neighbours are sent those channels. As with sealed tokens, another follower can
+infer some of them by correlation: see "Disclosure" in docs/search.md.
 """
 
-from chanmesh.search.derivation import Codebook
 from chanmesh.search.problem import iterate_bits
-from chanmesh.search.wire_types import SealedTerm, encode_coded_token
+from chanmesh.search.wire_types import Codebook, SealedTerm, encode_coded_token
 
 
 class Literal:
@@ -31,6 +31,7 @@ class Variable:
         "code_count",
         "codebook",
         "dead_ends",
+        "followed_codes",
         "handle",
         "literals",
         "nogood_count",
@@ -54,6 +55,7 @@ class Variable:
         """For an own cell the decayed total, and for another the share that its owner was not yet sent."""
         self.nogood_count = 0
         """The nogoods that name it and that its owner was not yet told of."""
+        self.followed_codes = 0
         self.literals: dict[int, Literal] = {}
         self.code_count = 0
         """An upper bound of the codes in `literals`."""

@@ -7,8 +7,8 @@ from chanmesh.checkers.problem import JsonObject
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import Result
 from chanmesh.model.what_if import WhatIfResult
-from chanmesh.search.derivation import Codebook
 from chanmesh.search.messages import Nogood
+from chanmesh.search.wire_types import Codebook
 
 
 class SavedRevision(NamedTuple):

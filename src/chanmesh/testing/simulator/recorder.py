@@ -15,9 +15,10 @@ from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, Revision
 from chanmesh.protocol.peer import Frame, PeerMessage
-from chanmesh.search.derivation import LOG_PREFIX, Codebook, decode_derivation
+from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.search.messages import Backtrack
 from chanmesh.search.spaces.messages import SpaceNogoods, SpaceValues
+from chanmesh.search.wire_types import Codebook
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.history import Attempt, Epoch, History, SavedRevision
 from chanmesh.testing.simulator.network import COORDINATOR

@@ -8,7 +8,7 @@ the shortest paths in the derivation, and not of the longest.
 """
 
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from math import inf
 from typing import TYPE_CHECKING
 
@@ -29,7 +29,7 @@ from chanmesh.protocol.peer import (
     UsedConstraint,
 )
 from chanmesh.search.derivation import Derivation
-from chanmesh.search.messages import Nogood
+from chanmesh.search.wire_types import Codebook, Nogood
 
 if TYPE_CHECKING:
     from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
@@ -67,6 +67,9 @@ class Trace:
         self._ready: deque[bytes] = deque()
         self._is_checking = self._is_failed = self._has_progress = False
         self._digest = self._depth = 0
+        self._codebooks: dict[tuple[str, bytes], Codebook] = {}
+        """The longest of each (owner, handle)."""
+        self._unsent_codebooks: dict[tuple[str, bytes], Codebook] = {}
         self._served: set[bytes] = set()
         self._unanswered: dict[bytes, tuple[str, TraceRequest]] = {}
         self._outbox: list[tuple[str, PeerMessage]] = []
@@ -82,6 +85,7 @@ class Trace:
             if request.declaration is not None:
                 validate_declaration(request.declaration, self._context.operator)
                 self._register_constraints(sender, request.constraints, request.declaration)
+            self._register_codebooks(request.codebooks)
             self._served.add(request.token)
             self._digest -= int.from_bytes(request.token)
             self._open_steps(request.nogood_ids, request.depth)
@@ -108,6 +112,9 @@ class Trace:
         self._check_steps()
         if not self._steps or self._is_failed:
             self._register_used_entries()
+            for codebook in self._unsent_codebooks.values():
+                self._send_request(codebook.owner, 0, [], [], codebook)
+            self._unsent_codebooks = {}
             digest = (self._digest % DIGEST_MODULUS).to_bytes(16)
             self.result = AuditResult(self.round, digest, self._depth, self._is_failed)
         messages += self._outbox
@@ -136,6 +143,7 @@ class Trace:
                 continue
             self._nogoods[nogood_id], self._steps[nogood_id] = derivation.nogood, derivation
             self._depth, self._missing_counts[nogood_id] = max(self._depth, depth), 0
+            self._register_codebooks(derivation.codebooks)
             for premise in derivation.premises:
                 if premise.author == context.operator:
                     stack.append(premise.id)
@@ -150,6 +158,19 @@ class Trace:
             for start in range(0, len(premises), MAX_BATCH_SIZE):
                 self._send_request(author, depth + 1, premises[start : start + MAX_BATCH_SIZE], [])
 
+    def _register_codebooks(self, codebooks: Iterable[Codebook]) -> None:
+        """Fail unless each agrees with the others of its handle. Its owner compares those of all readers."""
+        for codebook in codebooks:
+            key = (codebook.owner, codebook.handle)
+            known = self._codebooks.get(key)
+            if known is not None and known != codebook:
+                pairs = zip(known.channels, codebook.channels, strict=False)
+                self._is_failed |= known.cell != codebook.cell or any(old != new for old, new in pairs)
+            if known is None or len(known.channels) < len(codebook.channels):
+                self._codebooks[key] = codebook
+                if codebook.owner in self._declarations:
+                    self._unsent_codebooks[key] = codebook
+
     def _has_own_id(self, derivation: Derivation, nogood_id: bytes) -> bool:
         """The id is a hash over the content and the premises' ids, which rules out cycles and edits."""
         return (
@@ -158,13 +179,15 @@ class Trace:
         )
 
     def _send_request(
-        self, peer: str, depth: int, nogood_ids: list[bytes], used: list[UsedConstraint]
+        self, peer: str, depth: int, nogood_ids: list[bytes], used: list[UsedConstraint], *codebooks: Codebook
     ) -> None:
         token, declaration = (
             self._context.random_bytes(16),
             self._index.get_declaration(peer) if used else None,
         )
-        request = TraceRequest(self._attempt, self.round, token, depth, nogood_ids, used, declaration)
+        request = TraceRequest(
+            self._attempt, self.round, token, depth, nogood_ids, used, declaration, codebooks
+        )
         self._digest += int.from_bytes(token)
         self._unanswered[token] = (peer, request)
         self._outbox.append((peer, request))
