@@ -72,6 +72,12 @@ def build_mixed_bonding(size, random):
     return _build_table_clique(domains, lambda cell, c: {c - 100, c - 99} if cell % 3 == 2 else {c})
 
 
+def build_partial_tables(size, random):
+    """No cell has a channel in every block, so no operator's tables show the whole band."""
+    domains = [[c for c in range(2 * size - 2) if (c // 2 - index) % (size - 1) > 0] for index in range(size)]
+    return _build_table_clique(domains, lambda cell, channel: {channel // 2})
+
+
 def build_several_cells(size, random):
     """Each of three operators owns several cells."""
     _, domains, edges = build_unequal_lists(size, random)
@@ -118,6 +124,7 @@ OVERFULL_BUILDERS = [
     build_allowed_tables,
     build_bonded_channels,
     build_mixed_bonding,
+    build_partial_tables,
     build_several_cells,
     build_private_copies,
     build_foreign_copies,

@@ -198,7 +198,7 @@ def run_until_stage(stage, is_request):
     return network, *matches[0][:2]
 
 
-@pytest.mark.parametrize("stage", Stage)
+@pytest.mark.parametrize("stage", [Stage.TOPOLOGY, Stage.EXCLUSIONS, Stage.CHANNELS])
 def test_count_is_repeated_after_all_replies_of_a_stage_are_lost(stage):
     network, _, _ = run_until_stage(stage, is_request=True)
     healed_at = network.now + 3

@@ -5,7 +5,8 @@ from typing import NamedTuple
 
 from chanmesh.search.learning.aliases import VertexLinks
 from chanmesh.search.learning.conflict_graph import Vertex
-from chanmesh.search.learning.footprints import compute_capacity
+from chanmesh.search.learning.conjectures import guess_further_slots
+from chanmesh.search.learning.footprints import compute_capacity, compute_units
 from chanmesh.search.learning.messages import Stage
 from chanmesh.search.problem import Peer
 from chanmesh.search.wire_types import CellClaim, CountingClaim, Footprint
@@ -69,6 +70,11 @@ def evaluate_conjecture(
     demand = conjecture.clique_demand
     if demand is not None and demand <= compute_capacity(footprint, channels or vertex.channels):
         return None
+    if stage is Stage.SLOTS:
+        named = {alias: edges[alias] for alias in conjecture.exclusions if alias in edges}
+        uncovered = [channel for channel in vertex.channels if not compute_units(footprint, channel)]
+        own, *others = guess_further_slots(uncovered, list(named.values()))
+        return Statement((first_alias,), own, dict(zip(named, others, strict=True)))
     exclusions = {
         alias: other
         for alias, other in conjecture.exclusions.items()

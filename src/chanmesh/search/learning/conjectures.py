@@ -6,8 +6,8 @@ A wrong guess costs only time: each pair's exclusion is checked by an owner of t
 from collections.abc import Iterator, Sequence
 from itertools import product
 
-from chanmesh.limits import MAX_CHANNEL
-from chanmesh.model.channel_sets import ChannelSet, build_set, has_channel, intersect_sets
+from chanmesh.limits import MAX_CHANNEL, MAX_CHANNEL_COUNT
+from chanmesh.model.channel_sets import ALL_CHANNELS, ChannelSet, build_set, has_channel, intersect_sets
 from chanmesh.search.learning.conflict_graph import Edge
 from chanmesh.search.wire_types import Footprint
 
@@ -42,30 +42,44 @@ def _guess_widths(edges: Sequence[Edge]) -> Iterator[list[Footprint]]:
 def _guess_slots(channels: Sequence[int], edges: Sequence[Edge]) -> Iterator[list[Footprint]]:
     """Take blocks of own channels as slots. A neighbour occupies those that it blocks, or is also inside."""
     tables = [edge for edge in edges if edge.table_channels]
-    if not tables:
-        return
     universe = sorted(set(channels).union(*(edge.table_channels for edge in tables)))
-    interchangeable: dict[tuple[ChannelSet, ...], list[int]] = {}
+    if not tables or len(universe) > MAX_CHANNEL_COUNT:
+        return
     conflicting: list[list[int]] = []
     for channel in universe:
-        conflicts = tuple([edge.get_conflicts(channel) for edge in tables])
-        interchangeable.setdefault(conflicts if any(conflicts) else ((channel,),), []).append(channel)
         for block in conflicting:
             if all(_is_usual_conflict(tables, channel, other) for other in block):
                 block.append(channel)
                 break
         else:
             conflicting.append([channel])
-    for blocks, is_inside in product((conflicting, list(interchangeable.values())), (True, False)):
-        own = Footprint(slots=tuple(map(build_set, blocks)))
-        neighbours = (
-            [
-                intersect_sets([*map(edge.get_conflicts, block), *[slot] * is_inside])
-                for block, slot in zip(blocks, own.slots, strict=True)
-            ]
-            for edge in edges
-        )
-        yield [own, *(Footprint(slots=tuple(slots)) if any(slots) else NO_FOOTPRINT for slots in neighbours)]
+    for blocks, is_inside in product((conflicting, _group_channels(universe, tables)), (True, False)):
+        yield [each if any(each.slots) else NO_FOOTPRINT for each in _build_slots(blocks, edges, is_inside)]
+
+
+def guess_further_slots(channels: Sequence[int], edges: Sequence[Edge]) -> list[Footprint]:
+    """Return the slots of a vertex for its `channels` that have none, then the same for each of `edges`."""
+    return _build_slots(_group_channels(channels, edges), edges, is_inside=False)
+
+
+def _group_channels(channels: Sequence[int], edges: Sequence[Edge]) -> list[list[int]]:
+    """Return the blocks of `channels` that have the same conflicts on all `edges`."""
+    blocks: dict[tuple[ChannelSet, ...], list[int]] = {}
+    for channel in channels:
+        conflicts = tuple([edge.get_conflicts(channel) for edge in edges])
+        blocks.setdefault(conflicts if any(conflicts) else ((channel,),), []).append(channel)
+    return list(blocks.values())
+
+
+def _build_slots(blocks: Sequence[Sequence[int]], edges: Sequence[Edge], is_inside: bool) -> list[Footprint]:
+    footprints = [Footprint(slots=tuple(map(build_set, blocks)))]
+    for edge in edges:
+        slots = [
+            intersect_sets([*map(edge.get_conflicts, block), own_slot if is_inside else ALL_CHANNELS])
+            for block, own_slot in zip(blocks, footprints[0].slots, strict=True)
+        ]
+        footprints.append(Footprint(slots=tuple(slots)))
+    return footprints
 
 
 def _is_usual_conflict(tables: Sequence[Edge], first: int, second: int) -> bool:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from chanmesh.search.derivation import Certificate, CountedCell
 from chanmesh.search.learning.aliases import AliasGraph
+from chanmesh.search.learning.candidates import Statements, append_slots, build_adjacency, build_conjectures
 from chanmesh.search.learning.claims import (
     Statement,
     decode_claim,
@@ -19,7 +20,7 @@ from chanmesh.search.learning.claims import (
 )
 from chanmesh.search.learning.conflict_graph import Vertex
 from chanmesh.search.learning.conjectures import NO_FOOTPRINT, iterate_conjectures
-from chanmesh.search.learning.footprints import compute_capacity, compute_max_demand
+from chanmesh.search.learning.footprints import compute_capacity, compute_max_demand, compute_units
 from chanmesh.search.learning.full_cliques import (
     Candidate,
     FullClique,
@@ -32,35 +33,11 @@ from chanmesh.search.problem import Arc, Peer, iterate_bits
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.wire_types import Footprint, Nogood
 
-Statements = dict[int, Statement]
-"""By the index of the candidate. Candidate 0 is the initiator's vertex."""
-
 
 class _Member(NamedTuple):
     alias: bytes
     source: Vertex | Arc
     """An own vertex, or a constraint with the peer's cell."""
-
-
-def _index_aliases(statements: Statements) -> dict[bytes, list[int]]:
-    """Return the candidates that have each alias. Two have the same one if a third cell equals both."""
-    indices: dict[bytes, list[int]] = {}
-    for index, statement in statements.items():
-        for alias in statement.aliases:
-            indices.setdefault(alias, []).append(index)
-    return indices
-
-
-def _build_adjacency(statements: Statements, candidate_count: int) -> list[int]:
-    """Return the mask of the candidates that each one cannot overlap, according to `statements`."""
-    adjacency, indices = [0] * candidate_count, _index_aliases(statements)
-    for index, statement in statements.items():
-        for alias, footprint in statement.exclusions.items():
-            for other in indices.get(alias, ()):
-                if other != index and footprint == statements[other].footprint:
-                    adjacency[index] |= 1 << other
-                    adjacency[other] |= 1 << index
-    return adjacency
 
 
 class CliqueCount:
@@ -112,7 +89,7 @@ class CliqueCount:
             if relay_count not in topologies:
                 blank = [Statement((alias,), NO_FOOTPRINT, {}) for alias, _ in self._members]
                 topology = yield from self._ask_owners(dict(enumerate(blank)), Stage.TOPOLOGY, relay_count)
-                topologies[relay_count] = topology, _build_adjacency(topology, count)
+                topologies[relay_count] = topology, build_adjacency(topology, count)
             if (yield from self._test_conjecture(footprints, *topologies[relay_count], relay_count)):
                 return
 
@@ -125,22 +102,40 @@ class CliqueCount:
         self, footprints: Sequence[Footprint], answers: Statements, adjacency: list[int], relay_count: int
     ) -> Task[bool]:
         """Return whether the empty nogood follows from the `footprints`, starting from the topology."""
-        previous_bounds = None
+        previous_bounds, contributors = None, {0}
         while True:
             bounds = self._bound_cliques(footprints, answers, adjacency)
-            conjectures = _build_conjectures(footprints, answers, bounds)
+            conjectures = build_conjectures(footprints, answers, bounds)
             if not bounds or not self._find_clique(
-                self._add_channels(conjectures, has_values=True), adjacency
+                self._estimate_channels(footprints, conjectures), adjacency
             ):
                 return False
-            if bounds == previous_bounds:
-                break
-            answers = yield from self._ask_owners(conjectures, Stage.EXCLUSIONS, relay_count)
-            previous_bounds, adjacency = bounds, _build_adjacency(answers, len(footprints))
+            if bounds != previous_bounds:
+                answers = yield from self._ask_owners(conjectures, Stage.EXCLUSIONS, relay_count)
+                previous_bounds, adjacency = bounds, build_adjacency(answers, len(footprints))
+            elif uncovered := self._list_uncovered(footprints, bounds.keys() - contributors):
+                contributors.add(index := max(uncovered, key=lambda each: (bounds[each], each)))
+                answer = yield from self._ask_owners({index: conjectures[index]}, Stage.SLOTS, relay_count)
+                if index in answer:
+                    previous_bounds, footprints = None, append_slots(footprints, answers, answer[index])
+            else:
+                return (yield from self._prove_clique(footprints, answers, bounds, relay_count))
+
+    def _prove_clique(
+        self,
+        footprints: Sequence[Footprint],
+        answers: Statements,
+        bounds: Mapping[int, int],
+        relay_count: int,
+    ) -> Task[bool]:
+        """Ask the candidates in `bounds` for their channels, and return whether the empty nogood follows."""
         while True:
-            conjectures = self._add_channels(_build_conjectures(footprints, answers, bounds))
+            conjectures = {
+                index: conjecture._replace(channels=self._conjecture_channels(index, footprints))
+                for index, conjecture in build_conjectures(footprints, answers, bounds).items()
+            }
             answers = yield from self._ask_owners(conjectures, Stage.CHANNELS, relay_count)
-            if not (clique := self._find_clique(answers, _build_adjacency(answers, len(footprints)))):
+            if not (clique := self._find_clique(answers, build_adjacency(answers, len(footprints)))):
                 return False
             if len(clique.members) == len(bounds):
                 return self._derive_refutation(clique, answers)
@@ -166,22 +161,36 @@ class CliqueCount:
                 return bounds
         return {}
 
-    def _add_channels(self, statements: Statements, has_values: bool = False) -> Statements:
-        """Give the vertex's channels to the candidates with its footprint, and with `has_values` their own.
+    def _conjecture_channels(self, index: int, footprints: Sequence[Footprint]) -> tuple[int, ...]:
+        """Return the vertex's channels if candidate `index` has its footprint, and else none."""
+        is_alike = footprints[index] == footprints[0] and self._may_show_channels(index)
+        return tuple(sorted(self._vertex.channels)) if is_alike else ()
 
-        A clique that is not overfull even with only its cells' known values needs no further question.
-        """
-        result = {}
-        for index, statement in statements.items():
-            source = self._members[index].source
-            is_padded = statement.footprint == statements[0].footprint and self._may_show_channels(index)
-            channels = self._vertex.channels if is_padded else ()
-            if isinstance(source, Vertex):
-                channels += source.channels
-            elif has_values and source.peer_channel is not None:
-                channels += (source.peer_channel, *self._seen_values.get(source, ()))
-            result[index] = statement._replace(channels=tuple(sorted(set(channels))))
-        return result
+    def _list_known_channels(self, index: int) -> Sequence[int]:
+        source = self._members[index].source
+        if isinstance(source, Vertex):
+            return source.channels
+        return (
+            [] if source.peer_channel is None else [source.peer_channel, *self._seen_values.get(source, ())]
+        )
+
+    def _list_uncovered(self, footprints: Sequence[Footprint], indices: Iterable[int]) -> list[int]:
+        """Return the candidates among `indices` with a known channel that occupies no unit."""
+        return [
+            index
+            for index in indices
+            if not all(compute_units(footprints[index], each) for each in self._list_known_channels(index))
+        ]
+
+    def _estimate_channels(self, footprints: Sequence[Footprint], conjectures: Statements) -> Statements:
+        """Add the known channels. A clique that is not overfull with so few is not overfull at all."""
+        estimates = {}
+        for index, conjecture in conjectures.items():
+            channels = {*self._conjecture_channels(index, footprints), *self._list_known_channels(index)}
+            covered = [channel for channel in channels if compute_units(conjecture.footprint, channel)]
+            covered = covered or [slot[0] for slot in conjecture.footprint.slots if slot]
+            estimates[index] = conjecture._replace(channels=tuple(covered))
+        return estimates
 
     def _find_clique(self, statements: Statements, adjacency: Sequence[int]) -> FullClique | None:
         candidates = [Candidate(NO_FOOTPRINT, ())] * len(self._members)
@@ -208,7 +217,9 @@ class CliqueCount:
             statements = decode_claim(nogood.claim)
             for index in indices[peer]:
                 statement = statements.get(self._members[index].alias)
-                if statement is not None and statement.footprint == conjectures[index].footprint:
+                if statement and (
+                    stage is Stage.SLOTS or statement.footprint == conjectures[index].footprint
+                ):
                     answers[index] = statement
         return answers
 
@@ -229,21 +240,3 @@ class CliqueCount:
         certificate = Certificate(tuple(cells), clique.weights)
         self._scope.log_nogood((), list(premises.values()), peers, (), (certificate,))
         return True
-
-
-def _build_conjectures(
-    footprints: Sequence[Footprint], statements: Statements, bounds: Mapping[int, int]
-) -> Statements:
-    """Return the part of `statements` that is about the candidates in `bounds`, with their `footprints`."""
-    statements = {index: statements[index] for index in bounds}
-    indices = _index_aliases(statements)
-    named = {alias for statement in statements.values() for alias in statement.exclusions}
-    return {
-        index: Statement(
-            (aliases[0], *(alias for alias in aliases[1:] if alias in named)),
-            footprints[index],
-            {alias: footprints[indices[alias][0]] for alias in exclusions if alias in indices},
-            clique_demand=bounds[index],
-        )
-        for index, (aliases, _, exclusions, _, _) in statements.items()
-    }

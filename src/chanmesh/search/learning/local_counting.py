@@ -9,10 +9,10 @@ from collections.abc import Mapping, Sequence
 from itertools import combinations
 from typing import NamedTuple
 
-from chanmesh.model.channel_sets import has_channel
+from chanmesh.model.channel_sets import NO_CHANNELS, has_channel
 from chanmesh.search.derivation import Certificate, CountedCell
 from chanmesh.search.learning.conflict_graph import Vertex, build_vertices
-from chanmesh.search.learning.conjectures import NO_FOOTPRINT, iterate_conjectures
+from chanmesh.search.learning.conjectures import NO_FOOTPRINT, guess_further_slots, iterate_conjectures
 from chanmesh.search.learning.footprints import compute_capacity, compute_max_demand, compute_units
 from chanmesh.search.learning.full_cliques import Candidate, FullClique, iterate_full_cliques
 from chanmesh.search.options import SearchOptions
@@ -48,6 +48,8 @@ class LocalCounting:
         for footprints in iterate_conjectures(root.channels, list(root.edges.values())):
             if sum(map(compute_max_demand, footprints)) < compute_capacity(footprints[0], lists[0]):
                 continue
+            if footprints[0].slots:
+                footprints = _complete_slots(vertices, footprints)
             candidates, adjacency = (
                 list(map(Candidate, footprints, lists)),
                 _build_adjacency(vertices, footprints),
@@ -68,6 +70,19 @@ def _list_allowed_channels(vertex: Vertex, blocked: Mapping[Cell, int]) -> list[
         for index, channel in enumerate(vertex.channels)
         if not any(cell.find_value(images[index]) & blocked[cell] for cell, images in masks)
     ]
+
+
+def _complete_slots(vertices: Sequence[Vertex], footprints: Sequence[Footprint]) -> list[Footprint]:
+    """Return `footprints` with further slots for the channels of `vertices` that occupy none."""
+    slots = {vertex: each.slots for vertex, each in zip(vertices, footprints, strict=True) if each.slots}
+    for vertex in sorted(slots, key=lambda each: -len(slots.keys() & each.edges.keys())):
+        footprint = Footprint(slots=slots[vertex])
+        if uncovered := [channel for channel in vertex.channels if not compute_units(footprint, channel)]:
+            own, *others = guess_further_slots(uncovered, list(vertex.edges.values()))
+            added = {vertex: own, **dict(zip(vertex.edges, others, strict=True))}
+            for other in slots:
+                slots[other] += added[other].slots if other in added else (NO_CHANNELS,) * len(own.slots)
+    return [Footprint(slots=slots.get(vertex, ())) for vertex in vertices]
 
 
 def _build_adjacency(vertices: Sequence[Vertex], footprints: Sequence[Footprint]) -> list[int]:

@@ -13,7 +13,7 @@ MAX_TIMEOUT_S = 600.0
 
 
 class Stage(IntEnum):
-    """What a reply holds. Each stage discloses more than the one before, about fewer cells."""
+    """What a reply holds. The later stages disclose more, about fewer cells."""
 
     TOPOLOGY = 0
     """The aliases of each cell and of its neighbours."""
@@ -21,6 +21,8 @@ class Stage(IntEnum):
     """The conjectured exclusions that hold."""
     CHANNELS = 2
     """Also the conjectured channels, with those of the cell that they lack. The answer is logged."""
+    SLOTS = 3
+    """Further slots for the conjecture, for the channels of the cell that occupy none of its slots."""
 
 
 class CountingRequest(Struct, frozen=True, array_like=True, tag=40, gc=False):

@@ -14,6 +14,7 @@ from chanmesh.search.learning.claims import (
     evaluate_conjecture,
     list_peers,
 )
+from chanmesh.search.learning.footprints import compute_units
 from chanmesh.search.learning.messages import CountingReply, CountingRequest, Stage
 from chanmesh.search.learning.requests import RequestScheduler, Task
 from chanmesh.search.problem import Peer
@@ -59,7 +60,10 @@ def answer_request(
     if any(graph.get_links(visible[alias]) is not each for alias, each in links.items()):
         statements = {}
     for alias, statement in statements.items():
-        if added := set(statement.channels or ()).difference(conjectures[alias].channels or ()):
+        added = set(statement.channels or ()).difference(conjectures[alias].channels or ())
+        if request.stage is Stage.SLOTS:
+            added.update(each for each in visible[alias].channels if compute_units(statement.footprint, each))
+        if added:
             scope.disclosure.record_channels(sender, links[alias].aliases[alias].cell, added)
     claim = encode_claim(statements.values())
     if request.stage is Stage.CHANNELS and statements:
