@@ -3,7 +3,7 @@
 SCENARIO is from `chanmesh generate --current`, and --data-dir from `chanmesh cluster prepare`. Run `start`
 before the bundles, so that it sees the whole start-up. The machines' clocks must agree. Each phase prints one
 JSON line, which names no host. --data-dir keeps the saved changes, so faults can be injected between runs.
-The phases from `contradictions` to `faults` work around offline members and stuck hubs.
+All phases but `start` and `usage` work around offline members and stuck hubs.
 """
 
 import asyncio
@@ -16,6 +16,7 @@ from collections import Counter
 from collections.abc import Awaitable, Sequence
 from itertools import pairwise
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, Literal
 
 import click
@@ -41,11 +42,12 @@ from chanmesh.testing.workloads import files
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.network import Workload
 
-PHASES = ("start", "contradictions", "additions", "nightly", "cold", "faults", "usage")
+PHASES = ("start", "contradictions", "additions", "nightly", "faults", "drop-current", "cold", "usage")
 TAIL_S = 15.0
 """An addition that has no verdict this long after the stream counts as blocked."""
 STATUS_INTERVAL_S = 2.0
 MIN_OUTAGE_S = 2.0
+BULK_RATE = 400.0
 
 
 class MachineSession(Session):
@@ -87,7 +89,7 @@ class MachineSession(Session):
             for cell, channel in self.last_results[operator].channels.items()
         }
         excluded = self.faulty | self.refuted
-        changes = isolation.generate_additions(self, excluded, committed, CHANGE_RATE, duration_s)
+        changes = self.generate_additions(excluded, committed, CHANGE_RATE, duration_s)
         text = re.sub(rb'"n(?=\d)', b'"n%d_' % self.seed, msgspec.json.encode(changes))
         return msgspec.json.decode(text, type=list[Change])
 
@@ -218,13 +220,13 @@ def names_any(change: Change, operators: set[str]) -> bool:
 
 async def measure_contradictions(session: MachineSession, count: int) -> Report:
     """Leave `count` contradictions standing, each among five operators."""
-    options = isolation.Options(len(session.documents), session.seed, None, 0, count, 0, 0, None, 0)
+    options = SimpleNamespace(seed=session.seed, contradiction_count=count, undecidable_count=0)
     duration_s = await time_request(isolation.start_disturbances(session, session.faulty, options))
     return {"contradiction_count": count, "duration_s": round(duration_s, 2)}
 
 
 async def record_faults(session: MachineSession, duration_s: float) -> Report:
-    """Write `history.jsonl` for `chanmesh chaos check`. No phase that saves a change can follow.
+    """Write `history.jsonl` for `chanmesh chaos check`.
 
     Inject faults meanwhile. The recording ends once `duration_s` has passed and no member is faulty. Times
     in the report count from `started_at`.
@@ -258,6 +260,7 @@ async def record_faults(session: MachineSession, duration_s: float) -> Report:
     timings = await record_history(
         session.driver, documents, changes, options, path, wait_for_repair, earlier_changes=session.changes
     )
+    session.record_changes(changes)
     covered = [timing for timing in timings if timing.covered_at is not None]
     times = sorted(round(timing.covered_at, 2) for timing in covered)
     return report | {
@@ -266,6 +269,20 @@ async def record_faults(session: MachineSession, duration_s: float) -> Report:
         "latency_s": summarize_distribution(timing.covered_at - timing.due_at for timing in covered),
         "intervals_without_verdict": [pair for pair in pairwise(times) if pair[1] - pair[0] > MIN_OUTAGE_S],
     }
+
+
+async def drop_current_channels(session: MachineSession) -> Report:
+    """Remove `current` from every document, because a cold solve would start from it."""
+    documents = [each for each in session.workload.documents if each.operator not in session.faulty]
+    changes = [
+        Change(index / BULK_RATE, each.operator, {"cells": {name: {"current": None} for name in each.cells}})
+        for index, each in enumerate(documents)
+    ]
+    outcomes = await session.apply_changes(changes)
+    return {
+        "change_count": len(changes),
+        "latency_s": summarize_distribution(outcome.latency_s for outcome in outcomes),
+    } | session.verify_channels([outcome.result for outcome in outcomes])
 
 
 async def measure_start(session: MachineSession, timeout_s: float) -> Report:
@@ -340,6 +357,8 @@ def main(scenario_path: Path, phases: tuple[str, ...], directory: Path, seed: in
                 return report | await measure_contradictions(session, options["contradiction_count"])
             case "additions":
                 return report | await measure_additions(session, options["duration_s"])
+            case "drop-current":
+                return report | await drop_current_channels(session)
             case "faults":
                 return report | await record_faults(session, options["duration_s"])
         return await measure_usage(session)
