@@ -1,0 +1,165 @@
+"""Reconstructs, from the bytes that each operator receives, the channels of its neighbours' cells.
+
+It does not use the search's own accounting. A reconstructed channel counts if it is in the cell's list, so an
+ambiguous message counts in the receiver's favour.
+"""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+
+from msgspec import msgpack
+
+from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.link.state import Link, derive_literal_key, map_values
+from chanmesh.core.io import AgentOutput
+from chanmesh.model.channel_sets import ChannelSet
+from chanmesh.model.document import Document
+from chanmesh.model.rules import Constraint, Offset, Separation
+from chanmesh.protocol.declaration import Declaration
+from chanmesh.protocol.peer import Frame, TraceReply
+from chanmesh.search.derivation import open_literal
+from chanmesh.search.learning.messages import CountingReply, CountingRequest
+from chanmesh.search.messages import Backtrack, Nogood
+from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym
+from chanmesh.testing.simulator.agent_driver import AgentDriver
+from chanmesh.testing.simulator.network import COORDINATOR
+from chanmesh.testing.simulator.observer import Observer
+from chanmesh.testing.simulator.recorder import decode_message
+
+SharedCell = tuple[str, str, str]
+"""(owner, cell, receiver)."""
+AMBIGUOUS_SOURCE = "ambiguous"
+"""A literal that any of several constraints can have caused."""
+
+
+class DisclosureDecoder(Observer):
+    def __init__(self) -> None:
+        self._channels: defaultdict[SharedCell, dict[int, str]] = defaultdict(dict)
+        self._slots: defaultdict[SharedCell, set[ChannelSet]] = defaultdict(set)
+        self._declarations: defaultdict[str, dict[str, Declaration]] = defaultdict(dict)
+        """By sender and receiver."""
+        self._sealers: dict[bytes, str] = {}
+        """By pseudonym."""
+        self._opened: set[bytes] = set()
+        self._unopened: defaultdict[str, list[tuple[bytes, Nogood]]] = defaultdict(list)
+        """By receiver: the nogoods that overtook their sealer's half of the key, with their attempts' tags."""
+        self._conjectured: dict[tuple[bytes, int], tuple[int, ...]] = {}
+        """The channels of each counting request, by (alias, id)."""
+
+    def collect_channels(self, documents: Mapping[str, Document]) -> dict[SharedCell, dict[int, str]]:
+        """Return the reconstructed channels that `documents` list, each with what first showed it."""
+        known = {}
+        for key, sources in self._channels.items():
+            if (cell := documents[key[0]].cells.get(key[1])) is not None:
+                slots = self._slots.get(key, ())
+                known[key] = {
+                    channel: sources.get(channel, CountingRequest.__name__)
+                    for channel in cell.channels
+                    if channel in sources or any(bisect_right(slot, channel) % 2 for slot in slots)
+                }
+        return known
+
+    def compute_shares(self, documents: Mapping[str, Document]) -> dict[SharedCell, float]:
+        return {
+            (owner, cell, receiver): len(channels) / len(documents[owner].cells[cell].channels)
+            for (owner, cell, receiver), channels in self.collect_channels(documents).items()
+        }
+
+    def on_agent_step(self, driver: AgentDriver, output: AgentOutput) -> None:
+        """A stored link holds what a sealed update from the registry has shown."""
+        for key, data in output.writes.items():
+            if data and key.startswith("link/"):
+                peer, link = key.removeprefix("link/"), msgpack.decode(data, type=Link)
+                self._declarations[peer][driver.operator] = link.peer.declaration
+                self._add_values(peer, driver.operator, map_values(link.peer))
+
+    def on_send(self, sender: str, receiver: str, payload: bytes) -> None:
+        message = None if COORDINATOR in (sender, receiver) else decode_message(sender, receiver, payload)
+        if isinstance(message, TraceReply):
+            for nogood in message.nogoods:
+                self._decode_nogood(receiver, message.attempt.tag, nogood)
+        if not isinstance(message, Frame):
+            return
+        if message.handshake is not None and message.handshake.declaration is not None:
+            self._declarations[sender][receiver] = message.handshake.declaration
+            for tag, nogood in self._unopened.pop(receiver, ()):
+                self._decode_nogood(receiver, tag, nogood)
+        self._add_values(sender, receiver, message.values or {})
+        for item in message.items:
+            if isinstance(item, Backtrack):
+                self._decode_nogood(receiver, message.attempt.tag, item.nogood)
+            elif isinstance(item, CountingRequest | CountingReply):
+                self._decode_claim(sender, receiver, message.attempt.tag, item)
+            elif hasattr(item, "channels") and hasattr(item, "cell"):
+                self._add_channels((sender, item.cell, receiver), item.channels, type(item).__name__)
+
+    def _add_values(self, owner: str, receiver: str, values: Mapping[str, int]) -> None:
+        for cell, channel in values.items():
+            self._add_channels((owner, cell, receiver), (channel,), "value")
+
+    def _add_channels(self, key: SharedCell, channels: Iterable[int], source: str) -> None:
+        sources = self._channels[key]
+        for channel in channels:
+            if sources.get(channel, AMBIGUOUS_SOURCE) == AMBIGUOUS_SOURCE:
+                sources[channel] = source
+
+    def _iterate_keys(self, operator: str, peers: Iterable[str]) -> Iterator[tuple[str, bytes]]:
+        for peer in peers:
+            own, other = self._declarations[operator].get(peer), self._declarations[peer].get(operator)
+            if own is not None and other is not None:
+                yield peer, derive_literal_key(own, other)
+
+    def _decode_nogood(self, receiver: str, tag: bytes, nogood: Nogood) -> None:
+        for owner, token in (literal for term in nogood.terms for literal in term):
+            if owner != receiver or token in self._opened:
+                continue
+            if (pseudonym := token[:PSEUDONYM_BYTES]) not in self._sealers:
+                keys = self._iterate_keys(owner, self._declarations[owner])
+                self._sealers.update((derive_pseudonym(key, tag, owner), peer) for peer, key in keys)
+            if (sealer := self._sealers.get(pseudonym)) is None:
+                self._unopened[owner].append((tag, nogood))
+                continue
+            self._opened.add(token)
+            own, other = self._declarations[owner][sealer], self._declarations[sealer][owner]
+            opened = open_literal((owner, token), derive_literal_key(own, other), tag, own.cells)
+            if opened is None or opened[1][-1] - opened[1][0] == 1:
+                continue
+            constraints = [each for each in bind_constraints(own, other) if each.own_cell == opened[0]]
+            source = AMBIGUOUS_SOURCE if len(constraints) > 1 else Backtrack.__name__
+            for each in constraints:
+                self._add_channels(
+                    (sealer, each.peer_cell, owner), _invert_literal(each.constraint, opened[1]), source
+                )
+
+    def _decode_claim(
+        self, sender: str, receiver: str, tag: bytes, item: CountingRequest | CountingReply
+    ) -> None:
+        """A request has the channels of the sender's excluded cell, and a reply adds the replier's."""
+        cells = {
+            derive_cell_alias(key, tag, sender, cell): (sender, cell, receiver)
+            for _, key in self._iterate_keys(sender, [receiver])
+            for cell in self._declarations[sender][receiver].cells
+        }
+        claim = item.conjecture if isinstance(item, CountingRequest) else item.nogood.claim
+        for entry in claim.cells if claim else ():
+            alias, channels = entry.aliases[0], entry.channels or ()
+            if isinstance(item, CountingReply):
+                added = set(channels).difference(self._conjectured.get((alias, item.id), ()))
+                self._add_channels(cells[alias], added, CountingReply.__name__)
+                continue
+            self._conjectured[alias, item.id] = channels
+            for other, index in entry.exclusions:
+                if other in cells:
+                    self._add_channels(cells[other], channels, CountingRequest.__name__)
+                    self._slots[cells[other]].update(item.conjecture.footprints[index].slots)
+
+
+def _invert_literal(constraint: Constraint, bounds: ChannelSet) -> list[int]:
+    """Return the channels of the sealer's cell that can have put an end of an interval at one of `bounds`."""
+    if isinstance(constraint, Separation):
+        return [bounds[0] + constraint.distance - 1, bounds[-1] - constraint.distance]
+    if isinstance(constraint, Offset):
+        outside = [bound - 1 + index % 2 for index, bound in enumerate(bounds)]
+        return [channel + sign * constraint.distance for channel in outside for sign in (-1, 1)]
+    return [channel for row in constraint.tuples for channel in row]
