@@ -226,7 +226,7 @@ def print_measurement(name: str, **values: float) -> None:
 async def measure_control_plane(plane: ControlPlane, operator_count: int) -> None:
     status = await plane.wait_for_status(lambda status: status.online_count)
     started_at = time.monotonic()
-    status = await plane.wait_for_status(lambda status: status.waiting_count == operator_count)
+    status = await plane.wait_for_status(lambda status: status.online_count == operator_count)
     print_measurement("connect", duration_s=time.monotonic() - started_at)
     for is_cold in (True, False):
         await asyncio.sleep(2)
@@ -248,7 +248,8 @@ async def measure_control_plane(plane: ControlPlane, operator_count: int) -> Non
         started_at = time.monotonic()
         await plane.wait_for_status(lambda status: status.leader != leader)  # noqa: B023
         elected_s = time.monotonic() - started_at
-        await plane.wait_for_status(lambda status: not status.is_starting)
+        while plane.count_ready_agents() < operator_count:
+            await asyncio.sleep(0.1)
         answering_s = time.monotonic() - started_at
         outcome = await plane.run_solve(is_cold=False)
         nightly_s = time.monotonic() - started_at

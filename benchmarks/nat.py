@@ -1,17 +1,18 @@
 """Half of the operators without an inbound port: `python -m benchmarks.nat`.
 
 Real processes under the reference WAN, where a relayed message pays two one-way delays. Every second agent
-process advertises a port that drops SYNs. Each layout runs a cold solve, additions, and a refutation with its
-audit, and every result is verified.
+process advertises a port that drops SYNs. Each layout runs a cold solve, additions, changes that contact a
+new neighbour, and a refutation with its audit, and every result is verified.
 
 - `direct`: every process accepts connections.
 - `embedded`: the coordinator's own relay.
-- `dedicated`: two relay processes, of which one is killed during a second stream of additions.
+- `dedicated`: two relay processes, one killed during a change stream and the other during a cold solve.
 """
 
 import asyncio
 import json
 import os
+import signal
 import tempfile
 import time
 from collections import Counter
@@ -20,6 +21,7 @@ from pathlib import Path
 import click
 import uvloop
 
+from benchmarks.first_contact import generate_shares
 from benchmarks.session import Session
 from chanmesh.errors import ChanmeshError
 from chanmesh.net.conditions import NetworkConditions
@@ -32,6 +34,8 @@ from chanmesh.testing.workloads.generate import generate_workload
 
 LAYOUTS = ("direct", "embedded", "dedicated")
 CONTRADICTION_SPAN = 10
+KILL_DELAY_S = 0.3
+"""From the start of a cold solve until its first values are on their way."""
 
 
 async def count_relayed_links(cluster: NatCluster) -> Counter[str]:
@@ -64,21 +68,33 @@ async def measure_audited_refutation(session: Session) -> dict[str, object]:
 async def measure_relay_failure(
     cluster: NatCluster, session: Session, change_count: int
 ) -> dict[str, object]:
-    """Kill the busier relay, and wait until the other carries all links."""
+    """Kill the busier relay. Once the other carries all links, restart the first and kill the other."""
     link_counts = await count_relayed_links(cluster)
     members = await cluster.driver.get_cooperative_client().list_members()
     relay = max(members, key=lambda member: link_counts[member.address])
-    changes = session.generate_changes(change_count)
+    changes = session.generate_changes(change_count, is_mixed=True)
     stream = asyncio.create_task(session.measure_changes(changes))
     await asyncio.sleep(changes[-1].at_s / 3)
     await cluster.kill_process(relay.operator)
     latency_s = (await stream)["latency_s"]
     while (later_counts := await count_relayed_links(cluster)).total() < link_counts.total():
         await asyncio.sleep(RETRY_INTERVAL_S)
+    (other_name,) = set(cluster.relay_names) - {relay.operator}
+    cluster.start_process(relay.operator)
+    await cluster.wait_for_relays()
+
+    def schedule_kill() -> None:
+        asyncio.get_running_loop().call_later(
+            KILL_DELAY_S, cluster.table.send_signal, other_name, signal.SIGKILL
+        )
+
+    solve = await cluster.driver.solve("cold", on_start=schedule_kill)
+    await session.verify_solution(solve.results)
     return {
         "killed_relay": relay.address,
-        "additions_with_killed_relay_s": latency_s,
+        "changes_with_killed_relay_s": latency_s,
         "relayed_links_afterwards": later_counts,
+        "cold_solve_with_killed_relay_s": round(solve.duration_s, 3),
     }
 
 
@@ -104,7 +120,9 @@ async def measure_layout(
             ],
         }
         if cluster.relay_names:
-            report |= await measure_relay_failure(cluster, session, change_count // 3)
+            report |= await measure_relay_failure(cluster, session, change_count // 2)
+        shares = generate_shares(session, change_count // 10)
+        report["new_neighbours_s"] = (await session.measure_changes(shares))["latency_s"]
         return report | await measure_audited_refutation(session) | {"load_average": os.getloadavg()[0]}
 
 

@@ -55,5 +55,13 @@ class NatCluster(LocalCluster):
             await join_cooperative(Token.decode(invitation.token), self.directory / invitation.operator)
             self.start_process(invitation.operator)
         await client.change_settings({"relays": self.relay_names})
-        while any(member.state != "online" for member in await client.list_members()):
+        await self.wait_for_relays()
+
+    async def wait_for_relays(self) -> None:
+        client = self.driver.get_cooperative_client()
+        while any(
+            member.state != "online"
+            for member in await client.list_members()
+            if member.operator in self.relay_names
+        ):
             await asyncio.sleep(RETRY_INTERVAL_S)
