@@ -2,7 +2,7 @@
 
 import copy
 from collections import Counter
-from itertools import product
+from itertools import chain, combinations, product
 from random import Random
 
 import msgspec
@@ -15,20 +15,26 @@ from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.model.parsing import parse_document
 from chanmesh.protocol.peer import Frame
 from chanmesh.search.messages import Backtrack
-from chanmesh.search.options import SearchOptions
+from chanmesh.search.options import LocalSearchOptions, SearchOptions, SpaceOptions
 from chanmesh.search.sealing import LiteralCipher
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.local import LocalCluster
 from chanmesh.testing.simulator.instances import InstanceGenerator
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.testing.workloads.files import Change
-from tests.core.cooperative import LEADER, Cooperative
+from tests.core.cooperative import LEADER, Cooperative, create_separation
 
 SEEDS = range(1, 31)
 CANARY_NAME = "canary"
 CANARY_CHANNEL = 1_357_924_680
-"""In the domain of every cell, where a private rule keeps it from being proposed."""
+"""A private rule excludes it from every cell. `test_disclosure` has usable ones."""
 PRIVATE_CHANNEL = 1_864_297_531
+EAGER_SEARCH = SearchOptions(
+    dead_ends_per_channel=1,
+    counting_delay_s=0.0,
+    local_search=LocalSearchOptions(start_activity=0.5, min_weight=0),
+    spaces=SpaceOptions(count=8, min_dead_end_count=1, delay_s=0.0),
+)
 
 
 def create_documents(seed):
@@ -41,9 +47,39 @@ def create_documents(seed):
 
 
 def select_options(seed):
-    """Every second seed widens nogoods early."""
-    eager = SearchOptions(dead_ends_per_channel=1)
-    return AgentOptions(search=eager) if seed % 2 else DEFAULT_AGENT_OPTIONS
+    """Every second seed starts each technique of the search at its first dead ends."""
+    return AgentOptions(search=EAGER_SEARCH) if seed % 2 else DEFAULT_AGENT_OPTIONS
+
+
+def create_colouring(edges, colour_count):
+    """Each operator has its own channel for each colour, within the separation distance of the others'."""
+    documents = {}
+    for vertex in sorted(set(chain(*edges))):
+        channels = [1_000_000_007 + 7_654_321 * colour + 1_009 * vertex for colour in range(colour_count)]
+        cell = {
+            "channels": channels,
+            "shared_with": [f"op{first}" for first, second in edges if second == vertex],
+        }
+        constraints = {
+            f"k{second}": create_separation(f"c{vertex}", f"op{second}/c{second}", 100_000)
+            for first, second in edges
+            if first == vertex
+        }
+        sections = {"cells": {f"c{vertex}": cell}, "rules": {}, "constraints": constraints, "accepted": {}}
+        documents[f"op{vertex}"] = {"operator": f"op{vertex}", **sections}
+    return documents
+
+
+def iterate_instances(seeds):
+    """Yield (seed, documents) in which no two cells have a channel in common."""
+    for seed in seeds:
+        yield seed, give_each_cell_its_own_channels(create_documents(seed))
+    clique = list(combinations(range(5), 2))
+    yield 1, create_colouring([*clique, *((vertex, vertex + 5) for vertex in range(5))], 4)
+    for seed in seeds[:6:2]:
+        edges = Random(seed).sample(list(combinations(range(12), 2)), 38)
+        yield seed, create_colouring(edges, 4)
+        yield seed, give_each_cell_its_own_channels(create_colouring(edges, 4))
 
 
 def add_canaries(documents):
@@ -67,7 +103,7 @@ def add_canaries(documents):
 
 
 def give_each_cell_its_own_channels(documents):
-    """Rewrite `documents` into an equivalent problem. Return each channel's (operator, cell)."""
+    """Rewrite `documents` into an equivalent problem over tables, and return them."""
     relabelled, owners = {}, {}
     for operator, document in documents.items():
         for name, cell in document["cells"].items():
@@ -90,7 +126,7 @@ def give_each_cell_its_own_channels(documents):
                 section[name] = {"type": "forbidden", "cells": relation["cells"], "tuples": rows}
                 if not rows:
                     del section[name]
-    return owners
+    return documents
 
 
 def exercise_protocol(documents, agent_options=DEFAULT_AGENT_OPTIONS):
@@ -174,9 +210,13 @@ def find_canary_leaks(seeds):
 
 def find_channel_leaks(seeds):
     leaks, counts = [], Counter()
-    for seed in seeds:
-        documents = create_documents(seed)
-        owners = give_each_cell_its_own_channels(documents)
+    for seed, documents in iterate_instances(seeds):
+        owners = {
+            channel: (operator, name)
+            for operator, document in documents.items()
+            for name, cell in document["cells"].items()
+            for channel in cell["channels"]
+        }
         audiences = {
             (operator, name): {operator, *cell["shared_with"]}
             for operator, document in documents.items()
@@ -195,10 +235,17 @@ def find_channel_leaks(seeds):
             )
             visible = [cell for channel, cell in owners.items() if contains_channel(payload, channel)]
             counts["channel"] += len(visible)
+            items = [
+                type(item).__name__
+                for item in getattr(decode_message(sender, receiver, payload), "items", ())
+            ]
+            counts.update(items)
             leaves = list_leaves(msgspec.msgpack.decode(payload))
             texts = {leaf.rpartition("/")[2] for leaf in leaves if isinstance(leaf, str)}
             visible += [cell for cell in audiences if cell[1] in texts]
-            leaks += [(seed, sender, receiver, cell) for cell in visible if receiver not in audiences[cell]]
+            leaks += [
+                (seed, sender, receiver, cell, items) for cell in visible if receiver not in audiences[cell]
+            ]
     return leaks, counts
 
 
@@ -239,6 +286,14 @@ def test_cell_names_and_channels_reach_only_the_operators_that_the_cell_is_share
     assert leaks == []
     assert counts["channel"] > 1000
     assert counts["non_neighbour"] > 0
+    assert counts.keys() >= {
+        "Backtrack",
+        "CountingRequest",
+        "CountingReply",
+        "LaneValues",
+        "SpaceValues",
+        "SpaceNogoods",
+    }
 
 
 @pytest.mark.parametrize("seed", range(1, 11))

@@ -43,7 +43,7 @@ class DisclosureDecoder(Observer):
         """By pseudonym."""
         self._opened: set[bytes] = set()
         self._unopened: defaultdict[str, list[tuple[bytes, Nogood]]] = defaultdict(list)
-        """By receiver: the nogoods that overtook their sealer's half of the key, with their attempts' tags."""
+        """By receiver: the nogoods that overtook their sealer's half of the key, with their tags."""
         self._conjectured: dict[tuple[bytes, int], tuple[int, ...]] = {}
         """The channels of each counting request, by (alias, id)."""
 
