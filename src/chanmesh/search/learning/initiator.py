@@ -68,29 +68,37 @@ class CliqueCount:
         """The answers of the last round."""
 
     def refute_clique(self) -> Task[None]:
-        if not self._links[self._vertex].aliases:
+        """Test the conjectures with widths and those with slots concurrently."""
+        vertex, indices = self._vertex, range(len(self._members))
+        if not self._links[vertex].aliases:
             return
-        vertex, count = self._vertex, len(self._members)
         edges = [vertex.edges[each] for each in self._own.values() if each is not vertex]
         edges += [edge for _, edge in self._links[vertex].neighbours.values()]
-        topologies: dict[int, tuple[Statements, list[int]]] = {}
-        for footprints in iterate_conjectures(vertex.channels, edges):
-            if footprints[0].slots:
-                footprints = [
-                    each if self._may_show_channels(index) else NO_FOOTPRINT
-                    for index, each in enumerate(footprints)
-                ]
+        with_widths, with_slots = [], []
+        for guess in iterate_conjectures(vertex.channels, edges):
+            if guess[0].width:
+                with_widths.append(guess)
+            else:
+                with_slots.append(
+                    [guess[each] if self._may_show_channels(each) else NO_FOOTPRINT for each in indices]
+                )
+        # Slots can name a neighbour's channels, which a relaying operator must not see.
+        tasks = [self._test_conjectures(with_widths, MAX_RELAY_COUNT), self._test_conjectures(with_slots, 0)]
+        while tasks := self._scheduler.resume_tasks(tasks):
+            yield
+
+    def _test_conjectures(self, conjectures: Iterable[Sequence[Footprint]], relay_count: int) -> Task[None]:
+        topology: Statements = {}
+        for footprints in conjectures:
             demands = list(filter(None, map(compute_max_demand, footprints)))
             is_large = len(demands) >= self._scope.options.min_clique_size
-            if not is_large or sum(demands) <= compute_capacity(footprints[0], vertex.channels):
+            if not is_large or sum(demands) <= compute_capacity(footprints[0], self._vertex.channels):
                 continue
-            # Slots can name a neighbour's channels, which a relaying operator must not see.
-            relay_count = MAX_RELAY_COUNT if footprints[0].width else 0
-            if relay_count not in topologies:
+            if not topology:
                 blank = [Statement((alias,), NO_FOOTPRINT, {}) for alias, _ in self._members]
                 topology = yield from self._ask_owners(dict(enumerate(blank)), Stage.TOPOLOGY, relay_count)
-                topologies[relay_count] = topology, build_adjacency(topology, count)
-            if (yield from self._test_conjecture(footprints, *topologies[relay_count], relay_count)):
+                adjacency = build_adjacency(topology, len(footprints))
+            if (yield from self._narrow_candidates(footprints, topology, adjacency, relay_count)):
                 return
 
     def _may_show_channels(self, index: int) -> bool:
@@ -98,7 +106,7 @@ class CliqueCount:
         source = self._members[index].source
         return isinstance(source, Vertex) or source.cell in self._vertex.cells
 
-    def _test_conjecture(
+    def _narrow_candidates(
         self, footprints: Sequence[Footprint], answers: Statements, adjacency: list[int], relay_count: int
     ) -> Task[bool]:
         """Return whether the empty nogood follows from the `footprints`, starting from the topology."""

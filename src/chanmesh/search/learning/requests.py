@@ -30,7 +30,11 @@ class RequestScheduler:
 
     def run_tasks(self, now: float) -> None:
         self.now = now
-        self._tasks = [task for task in self._tasks if next(task, True) is None]
+        self._tasks = self.resume_tasks(self._tasks)
+
+    def resume_tasks(self, tasks: list[Task[None]]) -> list[Task[None]]:
+        """Run each of `tasks` until it waits, and return those that do. A refutation ends them."""
+        return [task for task in tasks if not self._scope.is_refuted and next(task, True) is None]
 
     def receive_reply(self, sender: Peer, reply: CountingReply) -> None:
         if reply.nogood.claim is None:
