@@ -81,7 +81,7 @@ class Observer:
                         self._exclude_channels((operator, (owner.name, cell.name), value), readable, 1)
 
     def _observe_spaces(self, operator, engine):
-        region = engine._attempt._region
+        region = engine._attempt._spaces._region
         variables = list(region._directory._variables.values()) if region else []
         readable = {
             (each.owner, each.codebook.cell): list(zip(each.codebook.channels, each.values, strict=False))
@@ -90,7 +90,7 @@ class Observer:
         }
         for variable in variables:
             if variable.values and not variable.codebook:
-                members = self._network.engines[variable.owner]._attempt._region._directory._members
+                members = self._network.engines[variable.owner]._attempt._spaces._region._directory._members
                 codebook = members[variable.handle].variable.codebook
                 for channel, spaces in zip(codebook.channels, variable.values, strict=False):
                     key = (operator, (variable.owner, codebook.cell), (variable.handle, channel))

@@ -18,6 +18,7 @@ from chanmesh.search.spaces.messages import (
     SpaceInvitation,
     SpaceNogoods,
     SpaceProgress,
+    SpaceStop,
     SpaceSubscription,
     SpaceValues,
 )
@@ -119,8 +120,18 @@ def test_a_region_beyond_the_size_limit_stops_and_leaves_backtracking_its_speed(
     network = SearchNetwork(build_planted_colouring(3, 60, 1, 4, 270), options).start()
     assert network.run(2.5) == "timeout"
     counts = network.item_counts.copy()
-    assert counts["SpaceValues"] and network.run(3.5) == "timeout"
-    assert {"Backtrack", "SpaceValues", "SpaceNogoods"} & set(network.item_counts - counts) == {"Backtrack"}
+    assert counts["SpaceNogoods"] and network.run(3.5) == "timeout"
+    assert {"Backtrack", "SpaceNogoods"} & set(network.item_counts - counts) == {"Backtrack"}
+
+
+def test_a_stopped_region_starts_again():
+    network = SearchNetwork(CLIQUE, EAGER_SPACES).start()
+    assert network.run(1.2) == "timeout"
+    network.engines["a"].receive("b", (), [SpaceStop(3.0)])
+    assert network.run(1.6) == "timeout"
+    item_count = network.item_counts["SpaceValues"]
+    assert network.run(4) == "timeout" and network.item_counts["SpaceValues"] == item_count
+    assert network.run(12) == "unsatisfiable"
 
 
 def test_an_offline_operator_blocks_and_is_sent_nothing():

@@ -17,7 +17,7 @@ from chanmesh.search.messages import SearchItem
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.spaces.messages import SpaceItem
-from chanmesh.search.spaces.region import Region
+from chanmesh.search.spaces.supervisor import SpaceSupervisor
 
 
 class AttemptSearch:
@@ -26,7 +26,7 @@ class AttemptSearch:
         self._backtracking = Backtracking(scope)
         self._learner: Learner | None = None
         self._portfolio = Portfolio(scope)
-        self._region: Region | None = None
+        self._spaces = SpaceSupervisor(scope)
         self._resume_at = 0.0
         """Backtracking rests until then, in favour of the spaces."""
 
@@ -44,16 +44,11 @@ class AttemptSearch:
             self._learner = Learner(self._scope)
         return self._learner
 
-    def _get_region(self) -> Region:
-        if self._region is None:
-            self._region = Region(self._scope)
-        return self._region
-
     def update_link(self, peer: Peer) -> None:
         self._scope.learn_priority(peer.name, ())
         if self._scope.keyring.update_link(peer):
             self._backtracking.invalidate_masks()
-        for component in (self._learner, self._portfolio, self._region):
+        for component in (self._learner, self._portfolio, self._spaces):
             if component is not None:
                 component.update_link(peer)
 
@@ -63,14 +58,13 @@ class AttemptSearch:
             self._scope.update_cells()
             self._backtracking.invalidate_masks()
             self._learner = None
-            if self._region is not None:
-                self._region.update_cells()
+            self._spaces.update_cells()
         self._backtracking.follow_committed(committed)
         self._portfolio.rebase()
 
     def reset_peer(self, name: str) -> None:
         peer = self._scope.learn_priority(name, ())
-        for component in (self._backtracking, self._portfolio, self._region):
+        for component in (self._backtracking, self._portfolio, self._spaces):
             if component is not None:
                 component.reset_peer(peer)
 
@@ -84,7 +78,7 @@ class AttemptSearch:
             elif isinstance(item, HeuristicItem):
                 self._portfolio.receive_item(peer, item)
             elif isinstance(item, SpaceItem):
-                self._get_region().receive_item(peer, item)
+                self._spaces.receive_item(peer, item)
             else:
                 self._get_learner().receive_item(peer, item)
 
@@ -92,7 +86,7 @@ class AttemptSearch:
         scope, portfolio = self._scope, self._portfolio
         if not scope.is_refuted:
             suggestion = portfolio.step(now)
-            if self._region is not None and (solution := self._region.step(now)):
+            if solution := self._spaces.step(now):
                 suggestion, self._resume_at = solution, now + scope.options.spaces.pause_s
             self._backtracking.step(now, suggestion, max(self._resume_at, portfolio.resume_at))
             if not scope.is_refuted:
@@ -105,7 +99,7 @@ class AttemptSearch:
         """Tell the other searches of backtracking's dead ends, and that it chose to move `moved_cells`."""
         failed_cells = [cell for dead_end in self._backtracking.new_dead_ends for cell in dead_end.exclusions]
         self._portfolio.record_activity(moved_cells, failed_cells, now)
-        if failed_cells and self._get_region().record_dead_end(failed_cells, now):
+        if failed_cells and self._spaces.record_dead_end(failed_cells, now):
             self._resume_at = now + self._scope.options.spaces.pause_s
         if self._portfolio.resume_at > now:
             failed_cells += moved_cells  # The pause postpones the dead ends that these moves lead to.

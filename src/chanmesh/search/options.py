@@ -85,15 +85,19 @@ class SpaceOptions:
     count: int = 128
     """At most 256, and 0 is off. 32 take twice the time, with half the nogoods and more frames."""
     min_dead_end_count: int = 4
-    delay_s: float = 1.5
+    delay_s: float = 2.0
     """A cell joins after that many dead ends over this long, so that easy searches start no spaces."""
     pause_s: float = 1.0
     """The candidate's search rests this long after an adoption, and after a dead end of members alone."""
+    first_pause_heartbeat: int = 10
+    """No such dead end pauses it earlier: pausing from the start doubled the time of tight networks."""
     tick_s: float = 0.04
     """Just under a one-way delay. Half of it saves a tenth of the time, for 1.8 times the frames."""
     full_speed_region_size: int = 250
     max_region_size: int = 2_000
     """A region larger than a town ticks less often, and stops at a size where only local search works."""
+    oversized_backoff_s: float = 20.0
+    """It starts anew after this long, by when local search has usually settled all but the hard parts."""
     lateness_factor: float = 2.0
     """A tick that runs late postpones the next by this multiple, so that the spaces yield a busy CPU."""
     max_update_period: int = 8

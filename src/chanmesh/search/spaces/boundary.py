@@ -39,14 +39,12 @@ class Boundary:
                     member.costs[index] += 1
 
     def invite_conflicts(self, member: Member, value: int) -> bool:
-        """Return whether neighbours' frozen cells conflict with `value` of `member`, and invite them.
+        """Return whether neighbours' frozen cells conflict with `value` of `member`, and invite one.
 
         An offline operator cannot join, so its value becomes a reason.
         """
         arcs = [arc for arc in self._list_frozen_arcs(member.cell) if arc.mask & value]
-        for arc in arcs:
-            if arc in self._invited:
-                continue
+        if (arc := next((arc for arc in arcs if arc not in self._invited), None)) is not None:
             self._invited.add(arc)
             if arc.peer.is_offline:
                 member.reasons.append(Reason(arc.mask, (), offline=(arc.peer.name,)))

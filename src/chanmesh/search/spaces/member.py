@@ -45,7 +45,7 @@ class Member:
         self.conservative_spaces = 0
         """Those that prefer the initial channel, and then the cheapest. No other depends on the candidate."""
         self.is_tight = False
-        """Whether higher cells have ever left it fewer than three channels."""
+        """Whether higher cells have ever left it fewer than three channels in most spaces."""
         self.period = 1
         """The least number of ticks between two updates."""
         self.next_tick = 0
@@ -161,7 +161,7 @@ class Member:
             has_three |= has_two & spaces
             has_two |= has_one & spaces
             has_one |= spaces
-        self.is_tight |= bool(active) and has_three != self._all_spaces
+        self.is_tight |= bool(active) and 2 * has_three.bit_count() < self._options.count
         assigned = has_one & (ready | ~has_two)
         keepable = assigned & ~self._restarted
         if self.cell.initial_value:

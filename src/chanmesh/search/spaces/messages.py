@@ -72,7 +72,13 @@ class SpaceProgress(Struct, frozen=True, array_like=True, tag=64, gc=False):
     """The lowest in the region. Handles are uniformly random, so they give an estimate of its size."""
 
 
-SpaceItem = SpaceValues | SpaceNogoods | SpaceSubscription | SpaceInvitation | SpaceProgress
+class SpaceStop(Struct, frozen=True, array_like=True, tag=65, gc=False):
+    """The region is too large. Its agents drop their spaces, and start none for `duration_s`."""
+
+    duration_s: Annotated[float, Meta(ge=0, le=3_600)]
+
+
+SpaceItem = SpaceStop | SpaceValues | SpaceNogoods | SpaceSubscription | SpaceInvitation | SpaceProgress
 
 
 def encode_spaces(spaces: int) -> bytes:

@@ -15,6 +15,7 @@ from chanmesh.search.spaces.boundary import Boundary
 from chanmesh.search.spaces.directory import Directory
 from chanmesh.search.spaces.member import Member
 from chanmesh.search.spaces.messages import (
+    SpaceInvitation,
     SpaceItem,
     SpaceNogoods,
     SpaceProgress,
@@ -28,8 +29,6 @@ from chanmesh.search.wire_types import HANDLE_BYTES
 
 
 class Region:
-    """Created at the agent's first dead end or `SpaceItem`."""
-
     def __init__(self, scope: AttemptScope) -> None:
         self._scope = scope
         self._options = scope.options.spaces
@@ -53,8 +52,16 @@ class Region:
         self._fallback_at = inf
         """Until then, nothing that a non-neighbour is sent depends on a channel that is or will be in use."""
 
+    @property
+    def is_oversized(self) -> bool:
+        return self._selection.is_oversized
+
+    @property
+    def neighbours(self) -> Iterable[Peer]:
+        return self._selection.neighbours
+
     def record_dead_end(self, cells: Iterable[Cell], now: float) -> bool:
-        """The candidate's search found no values for `cells`. Return whether the spaces search them too."""
+        """The candidate's search found no values for `cells`. Return whether it should rest."""
         cells = [cell for cell in cells if cell.arcs]
         for cell in cells:
             self._scope.disclosure.record_cell_nogoods(cell, 1)
@@ -66,14 +73,13 @@ class Region:
             if is_persistent and cell not in self._members:
                 self._joining[cell] = None
                 self._scope.outbox.request_step(now)
-        return not self._selection.is_oversized and all(cell in self._members for cell in cells)
+        has_lasted = self._heartbeat >= self._options.first_pause_heartbeat
+        return has_lasted and all(cell in self._members for cell in cells)
 
     def update_link(self, peer: Peer) -> None:
         """The arcs to `peer` were replaced or removed, or `peer` restarted."""
         if self._directory.announce_members(peer) or peer in self._selection.neighbours:
             self._directory.has_new_neighbours = self._has_work = True
-
-    reset_peer = update_link
 
     def update_cells(self) -> None:
         """The cells, domains or rules changed. A member keeps its nogoods unless its own domain did."""
@@ -85,9 +91,7 @@ class Region:
 
     def receive_item(self, sender: Peer, item: SpaceItem) -> None:
         self._has_work = True
-        if self._selection.is_oversized:
-            self._selection.stop_peer(sender)
-        elif isinstance(item, SpaceValues):
+        if isinstance(item, SpaceValues):
             self._has_input = True
             self._directory.receive_values(sender, item)
         elif isinstance(item, SpaceNogoods):
@@ -97,13 +101,13 @@ class Region:
             self._directory.receive_subscription(sender, item)
         elif isinstance(item, SpaceProgress):
             self._selection.receive_item(sender, item)
-        else:
+        elif isinstance(item, SpaceInvitation):
             self._joining.update({arc.cell: None for arc in sender.arcs if arc.cell.name == item.cell})
 
     def step(self, now: float) -> Mapping[Cell, int]:
         """Run a tick if one is due. Return a solved space's values, at most `max_adoption_count` times."""
         if self._joining:
-            for cell in self._joining if self._options.count and not self._selection.is_oversized else ():
+            for cell in self._joining:
                 self._add_member(cell, now)
             self._joining = {}
         if not self._members:

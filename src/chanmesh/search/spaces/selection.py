@@ -26,7 +26,6 @@ class Selection:
         self._lowest_handles: list[bytes] = []
         self._size = 0.0
         """The estimated number of members in the region."""
-        self._stopped: set[Peer] = set()
         self._stable: list[int] = []
         self._sent = _NO_PROGRESS
         self._send_at = self._next_heartbeat_at = self._deadline = -inf
@@ -58,14 +57,6 @@ class Selection:
     def is_oversized(self) -> bool:
         return self._size > self._options.max_region_size
 
-    def stop_peer(self, peer: Peer) -> None:
-        """Tell `peer`, once, that the region is oversized."""
-        if peer not in self._stopped:
-            self._stopped.add(peer)
-            self._outbox.send_item(
-                peer, "space-progress", replace(_NO_PROGRESS, lowest_handles=self._lowest_handles)
-            )
-
     def compute_tick_s(self) -> float:
         return self._options.tick_s * max(1.0, self._size / self._options.full_speed_region_size)
 
@@ -83,11 +74,6 @@ class Selection:
 
     def advance_clock(self, has_conflict: bool, now: float) -> bool:
         """Return whether to search. `has_conflict` says that the candidate of an own member has one."""
-        if self.is_oversized:
-            for peer in self.neighbours:
-                self.stop_peer(peer)
-            self.neighbours = {}
-            return False
         is_due = has_conflict and now >= self._next_heartbeat_at
         if is_due or self._received_heartbeat > self.heartbeat:
             self.heartbeat = min(max(self.heartbeat + 1, self._received_heartbeat), MAX_HEARTBEAT)
