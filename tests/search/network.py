@@ -20,7 +20,8 @@ BACKTRACKING_ONLY = SearchOptions(
     has_counting=False, spaces=SpaceOptions(count=0), local_search=SearchOptions.textbook().local_search
 )
 EAGER_SPACES = replace(
-    BACKTRACKING_ONLY, spaces=SpaceOptions(delay_s=0, min_dead_end_count=1, fallback_delay_s=0)
+    BACKTRACKING_ONLY,
+    spaces=SpaceOptions(delay_s=0, min_dead_end_count=1, fallback_delay_s=0, first_pause_heartbeat=0),
 )
 
 

@@ -13,11 +13,18 @@ SECRET_CHANNELS = (203, 217, 228, 240, 251, 266)
 ABSENT_OPERATORS = tuple(f"absent{index}" for index in range(20))
 
 
-def probe_list(constraint, probe_channels):
-    """A higher neighbour adds a cell with `constraint`. Return the network and the literals that it reads."""
+def probe_list(constraint, probe_channels, is_prober_higher=True):
+    """A neighbour adds a cell with `constraint`. Return the network and the literals that it reads."""
     documents = [
-        Document("owner", {"x": Cell(SECRET_CHANNELS, ("prober",))}),
-        Document("prober", {"x": Cell(tuple(probe_channels), ABSENT_OPERATORS)}, {}, {"k": constraint}),
+        Document(
+            "owner", {"x": Cell(SECRET_CHANNELS, ("prober", *ABSENT_OPERATORS * (not is_prober_higher)))}
+        ),
+        Document(
+            "prober",
+            {"x": Cell(tuple(probe_channels), ABSENT_OPERATORS * is_prober_higher)},
+            {},
+            {"k": constraint},
+        ),
     ]
     network = SearchNetwork(documents, committed={"owner": {"x": 228}, "prober": {}})
     key = derive_literal_key(
@@ -41,9 +48,10 @@ def probe_list(constraint, probe_channels):
     [Offset(("x", "owner/x"), 0), Allowed(("x", "owner/x"), tuple((each, each) for each in range(300)))],
     ids=["offset", "table"],
 )
-def test_one_constraint_and_one_change_reveal_no_channel_of_a_list(constraint):
+@pytest.mark.parametrize("is_prober_higher", [True, False])
+def test_one_constraint_and_one_change_reveal_no_channel_of_a_list(constraint, is_prober_higher):
     probe_channels = [channel for channel in range(200, 270) if channel not in SECRET_CHANNELS]
-    network, literals = probe_list(constraint, probe_channels)
+    network, literals = probe_list(constraint, probe_channels, is_prober_higher)
     assert sorted(literals) == [(channel, channel + 1) for channel in probe_channels]
     assert network.shown["owner", "prober", "x"] <= {228}
 

@@ -94,10 +94,7 @@ def probe_list(constraint, channels, is_owner_higher):
     return decoder.collect_channels(run.documents)["owner", "x", "prober"].keys()
 
 
-@pytest.mark.parametrize(
-    "is_owner_higher",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="its values show it"))],
-)
+@pytest.mark.parametrize("is_owner_higher", [False, True])
 @pytest.mark.parametrize("channels", [[5000], list(range(5000, 5008))], ids=["one channel", "eight channels"])
 def test_one_accepted_offset_and_one_change_do_not_reveal_a_list(channels, is_owner_higher):
     assert (

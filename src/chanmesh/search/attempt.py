@@ -98,6 +98,8 @@ class AttemptSearch:
     def _report_activity(self, moved_cells: list[Cell], now: float) -> None:
         """Tell the other searches of backtracking's dead ends, and that it chose to move `moved_cells`."""
         failed_cells = [cell for dead_end in self._backtracking.new_dead_ends for cell in dead_end.exclusions]
+        if self._backtracking.is_pruning:
+            moved_cells = []  # That is no thrashing, and a local search would show the neighbour's list.
         self._portfolio.record_activity(moved_cells, failed_cells, now)
         if failed_cells and self._spaces.record_dead_end(failed_cells, now):
             self._resume_at = now + self._scope.options.spaces.pause_s

@@ -25,6 +25,7 @@ from collections.abc import Mapping
 
 import msgspec
 
+from chanmesh.model.rules import Allowed, Offset
 from chanmesh.search.abt.analysis import DeadEnd
 from chanmesh.search.abt.exchange import NogoodExchange, has_exchange_rows
 from chanmesh.search.abt.messages import (
@@ -59,6 +60,8 @@ class Backtracking:
         """Those whose value the last step changed."""
         self.new_dead_ends: list[DeadEnd] = []
         """Those whose resolvent the last step sent."""
+        self.is_pruning = False
+        """Whether the last step's moves answered unary nogoods alone, which remove channels for good."""
         self._scope = scope
         self._problem = problem
         self._exchange: NogoodExchange | None = None
@@ -66,6 +69,7 @@ class Backtracking:
         """Arcs to higher agents that were violated when they were last examined."""
         self._dead_ends: list[DeadEnd] = []
         """Those whose nogood is still violated. Their lowest reasons are relaxed meanwhile."""
+        self._has_outranked = False
         self._volunteered_arcs: set[Arc] = set()
         self._restoration_counts: dict[Cell, int] = {}
         progress = _Progress(0, {})
@@ -137,7 +141,7 @@ class Backtracking:
     def step(self, now: float, suggestion: Mapping[Cell, int], resume_at: float) -> None:
         """Take the values of `suggestion`, and decide unless `now` is before `resume_at`."""
         scope, problem = self._scope, self._problem
-        self.moved_cells, self.new_dead_ends = [], []
+        self.moved_cells, self.new_dead_ends, self.is_pruning = [], [], False
         if scope.solver is not None:
             scope.solver.begin_step()
         if self._may_delay_start and self._delay_start(now):
@@ -252,8 +256,9 @@ class Backtracking:
                 key=lambda cell: (cell.retune_cost, len(cell.channels), -len(cell.arcs)),
             )
             conflicts.update(((cell,), None) for cell in ordered)
-        if self._exchange is not None:
-            for stored in self._exchange.store.violated:
+        if self._exchange is not None and (violated := self._exchange.store.violated):
+            self.is_pruning = not conflicts and all(len(stored.nogood.terms) == 1 for stored in violated)
+            for stored in violated:
                 if stored.is_binding and stored not in relaxed:
                     self._exchange.store.mark_used(stored)
                     conflicts[self._scope.get_layout().list_cells(stored.clause)] = None
@@ -290,7 +295,7 @@ class Backtracking:
             if is_full and not problem.unchecked_cells:
                 return
             dead_end = DeadEnd(outcome, restrictions)
-            if not is_full:
+            if not (is_full or self._outrank_culprits(dead_end)):
                 self._backtrack(dead_end)
             if scope.is_refuted or not dead_end.relaxed:
                 return
@@ -323,6 +328,23 @@ class Backtracking:
                 self.moved_cells.append(cell)
                 self._scope.counters["move_count"] += 1
                 self._problem.assign_value(cell, value)
+
+    def _outrank_culprits(self, dead_end: DeadEnd) -> bool:
+        """Rise above the peers whose offsets or tables this agent is breaking, once. Return whether it did.
+
+        Under such a constraint, the higher end may have to propose its whole list. That must be the end that
+        asks for the change, and not the one whose channel still fits the committed plan.
+        """
+        scope = self._scope
+        if self._has_outranked or scope.context.is_cold or not scope.options.max_level:
+            return False
+        for arc in dead_end.arcs:
+            if isinstance(arc.constraint, Offset | Allowed) and not (
+                arc.mask & arc.cell.initial_value or arc.peer.is_offline
+            ):
+                scope.raise_priority((min(arc.peer.priority[0], scope.options.max_level) + 1, scope.weight))
+                self._has_outranked = scope.rank != self._decided_rank
+        return self._has_outranked
 
     def _backtrack(self, dead_end: DeadEnd) -> None:
         """Derive the nogood of `dead_end`, and send it to its lowest agent."""
