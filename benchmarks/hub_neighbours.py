@@ -17,12 +17,12 @@ from pathlib import Path
 import msgspec
 import uvloop
 from aiohttp import web
+from chanmesh.core.agent.channel import Channel
+from chanmesh.core.agent.links import derive_literal_key
 
 from chanmesh.agent.api import create_application
 from chanmesh.agent.directory import find_operator_directories
 from chanmesh.agent.host import Host, HostSettings
-from chanmesh.core.agent.channel import Channel
-from chanmesh.core.agent.links import derive_literal_key
 from chanmesh.logs import configure_logging
 from chanmesh.net.connection import parse_address
 from chanmesh.net.descriptors import raise_open_file_limit

@@ -60,5 +60,6 @@ after the old disk was copied is not known to be missing.
 | A committed vote is always invalidated by its own effects. | Seed 1713: a vote that changed nothing was resent to a new leader and committed twice, and the second entry looked like an old disk. | The log's entry closes the attempt. |
 | Truncation reveals every old disk. | Seed 184: removing a member deletes its log, so its old disk answered for epochs that it had missed. | A removal counts as a gap. |
 | The owner's exclusions are right whenever its proof is. | Seed 3132: an older revision committed in between, and a neighbour's `excluded` was empty. | The leader compares the state epoch. |
-| The reservation rule also serves a cold solve. | With 12 operators and a change stream it never had all votes at once. | A global attempt reserves everything from its start. |
+| The reservation rule also serves a cold solve. | With 12 operators and a change stream it never had all votes at once. | It reserves everything once every member has voted. Reserving from its start, which we tried first, held all changes for 8 s while a stuck member kept it from committing. |
+| A starved attempt is balanced but stale. | A link that is rewritten faster than a round trip is never balanced: 194 revotes and no reservation. | Conflicts count once every needed agent has voted and none reports a conflict. |
 | Publishing "joining" before the first solve is harmless. | The change to "online" made every agent retransmit: 43,339 frames against 23,661 at 2,000 operators. | Participants are published as online. |

@@ -79,7 +79,6 @@ def test_nightly_run_ends_without_a_stuck_member_and_names_it():
     assert (night.kind, night.unanswered) == ("nightly", ("h",))
 
 
-@pytest.mark.xfail(strict=True, reason="a cold solve reserves everything, also while it cannot commit")
 def test_cold_solve_that_waits_for_a_stuck_member_delays_no_change():
     cooperative = create_star()
     cooperative.agents["h"].pause()

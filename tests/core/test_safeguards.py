@@ -561,8 +561,6 @@ def old_registry_decides_before_the_member_that_knows_better_returns(_):
 
 @pytest.mark.parametrize(("race", "remove_safeguard", "expected_error"), SAFEGUARDS)
 def test_race_needs_its_safeguard(race, remove_safeguard, expected_error, monkeypatch):
-    if race is slow_attempt_keeps_losing_to_quick_ones:
-        pytest.xfail("an attempt that is never balanced gets no reservation")
     race(monkeypatch)
     remove_safeguard(monkeypatch)
     with pytest.raises(AssertionError, match=expected_error):

@@ -164,6 +164,8 @@ class Progress(Struct, frozen=True, array_like=True, tag=2, gc=False):
     """The sender is still searching or auditing."""
 
     attempt: AttemptId
+    has_conflict: bool = True
+    """Its candidate violates a constraint, so a vote that it has cast is outdated."""
 
 
 class Abort(Struct, frozen=True, array_like=True, tag=3, gc=False):

@@ -80,13 +80,15 @@ class ChangeScheduler:
             lifters = {name for notice in owned for name in notice.waiting_for} - {context.operator}
             self._block_change(tuple(sorted(lifters)), inf)
         elif self._is_proved:
-            self._retry_at = -inf
+            self._retry_at = self._repair_at = -inf
             self._apply_event(Event.RETRY)
         self._is_proved = bool(owned) or committed.header.refuted == saved
 
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
         if attempt is self._repair and closure.outcome is Outcome.SOLVED:
             self._repair_count, self._repair_at = 0, -inf
+        if attempt is self._repair and closure.outcome is Outcome.REFUTED:
+            self._repair_at = inf
         if attempt is self._repair or not self._is_own(attempt) or attempt.revision != self._revision:
             return
         if closure.outcome is Outcome.CANCELLED:
@@ -166,7 +168,7 @@ class ChangeScheduler:
             return self._repair_at
         retry_count = min(self._repair_count, MAX_RETRY_COUNT)
         self._repair = self._attempts.start_attempt(
-            AttemptKind.CHANGE, committed.header.in_force, retry_count, now
+            AttemptKind.CHANGE, committed.base_revision, retry_count, now
         )
         self._repair_count += 1
         self._repair_at = now + _BLOCKED_BACKOFF.get_delay_s(self._repair_count)
@@ -176,5 +178,5 @@ class ChangeScheduler:
         committed, peers = self._context.committed, self._context.peers
         if not committed.is_in_force:
             # The channels on the air must be protected whatever becomes of a later revision.
-            return 0 < committed.header.in_force.number < self._revision.number
+            return 0 < committed.base_revision.number < self._revision.number
         return any(peer in peers.presence and peer not in peers.unreachable for peer in committed.unverified)

@@ -96,7 +96,7 @@ class StateReporter:
             header.applied_epoch,
             self._durable_epoch,
             header.state_epoch,
-            header.in_force.number,
+            context.committed.base_revision.number,
             context.revisions.saved,
             self._change.state,
             self._change.waiting_for,

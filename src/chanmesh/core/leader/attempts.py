@@ -33,6 +33,8 @@ class OpenAttempt:
     """The initiators that have no vote."""
     voters: set[str] = field(default_factory=set)
     """The operators that have had a vote."""
+    conflicted: set[str] = field(default_factory=set)
+    """The operators that have reported a conflict since their last vote."""
     is_announced: bool = False
     """The leader opened it, and tells its initiators to join."""
     confirmed: set[str] = field(default_factory=set)
@@ -40,6 +42,8 @@ class OpenAttempt:
     listeners: dict[str, None] = field(default_factory=dict)
     votes: dict[str, Vote] = field(default_factory=dict)
     digest_sum: int = 0
+    waiting_for: tuple[str, ...] = ()
+    """Once it is closed: the operators that blocked it."""
     progress: dict[str, float] = field(default_factory=dict)
 
     def find_closed_set(self) -> dict[str, Vote] | None:
@@ -54,6 +58,13 @@ class OpenAttempt:
                 return None
             closed[operator] = self.votes[operator]
         return closed
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether its search seems to be over, so that only other attempts' commits can delay it."""
+        if self.id.is_global:
+            return self.voters.issuperset(self.missing) and not self.conflicted
+        return all(name in self.voters and name not in self.conflicted for name in self._iterate_needed())
 
     def _iterate_needed(self) -> Iterator[str]:
         stack, visited = list(self.id.initiators), set(self.id.initiators)
@@ -114,6 +125,7 @@ class AttemptTable:
 
     def close_attempt(self, attempt: OpenAttempt, closure: Closure) -> None:
         del self.open[attempt.id.number]
+        attempt.waiting_for = closure.waiting_for
         for operator in attempt.votes:
             del self._voted[operator][attempt]
         for operator in attempt.id.initiators:
@@ -135,6 +147,7 @@ class AttemptTable:
         attempt.digest_sum += int.from_bytes(vote.digest_sum)
         attempt.missing.pop(operator, None)
         attempt.voters.add(operator)
+        attempt.conflicted.discard(operator)
 
     def withdraw_votes(self, operator: str, sync: Sync | None) -> None:
         """Drop the votes of `operator` that `sync` withdraws, or all of them if it is None."""

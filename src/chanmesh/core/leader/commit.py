@@ -72,9 +72,10 @@ class CommitRule:
         lowest = max(record.in_force.number + 1, record.refuted.number if record.state_epoch else 0)
         if vote.is_locking and vote.revision != record.in_force and vote.revision.number < lowest:
             return False
-        return not any(
-            link.skip_reason is SkipReason.ABSENT and registry.is_in_force(peer)
+        return all(
+            registry.is_in_force(peer) == (link.skip_reason is SkipReason.KEPT)
             for peer, link in vote.links.items()
+            if link.skip_reason
         )
 
     def commit_votes(self, votes: Mapping[str, Vote]) -> None:

@@ -73,6 +73,7 @@ class AttemptDecider:
                 self._undecided[attempt] = None
         elif isinstance(message, Progress):
             attempt.active_at = attempt.progress[operator] = now
+            (attempt.conflicted.add if message.has_conflict else attempt.conflicted.discard)(operator)
         else:
             self._counters["blocked_count" if message.waiting_for else "retry_count"] += 1
             self.close_attempt(attempt, Outcome.ABORTED, message.waiting_for)
@@ -80,6 +81,7 @@ class AttemptDecider:
     def excuse_voter(self, attempt: OpenAttempt, operator: str) -> None:
         """Let a global attempt commit without the vote of `operator`."""
         attempt.missing.pop(operator, None)
+        attempt.conflicted.discard(operator)
         self._undecided[attempt] = None
 
     def _find_attempt(self, operator: str, attempt_id: AttemptId, now: float) -> OpenAttempt | None:
@@ -142,7 +144,7 @@ class AttemptDecider:
         undecided, self._undecided = self._undecided, {}
         wake_at, global_id = inf, self._registry.header.global_attempt
         if global_id is not None and global_id.number in self._attempts.open:
-            self._reservations.reserve_global_attempt(self._attempts.open[global_id.number])
+            self._reservations.add_global_attempt(self._attempts.open[global_id.number])
         for attempt in sorted(undecided, key=lambda each: each.opened_at):
             votes = attempt.find_closed_set()
             if not votes or not self._rule.is_balanced(votes) or not self._is_current(attempt, votes, now):
@@ -158,15 +160,9 @@ class AttemptDecider:
                 continue
             self._commit_attempt(attempt, votes, now)
             for other in conflicting:
-                # So many ends of a global attempt or a join are in transit that it is never balanced.
-                is_wide = other.id.is_global or any(self._is_joining(other, n) for n in other.id.initiators)
-                if is_wide and other.voters.issuperset(other.missing):
+                if other.is_settled:
                     self._record_conflict(other, now)
         return wake_at
-
-    def _is_joining(self, attempt: OpenAttempt, operator: str) -> bool:
-        vote = attempt.votes.get(operator)
-        return vote is not None and (vote.is_rejoining or not self._registry.is_in_force(operator))
 
     def _record_conflict(self, attempt: OpenAttempt, now: float) -> None:
         if attempt.id.kind is not AttemptKind.WHAT_IF:

@@ -71,6 +71,11 @@ class ProofTable:
             return ProofRole.VOID, NO_REVISION
         if role is ProofRole.OWNER and sync.saved.number <= in_force.number:
             return ProofRole.NEUTRAL if sync.saved == in_force else ProofRole.VOID, NO_REVISION
+        if role is ProofRole.OWNER and in_force.number and not sync.state_epoch:
+            return (
+                ProofRole.VOID,
+                NO_REVISION,
+            )  # It has just joined at an older revision, which may have the entries.
         if role is ProofRole.NEUTRAL and sync.saved.number < in_force.number:
             return ProofRole.VOID, NO_REVISION  # An old disk.
         return role, sync.saved if role is ProofRole.OWNER else NO_REVISION
@@ -111,8 +116,8 @@ class ProofTable:
         """Bring the registry's refuted revisions up to date. Return the members whose proofs changed."""
         self.is_changed = False
         registry, refuted = self._registry, self._find_refuted()
-        # Until the first solve succeeds, its last refutation stays the latest epoch.
-        if registry.header.hold != "first":
+        # The end of a first solve's refutation takes no epoch of its own, which would have nothing in force.
+        if registry.header.hold != "first" or registry.has_open_epoch:
             for operator in [name for name in registry.refuted if name not in refuted]:
                 registry.set_refuted(operator, NO_REVISION, {})
         for operator, revision in refuted.items():

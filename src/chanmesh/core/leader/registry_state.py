@@ -136,6 +136,10 @@ class RegistryState:
 
     # Deciding an epoch
 
+    @property
+    def has_open_epoch(self) -> bool:
+        return self._open_epoch is not None
+
     def open_epoch(self) -> OpenEpoch:
         """Return this step's epoch, which the first call creates."""
         if self._open_epoch is None:

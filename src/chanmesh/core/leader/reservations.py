@@ -67,11 +67,10 @@ class ReservationTable:
         self._reservations[attempt] = _Reservation(0, duration_s, now + duration_s)
         return True
 
-    def reserve_global_attempt(self, attempt: OpenAttempt) -> None:
-        """Every commit conflicts with a global attempt, so it starts with a reservation."""
+    def add_global_attempt(self, attempt: OpenAttempt) -> None:
+        """Every commit conflicts with a global attempt, whose reservations all have the longest duration."""
         if attempt not in self._reservations:
-            duration_s = self._options.max_reservation_s
-            self._reservations[attempt] = _Reservation(0, duration_s, attempt.opened_at + 2 * duration_s)
+            self._reservations[attempt] = _Reservation(duration_s=self._options.max_reservation_s)
 
     def remove_attempt(self, attempt: OpenAttempt) -> None:
         self._reservations.pop(attempt, None)

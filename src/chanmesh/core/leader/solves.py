@@ -42,6 +42,7 @@ class SolveScheduler:
         self._counters = counters
         self._random_bytes = random_bytes
         self._joint = JointSchedule()
+        self._joint_blockers: dict[tuple[str, ...], tuple[str, ...]] = {}
         self._retry_count = 0
         self._silent: set[str] = set()
         """The members that the last global attempt never heard from."""
@@ -76,6 +77,8 @@ class SolveScheduler:
         header = self._registry.header
         if outcome in (Outcome.SOLVED, Outcome.REFUTED):
             self._joint.reset_backoff(attempt.id.initiators)
+        if attempt.waiting_for and len(attempt.id.initiators) > 1:
+            self._joint_blockers[attempt.id.initiators] = attempt.waiting_for
         if attempt.id != header.global_attempt:
             return
         header.global_attempt = None
@@ -136,6 +139,11 @@ class SolveScheduler:
                 dependencies.pop(operator, None)
             elif sync.state is ChangeState.BLOCKED:
                 dependencies.setdefault(operator, []).extend(sync.waiting_for)
+        for initiators, blockers in list(self._joint_blockers.items()):
+            if dependencies.keys().isdisjoint(initiators):
+                del self._joint_blockers[initiators]
+            for operator in dependencies.keys() & initiators:
+                dependencies[operator] += blockers
         refuted_sets = {proof.attempt.initiators for proof in self._proofs.proofs.values()}
         cycles = [cycle for cycle in find_cycles(dependencies) if cycle not in refuted_sets]
         self.has_cycles = bool(cycles)

@@ -175,7 +175,7 @@ class Leader:
         hold = registry.header.hold
         for attempt, outcome in self._decider.take_closed():
             self._solves.on_attempt_closed(attempt, outcome)
-        if self._proofs.is_changed or hold != registry.header.hold:
+        if self._proofs.is_changed or hold != registry.header.hold or (hold and registry.has_open_epoch):
             self._decide_refutations(now)
         self._solves.open_global_attempt(now)
         wake_at = min(wake_at, self._advance_nightly(now))
@@ -305,6 +305,8 @@ class Leader:
             self._nightly = NightlyRun(sessions.take_number(), sessions.sessions, quiet_s, now)
             self._updates.add_broadcast(sessions.sessions)
             return now
+        if self._nightly is not None and not is_ready:
+            self._nightly = None
         if self._nightly is not None and self._nightly.decide_if_finished(self._registry, now):
             self._nightly = None
         return inf if self._nightly is None else self._nightly.deadline

@@ -118,6 +118,14 @@ class AttemptState:
             run.search.receive(peer, delivered.priority, delivered.items)
 
     def on_reachability_changed(self, peer: str, now: float) -> None:
+        context = self._context
+        if (
+            self._run
+            and peer in self._run.fixed
+            and context.committed.header.is_rejoining
+            and context.peers.is_absent(peer)
+        ):
+            self._request_abort()  # The other end of a kept link was removed.
         if peer in self._overlay.links and not (self._run and peer in self._run.fixed):
             self._overlay.update_links((peer,))
             if self._context.peers.is_reachable(peer, self.id):
@@ -167,7 +175,9 @@ class AttemptState:
                 self._progress_interval_s, min((now - self.started_at) / 8, MAX_PROGRESS_INTERVAL_S)
             )
             self._progress_at = now + interval_s
-            output.control_messages.append(Progress(self.id))
+            output.control_messages.append(
+                Progress(self.id, not (self._run and self._run.search.is_consistent))
+            )
 
     def close(self) -> None:
         self._exchange.record_last_values()

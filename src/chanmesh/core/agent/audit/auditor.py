@@ -123,7 +123,7 @@ class Auditor:
         context, number = self._context, proof.attempt.number
         trace = self._traces.get(number)
         if trace is None or trace.round < round_number:
-            saved, in_force = context.revisions.saved, context.committed.header.in_force
+            saved, in_force = context.revisions.saved, context.committed.base_revision
             index = context.committed.get_index(saved if self._is_contained(number, saved) else in_force)
             declarations = self._collect_committed_declarations() | proof.core.declarations
             trace = self._traces[number] = Trace(context, proof.attempt, round_number, index, declarations)
@@ -170,7 +170,7 @@ class Auditor:
 
     def _get_role(self, number: int) -> ProofRole:
         committed, saved = self._context.committed, self._context.revisions.saved
-        in_force = committed.header.in_force
+        in_force = committed.base_revision
         if committed.header.lost_revision:
             return ProofRole.VOID
         if not (committed.header.state_epoch and in_force.number and self._is_contained(number, in_force)):

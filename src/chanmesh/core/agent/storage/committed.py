@@ -53,6 +53,14 @@ class CommittedState:
         """Whether the registry's latest epoch holds this agent's revision, values and links."""
         return self.header.state_epoch > 0 and not self.header.is_rejoining
 
+    @property
+    def base_revision(self) -> Revision:
+        """The revision whose channels are on the air, or `NO_REVISION` if this store lacks its document."""
+        recorded = self.header.recorded
+        return (
+            recorded if recorded.number and self._revisions.find_document(recorded) else self.header.in_force
+        )
+
     def get_index(self, revision: Revision) -> DeclarationIndex:
         """`revision` must have a document."""
         document, index = self._revisions.find_document(revision), self._indexes.get(revision)
@@ -75,7 +83,7 @@ class CommittedState:
     def prune_revisions(self, retained: set[int]) -> None:
         """Delete the older documents, except those that a candidate or a number in `retained` refers to."""
         numbers = retained.union(candidate.revision.number for candidate in self.candidates.values())
-        self._revisions.prune(self.header.in_force.number, numbers)
+        self._revisions.prune(self.header.in_force.number, {*numbers, self.header.recorded.number})
         self._indexes = {key: row for key, row in self._indexes.items() if self._revisions.find_document(key)}
 
     def list_unbound(self) -> tuple[str, ...]:

@@ -102,7 +102,7 @@ def _convert_header(old: _OldHeader) -> Header:
         in_force=old.solved,
         values=old.values,
         refuted=NO_REVISION if old.covered == old.solved else old.covered,
-        covered_number=old.covered.number,
+        recorded=old.solved,
         is_rejoining=old.is_rejoining,
         lost_revision=old.lost_revision,
         replacement=old.replacement,

@@ -80,7 +80,7 @@ class LogReplayer:
                 committed.set_state(NO_REVISION, header.values)
             header.applied_epoch, header.refuted = update.epoch, update.refuted
             header.fingerprint = update.fingerprint if header.is_rejoining else b""
-            header.covered_number = max(update.in_force.number, update.refuted.number)
+            header.recorded = update.in_force
             committed.save_header()
         if header.has_implied_consent:
             self._record_implied_consent()

@@ -27,8 +27,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     refuted: Revision = NO_REVISION
     fingerprint: bytes = b""
     """While rejoining: that of the revision in force."""
-    covered_number: int = 0
-    """The newest revision that the registry has a verdict on."""
+    recorded: Revision = NO_REVISION
+    """The revision that the registry has in force, whose values this store may have lost."""
     is_rejoining: bool = False
     """The store is behind the registry's log, and has dropped its links."""
     lost_revision: int = 0
@@ -37,6 +37,11 @@ class Header(Struct, gc=False, omit_defaults=True):
     """The revision with which the operator replaced lost ones."""
     has_implied_consent: bool = False
     """The store had format 1, and unapplied link updates may hold constraints bound by implication."""
+
+    @property
+    def covered_number(self) -> int:
+        """The newest revision that the registry has a verdict on."""
+        return max(self.recorded.number, self.refuted.number)
 
 
 class LinkChange(Struct, frozen=True, array_like=True, gc=False):
