@@ -193,7 +193,7 @@ class RegistryState:
             return
         if operator in self.refuted:
             self.set_refuted(operator, NO_REVISION, {})
-        if self.header.hold != "first" and (self.header.epoch or operator in self.records):
+        if self.header.epoch:
             self._add_reset(operator)
         if self._open_epoch is not None:
             self._open_epoch.entries.pop(operator, None)
