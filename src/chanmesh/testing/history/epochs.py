@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_neighbour
-from chanmesh.checkers.refuted import expand_wildcards, find_excluded, get_in_force
+from chanmesh.checkers.refuted import find_excluded, get_in_force
 from chanmesh.checkers.verify import check_assignments
 from chanmesh.testing.history.documents import DocumentLog, Version
 
@@ -49,10 +49,8 @@ def check_solution(
         if reports[operator].refuted:
             continue
         result, constraints = reports[operator].result, document.get("constraints", {})
-        unbound, excluded = (
-            set(result.get("unbound", ())),
-            expand_wildcards(result.get("excluded", ()), exclusions.get(operator, ())),
-        )
+        unbound = set(result.get("unbound", ()))
+        excluded = _expand_wildcards(result.get("excluded", ()), exclusions.get(operator, ()), constraints)
         unverified = result.get("unverified", ())
         if (result["status"] == "incomplete") != bool(unbound or excluded or unverified):
             yield (
@@ -72,13 +70,29 @@ def check_solution(
                 )
                 yield f"{operator}: constraints.{name}: {state}"
         for name in sorted(excluded.symmetric_difference(exclusions.get(operator, ()))):
-            neighbour = get_neighbour(constraints[name]) if name in constraints else name.split("/")[0]
+            neighbour = _get_other_party(name, constraints)
             if name not in excluded and neighbour in recovering:
                 continue
             if name not in excluded:
                 yield f"{operator}: {name!r} is left out with a refuted revision, but excluded omits it"
             elif neighbour in saved or not result.get("refuted_count"):
                 yield f"{operator}: excluded lists {name!r}, which no refuted revision leaves out"
+
+
+def _get_other_party(name: str, constraints: JsonObject) -> str:
+    return get_neighbour(constraints[name]) if name in constraints else name.split("/")[0]
+
+
+def _expand_wildcards(
+    reported: Collection[str], expected: Collection[str], constraints: JsonObject
+) -> set[str]:
+    """Replace each "operator/*" by the `expected` constraints with that operator, whoever declares them."""
+    names: set[str] = set()
+    for name in reported:
+        names.update(
+            [other for other in expected if f"{_get_other_party(other, constraints)}/*" == name] or [name]
+        )
+    return names
 
 
 def list_possible_documents(

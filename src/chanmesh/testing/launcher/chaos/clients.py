@@ -78,7 +78,7 @@ class ClientLoad:
 
     async def run_changes(self, changes: Sequence[Change], read_rate: float, duration_s: float = 0.0) -> None:
         """Submit `changes` at their times, with `read_rate` reads a second, for at least `duration_s`."""
-        await _map_concurrently(self._read_assignment, self._writers)
+        self._start_task(_map_concurrently(self._read_assignment, list(self._writers)))
         started_at = self._recorder.get_time()
         reader = self._start_task(self._generate_reads(read_rate))
         try:
