@@ -30,7 +30,7 @@ from chanmesh.testing.simulator.recorder import decode_message
 SharedCell = tuple[str, str, str]
 """(owner, cell, receiver)."""
 AMBIGUOUS_SOURCE = "ambiguous"
-"""A literal that any of several constraints can have caused."""
+"""The message may speak of another cell of its sender, or names a superset of the channels."""
 
 
 class DisclosureDecoder(Observer):
@@ -44,8 +44,8 @@ class DisclosureDecoder(Observer):
         self._opened: set[bytes] = set()
         self._unopened: defaultdict[str, list[tuple[bytes, Nogood]]] = defaultdict(list)
         """By receiver: the nogoods that overtook their sealer's half of the key, with their tags."""
-        self._conjectured: dict[tuple[bytes, int], tuple[int, ...]] = {}
-        """The channels of each counting request, by (alias, id)."""
+        self._conjectured: dict[tuple[bytes, int], tuple[tuple[int, ...], tuple[ChannelSet, ...]]] = {}
+        """The channels and slots of each counting request, by (alias, id)."""
 
     def collect_channels(self, documents: Mapping[str, Document]) -> dict[SharedCell, dict[int, str]]:
         """Return the reconstructed channels that `documents` list, each with what first showed it."""
@@ -54,7 +54,7 @@ class DisclosureDecoder(Observer):
             if (cell := documents[key[0]].cells.get(key[1])) is not None:
                 slots = self._slots.get(key, ())
                 known[key] = {
-                    channel: sources.get(channel, CountingRequest.__name__)
+                    channel: sources.get(channel, AMBIGUOUS_SOURCE)
                     for channel in cell.channels
                     if channel in sources or any(bisect_right(slot, channel) % 2 for slot in slots)
                 }
@@ -142,17 +142,21 @@ class DisclosureDecoder(Observer):
             for cell in self._declarations[sender][receiver].cells
         }
         claim = item.conjecture if isinstance(item, CountingRequest) else item.nogood.claim
-        for entry in claim.cells if claim else ():
+        assert claim is not None
+        source = type(item).__name__
+        for entry in claim.cells:
             alias, channels = entry.aliases[0], entry.channels or ()
             if isinstance(item, CountingReply):
-                added = set(channels).difference(self._conjectured.get((alias, item.id), ()))
-                self._add_channels(cells[alias], added, CountingReply.__name__)
+                conjectured, slots = self._conjectured.get((alias, item.id), ((), ()))
+                self._add_channels(cells[alias], set(channels).difference(conjectured), source)
+                added = set(claim.footprints[entry.footprint].slots).difference(slots)
+                self._slots[cells[alias]].update(added)
                 continue
-            self._conjectured[alias, item.id] = channels
-            for other, index in entry.exclusions:
-                if other in cells:
-                    self._add_channels(cells[other], channels, CountingRequest.__name__)
-                    self._slots[cells[other]].update(item.conjecture.footprints[index].slots)
+            self._conjectured[alias, item.id] = (channels, claim.footprints[entry.footprint].slots)
+            excluded = [(cells[other], index) for other, index in entry.exclusions if other in cells]
+            for key, index in excluded:
+                self._add_channels(key, channels, AMBIGUOUS_SOURCE if len(excluded) > 1 else source)
+                self._slots[key].update(claim.footprints[index].slots)
 
 
 def _invert_literal(constraint: Constraint, bounds: ChannelSet) -> list[int]:
