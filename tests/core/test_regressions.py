@@ -5,8 +5,8 @@ from dataclasses import replace
 import pytest
 from msgspec import msgpack, structs
 
-from chanmesh.protocol.control import Presence, Vote
-from chanmesh.protocol.peer import Frame
+from chanmesh.protocol.control import Presence, Progress, Vote
+from chanmesh.protocol.peer import Frame, TraceReply
 from tests.core.cooperative import (
     CONTRADICTION,
     LEADER,
@@ -200,3 +200,19 @@ def test_first_frame_with_a_malformed_priority_does_not_crash_its_receiver(prior
     cooperative.agents["h"].deliver("a", msgpack.encode(frame))
     assert cooperative.wait_for_commit("a", 30)
     cooperative.check_promises()
+
+
+def test_searching_bystander_does_not_keep_a_stalled_audit_open():
+    cooperative = create_pair(create_document("c", [1]))
+    replies = cooperative.hold_messages(message_type=TraceReply)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(0.5)
+    (attempt,) = cooperative.agents["a"].agent.attempt_documents
+    assert replies.deliveries
+    for _ in range(15):
+        cooperative.cluster.leader.deliver("c", msgpack.encode(Progress(attempt)))
+        cooperative.run_for(1)
+    assert cooperative.sum_counters()["stall_count"] == 1
+    replies.discard()
+    cooperative.check_promises()
+    assert cooperative.list_refuted() == "a"

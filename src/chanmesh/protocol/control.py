@@ -166,6 +166,7 @@ class Progress(Struct, frozen=True, array_like=True, tag=2, gc=False):
     attempt: AttemptId
     has_conflict: bool = True
     """Its candidate violates a constraint, so a vote that it has cast is outdated."""
+    is_auditing: bool = False
 
 
 class Abort(Struct, frozen=True, array_like=True, tag=3, gc=False):

@@ -36,5 +36,8 @@ class AuditTracker:
             return None
         return FinishedAudit(list(reports), depth, None)
 
+    def has_reports(self, attempt: int) -> bool:
+        return attempt in self._reports
+
     def remove_reports(self, attempt: int) -> None:
         self._reports.pop(attempt, None)

@@ -72,7 +72,9 @@ class AttemptDecider:
                 self._attempts.add_vote(attempt, operator, message, now)
                 self._undecided[attempt] = None
         elif isinstance(message, Progress):
-            attempt.active_at = attempt.progress[operator] = now
+            # An agent outside the proof searches on, and must not keep an audit open that cannot finish.
+            if message.is_auditing or not self._audits.has_reports(attempt.id.number):
+                attempt.active_at = attempt.progress[operator] = now
             (attempt.conflicted.add if message.has_conflict else attempt.conflicted.discard)(operator)
         else:
             self._counters["blocked_count" if message.waiting_for else "retry_count"] += 1

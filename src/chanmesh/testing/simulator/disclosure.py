@@ -162,7 +162,8 @@ class DisclosureDecoder(Observer):
 def _invert_literal(constraint: Constraint, bounds: ChannelSet) -> list[int]:
     """Return the channels of the sealer's cell that can have put an end of an interval at one of `bounds`."""
     if isinstance(constraint, Separation):
-        return [bounds[0] + constraint.distance - 1, bounds[-1] - constraint.distance]
+        highest = [bounds[0] + constraint.distance - 1] if bounds[0] else []
+        return [bounds[-1] - constraint.distance, *highest]
     if isinstance(constraint, Offset):
         outside = [bound - 1 + index % 2 for index, bound in enumerate(bounds)]
         return [channel + sign * constraint.distance for channel in outside for sign in (-1, 1)]

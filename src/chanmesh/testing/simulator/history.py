@@ -33,6 +33,7 @@ class Epoch(NamedTuple):
 
 @dataclass(slots=True)
 class Attempt:
+    initiators: tuple[str, ...]
     first_epoch: int
     """The oldest epoch that a participant had applied."""
     last_epoch: int

@@ -121,7 +121,7 @@ class Recorder(Observer):
         operator, epoch = driver.operator, driver.agent.applied_epoch
         for attempt_id, document in driver.agent.attempt_documents.items():
             if (attempt := self._attempts.get(attempt_id.number)) is None:
-                attempt = self._attempts[attempt_id.number] = Attempt(epoch, epoch)
+                attempt = self._attempts[attempt_id.number] = Attempt(attempt_id.initiators, epoch, epoch)
                 self.history.attempts[attempt_id.tag] = attempt
             attempt.first_epoch = min(attempt.first_epoch, epoch)
             attempt.last_epoch = max(attempt.last_epoch, epoch)

@@ -176,7 +176,7 @@ class AttemptState:
             )
             self._progress_at = now + interval_s
             output.control_messages.append(
-                Progress(self.id, not (self._run and self._run.search.is_consistent))
+                Progress(self.id, not (self._run and self._run.search.is_consistent), self._is_refuted)
             )
 
     def close(self) -> None:

@@ -21,7 +21,8 @@ def check_refutations(history: History) -> Iterator[str]:
         elif _are_saves_satisfiable(history, epoch):
             yield f"epoch {epoch.number} refutes {sorted(epoch.refuted)}, but the saves are satisfiable"
         for owner in () if epoch.is_first_solve else epoch.refuted:
-            if not _has_lost_document(history, epoch, owner) and not _causes_contradiction(epoch, owner):
+            is_excused = _has_lost_document(history, epoch, owner) or _needs_forgotten(history, epoch, owner)
+            if not is_excused and not _causes_contradiction(epoch, owner):
                 yield f"epoch {epoch.number} refutes {owner}, whose revision takes part in no contradiction"
 
 
@@ -48,6 +49,22 @@ def _has_lost_document(history: History, epoch: Epoch, owner: str) -> bool:
         return False
     saved_at = min(time for time, revision in history.saves[owner] if revision == epoch.in_force[owner])
     return any(saved_at <= time <= epoch.time for time in history.lost_disks.get(owner, ()))
+
+
+def _needs_forgotten(history: History, epoch: Epoch, owner: str) -> bool:
+    """Return whether `owner` needed a joint attempt with a refuted member that the registry forgot."""
+    earlier = [
+        each for each in history.epochs if each.time < epoch.time and each.history_id != epoch.history_id
+    ]
+    forgotten = {
+        name for each in earlier for name in each.in_force if name in epoch.refuted
+    } - epoch.in_force.keys()
+    return any(
+        forgotten.intersection(attempt.initiators) - {owner}
+        and epoch.refuted[owner].document in attempt.documents.get(owner, ())
+        for attempt in history.attempts.values()
+        if owner in attempt.initiators
+    )
 
 
 def _is_satisfiable_with(epoch: Epoch, owners: tuple[str, ...]) -> bool:
