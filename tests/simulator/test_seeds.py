@@ -55,9 +55,9 @@ def test_promises_hold_under_faults_and_rare_paths_are_reached():
 
 
 def test_unrelated_changes_stay_quick_beside_every_kind_of_lasting_fault():
-    summary = run_seeds(range(1, 4), has_faults=True, is_liveness=True)
+    summary = run_seeds(range(1, 6), has_faults=True, is_liveness=True)
     assert summary.failures == {}
-    assert len(summary.latencies_s) == 360
+    assert len(summary.latencies_s) == 600
     assert sum(name.startswith("fault.") for name in summary.totals) == 9
 
 
