@@ -62,8 +62,10 @@ class LocalSearchOptions:
     conflict_memory_s: float = 5.0
     population_ticks: int = 10
     population_neighbour_count: int = 3
-    widespread_cell_count: int = 8_000
-    widespread_delay_s: float = 30.0
+    widespread_cell_count: int = 16_000
+    census_round_s: float = 5.0
+    census_recovery_rounds: int = 60
+    single_lane_weight_increment: float = 0.8
     single_lane_temperature: float = 0.1
     wave_s: float = 0.4
     wave_timeout_s: float = 3.0

@@ -12,9 +12,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from chanmesh.search.heuristics.lanes import FREE_ROW, Costs, Lanes
+from chanmesh.search.heuristics.lanes import FREE_ROW, Costs, Lanes, MoveRules, Partner
 from chanmesh.search.heuristics.messages import Echo, LaneValues, Status
 from chanmesh.search.heuristics.neighbours import CellId, Neighbours, list_edges
+from chanmesh.search.heuristics.pairs import find_pair
 from chanmesh.search.heuristics.population import Membership
 from chanmesh.search.heuristics.row_cache import RowCache
 from chanmesh.search.heuristics.selection import decode_integers, encode_integers
@@ -61,8 +62,9 @@ class CellSearch:
         """The values of the neighbours outside the local search, as they were last read."""
         self._boundary_masks: dict[int, int] = {}
         """By index of an edge between the single lane and a population: the channels that may violate it."""
-        self._channel_costs: Costs | None = None
-        self._may_restore = True
+        self._rules: MoveRules | None = None
+        self.pair = find_pair(cell)
+        self._partner: tuple[CellSearch, Partner] | None = None
         self.membership: Membership | None = None
         self._population_neighbours: set[CellId] = set()
         """In the single lane: the neighbours in a population that this cell has not left."""
@@ -72,6 +74,8 @@ class CellSearch:
         self._conflict_ticks = 0.0
         self.conflict_at = now
         """When the cell last had a conflict in a lane."""
+        self._counted_round = -1
+        self._count_conflict()
         self._refresh_edges(dict.fromkeys(self._edge_indices))
         self.send_state()
 
@@ -103,10 +107,10 @@ class CellSearch:
         self._agent.neighbours.send_item(self.cell, LaneValues(self.cell.name, ()), self.operators)
 
     def _send_values(self, operators: dict[str, None]) -> None:
-        wave = 0 if self.membership is None else self.membership.probe.wave
+        wave = self._get_wave() or 0
         self._agent.neighbours.send_item(
             self.cell,
-            self._shown.build_item(self.lanes.values, wave, self._agent.neighbours.sketch),
+            self._shown.build_item(self.lanes.values, wave, self._agent.neighbours.census.sketch),
             operators,
         )
 
@@ -137,7 +141,7 @@ class CellSearch:
             elif has_advanced and len(self.lanes) == 1:
                 self.lanes.resample(np.zeros(max_lane_count, np.intp))
             if has_advanced:
-                must_send, self._channel_costs = True, None
+                must_send, self._rules = True, None
             if membership.probe.status is not Status.RUNNING:
                 self._leave_population(membership, now)
                 changes = dict.fromkeys(self._edge_indices)
@@ -150,21 +154,50 @@ class CellSearch:
             return now
         return inf if self.membership is None else self.membership.wake_at
 
+    def set_partner(self, search: "CellSearch | None") -> None:
+        """`search` is that of the partner in `pair`, or None once that has left the local search."""
+        self._partner = None
+        if search is not None and self.pair is not None:
+            indices = [[edge.rule for edge in each._edges].index(self.pair.rule) for each in (self, search)]
+            supports = np.array(self.pair.supports)
+            self._partner = search, Partner(search.lanes, search._get_rules(), supports, *indices)
+
+    def _get_wave(self) -> int | None:
+        return None if self.membership is None else self.membership.probe.wave
+
     def _move_lanes(self, now: float) -> bool:
         """Return whether a value changed."""
-        if self._channel_costs is None:
-            self._channel_costs = self._compute_channel_costs()
-            initial_value = self.cell.initial_value
-            self._may_restore = not any(mask & initial_value for mask in self._boundary_masks.values())
-        has_moved = self.lanes.step(
-            self._channel_costs,
-            self._initial if self._may_restore else None,
-            self._has_won and self.membership is None,
-            self._shown.filter_moves,
-        )
+        previous = self.lanes.values.tobytes()
+        search, partner = self._partner or (self, None)
+        if partner is None or (search._get_wave(), len(search.lanes)) != (self._get_wave(), len(self.lanes)):
+            self.lanes.step(self._get_rules(), None)
+        else:
+            search._refresh_edges(self._agent.neighbours.changes.get(search.cell, {}))
+            partner_previous = search.lanes.values.tobytes()
+            self.lanes.step(self._get_rules(), partner._replace(rules=search._get_rules()))
+            if search.lanes.values.tobytes() != partner_previous:
+                search._send_values((search.membership or search).operators)
         if self.lanes.has_work:
             self._conflict_ticks, self.conflict_at = self._get_conflict_ticks(now) + 1, now
-        return has_moved
+            self._count_conflict()
+        return self.lanes.values.tobytes() != previous
+
+    def _count_conflict(self) -> None:
+        census = self._agent.neighbours.census
+        if self.membership is None and self._counted_round != census.sketch.round:
+            self._counted_round = census.sketch.round
+            census.count_cell(self._agent.random)
+
+    def _get_rules(self) -> MoveRules:
+        if self._rules is None:
+            is_blocked = any(mask & self.cell.initial_value for mask in self._boundary_masks.values())
+            self._rules = MoveRules(
+                self._compute_channel_costs(),
+                None if is_blocked else self._initial,
+                self._has_won and self.membership is None,
+                self._shown.allow_values,
+            )
+        return self._rules
 
     def _compute_channel_costs(self) -> Costs:
         cell, options = self.cell, self._options
@@ -192,9 +225,10 @@ class CellSearch:
                 members.add(each)
             else:
                 members.discard(each)
-        score = len(members) / (1 if self._has_won else options.population_neighbour_count)
+        is_bound = self._has_won or (self._partner is not None and self._partner[0].membership is not None)
+        score = len(members) / (1 if is_bound else options.population_neighbour_count)
         return (
-            now >= neighbours.single_lane_until
+            not neighbours.census.is_widespread
             and score + self._get_conflict_ticks(now) / options.population_ticks >= 1
         )
 
@@ -204,6 +238,7 @@ class CellSearch:
         ended = [probe.generation for probe in probes if probe.status is not Status.RUNNING]
         generation = max([self._ended_generation, *ended]) + 1
         self.membership = Membership(self.cell, generation, neighbours, self._options, random, now)
+        self._rules = None
         self.lanes.costs += 1  # No lane wins before an echo that covers the start of its wave.
         scope.counters["population_join_count"] += 1
         self.send_state()
@@ -216,7 +251,8 @@ class CellSearch:
         self._conflict_ticks, self._has_won = 0.0, status is Status.SOLVED
         self.lanes.keep_first_lane()
         if status is Status.OBSOLETE and self.cell.value:
-            self.lanes.values[0] = self.cell.value.bit_length() - 1
+            self.lanes.values[0] = index = self.cell.value.bit_length() - 1
+            self._shown = ShownChannels(self._agent.scope, self.cell, index)
 
     def _take_echo(self, wave: int, is_contested: bool, max_lane_count: int) -> Echo:
         lanes = self.lanes
@@ -260,4 +296,4 @@ class CellSearch:
             is_free = boundary_mask or member_count
             self.lanes.set_rows(index, FREE_ROW if is_free else self._rows.get_row(index, channels))
         if boundary_mask != self._boundary_masks.get(index, 0):
-            self._boundary_masks[index], self._channel_costs = boundary_mask, None
+            self._boundary_masks[index], self._rules = boundary_mask, None

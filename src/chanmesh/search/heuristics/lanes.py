@@ -8,6 +8,7 @@ have in common.
 """
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,6 +22,30 @@ FREE_ROW = 0
 """The row of an edge that no channel violates."""
 _MAX_TUPLE_WEIGHT = 1e5
 _MIN_NOISE = np.float32(1e-30)
+
+
+class MoveRules(NamedTuple):
+    """What a cell's moves depend on besides its edges."""
+
+    channel_costs: Costs
+    initial: int | None
+    """The index of a channel that the cell returns to wherever that is free."""
+    is_protected: bool
+    """Whether it moves only to free channels."""
+    allow_values: Callable[[Indices], NDArray[np.bool_] | bool]
+    """Returns which of the given values it may take."""
+
+
+class Partner(NamedTuple):
+    """An own cell that follows each move of a cell, in the same lanes."""
+
+    lanes: "Lanes"
+    rules: MoveRules
+    supports: Indices
+    """By channel index of the leading cell: the partner's channel indices that fit it."""
+    edge_index: int
+    """Of the rule between the two, at the leading cell."""
+    reverse_edge_index: int
 
 
 class Lanes:
@@ -92,22 +117,12 @@ class Lanes:
     def raise_weight(self, edge_index: int, weight: float) -> None:
         self._weights[edge_index] = np.maximum(self._weights[edge_index], weight)
 
-    def step(
-        self,
-        channel_costs: Costs,
-        initial: int | None,
-        is_protected: bool,
-        filter_moves: Callable[[Indices, Indices], Indices],
-    ) -> bool:
-        """Return whether any value changed. Afterwards `has_work` says whether any lane had a conflict.
-
-        The cell returns to the channel at index `initial` wherever that is free. If it `is_protected`, it
-        moves only to free channels. `filter_moves(old, new)` returns the values that the cell may take.
-        """
-        values, previous = self.values, self.values.tobytes()
-        is_conflicted = self._find_conflicts(self._rows, values)
-        if initial is not None:
-            values[~self._find_conflicts(self._rows, initial)] = initial
+    def step(self, rules: MoveRules, partner: Partner | None) -> None:
+        """Move in the lanes with a conflict. Afterwards `has_work` says whether there were any."""
+        values = self.values
+        is_conflicted = self._find_conflicts(values)
+        if rules.initial is not None:
+            values[~self._find_conflicts(rules.initial)] = rules.initial
         self._is_waiting, was_waiting = np.zeros(len(values), np.bool_), self._is_waiting
         self.has_work = bool(np.count_nonzero(is_conflicted))
         if self.has_work:
@@ -115,39 +130,68 @@ class Lanes:
             lanes = (is_conflicted > was_waiting).nonzero()[0]
             lanes = lanes[self._random.random(len(lanes)) < self._options.move_probability]
             if len(lanes):
-                old, rows = values.take(lanes), self._rows.take(lanes, axis=1)
-                new = self._choose_values(lanes, rows, channel_costs)
-                if is_protected:
-                    new = np.where(self._find_conflicts(rows, new), old, new)
-                values[lanes] = new = filter_moves(old, new)
-                self._is_waiting[lanes] = old != new
-        return values.tobytes() != previous
+                self._move_lanes(lanes, rules, partner)
 
-    def _find_conflicts(self, rows: Indices, values: Indices | int) -> NDArray[np.bool_]:
-        weights: Costs = np.add.reduce(self._table.take(rows * self._channel_count + values))
+    def _find_conflicts(self, values: Indices | int) -> NDArray[np.bool_]:
+        weights: Costs = np.add.reduce(self._table.take(self._rows * self._channel_count + values))
         return weights > 0
 
-    def _choose_values(self, lanes: Indices, rows: Indices, channel_costs: Costs) -> Indices:
-        """Return a channel index for each of `lanes`, and update the weights for that choice."""
-        options, table, lane_count = self._options, self._table, len(self.values)
-        weights = self._weights.take(lanes, axis=1)
-        costs = np.einsum("elc,el->lc", table.take(rows, axis=0), weights)
-        noise = np.log(self._random.standard_exponential(costs.shape, np.float32) + _MIN_NOISE)
-        if lane_count == 1:
+    def _compute_costs(self, lanes: Indices, ignored_edge_index: int | None) -> tuple[Indices, Costs]:
+        """Return the rows of `lanes`, and the weight of the violations by lane and channel index."""
+        rows = self._rows.take(lanes, axis=1)
+        if ignored_edge_index is not None:
+            rows[ignored_edge_index] = FREE_ROW
+        return rows, np.einsum(
+            "elc,el->lc", self._table.take(rows, axis=0), self._weights.take(lanes, axis=1)
+        )
+
+    def _move_lanes(self, lanes: Indices, rules: MoveRules, partner: Partner | None) -> None:
+        rows, costs = self._compute_costs(lanes, partner.edge_index if partner else None)
+        channel_costs, positions = rules.channel_costs, np.arange(len(lanes))
+        if partner is not None:
+            _, partner_costs = partner.lanes._compute_costs(lanes, partner.reverse_edge_index)
+            choices = (partner_costs + partner.rules.channel_costs)[:, partner.supports].argmin(axis=2)
+            answers = partner.supports[np.arange(self._channel_count), choices]
+            costs += np.take_along_axis(partner_costs, answers, axis=1)
+            channel_costs = channel_costs + partner.rules.channel_costs.take(answers)
+        chosen = (costs + channel_costs + self._draw_noise(costs)).argmin(axis=1)
+        self._raise_weights(lanes, rows * self._channel_count + chosen)
+        is_accepted = np.full(len(lanes), rules.allow_values(chosen))
+        if rules.is_protected:
+            is_accepted &= costs[positions, chosen] == 0
+        if partner is not None:
+            is_accepted &= partner.rules.allow_values(answers[positions, chosen])
+            partner.lanes._assign_values(lanes, answers[positions, chosen], is_accepted)
+        self._assign_values(lanes, chosen, is_accepted)
+
+    def _assign_values(self, lanes: Indices, values: Indices, is_accepted: NDArray[np.bool_]) -> None:
+        has_moved = is_accepted & (self.values.take(lanes) != values)
+        lanes = lanes[has_moved]
+        self.values[lanes] = values[has_moved]
+        self._is_waiting[lanes] = True
+
+    def _draw_noise(self, costs: Costs) -> Costs:
+        options = self._options
+        noise: Costs = np.log(self._random.standard_exponential(costs.shape, np.float32) + _MIN_NOISE)
+        if len(self.values) == 1:
             noise *= options.single_lane_temperature
         else:
             total_costs = np.add.reduce(costs, axis=1, keepdims=True)
             noise *= options.temperature + options.relative_temperature / self._channel_count * total_costs
-        chosen: Indices = (costs + channel_costs + noise).argmin(axis=1)
-        tuples = rows * self._channel_count + chosen
-        violations = table.take(tuples)
+        return noise
+
+    def _raise_weights(self, lanes: Indices, tuples: Indices) -> None:
+        """`tuples` has a flat index into the table for each edge and each of `lanes`."""
+        options, weights = self._options, self._weights.take(lanes, axis=1)
+        violations = self._table.take(tuples)
         is_violated = violations > 0
-        if lane_count > 1:
+        increment = options.single_lane_weight_increment
+        if len(self.values) > 1:
+            increment = options.weight_increment
             self.costs[lanes] += np.add.reduce(violations * weights)
             self._raise_tuple_weights(tuples[is_violated])
-        weights += (1 - weights) * options.weight_decay + is_violated * np.float32(options.weight_increment)
+        weights += (1 - weights) * options.weight_decay + is_violated * np.float32(increment)
         self._weights[:, lanes] = weights
-        return chosen
 
     def _raise_tuple_weights(self, tuples: Indices) -> None:
         """`tuples` has a flat index into the table for each lane that violates it."""

@@ -33,6 +33,7 @@ class LocalSearch:
         """No tick runs before this time."""
         self._tick_at = inf
         """When the next tick was requested."""
+        self._unpaired_searches: list[CellSearch] = []
         self._lateness_s = 0.0
         self._started_at = now
         self._population_work = 0
@@ -50,11 +51,11 @@ class LocalSearch:
 
     def add_cell(self, cell: Cell, now: float) -> None:
         if cell not in self.searches and cell.value:
-            self._agent.neighbours.count_cell(self._agent.random)
-            self.searches[cell] = CellSearch(self._agent, cell, now)
+            search = self.searches[cell] = CellSearch(self._agent, cell, now)
             self._agent.scope.counters["lane_join_count"] += 1
             self._wake_times[cell] = now
             self._adoption_times.setdefault(cell, now + self._options.first_adoption_delay_s)
+            self._unpaired_searches += [search] * (search.pair is not None)
 
     def record_activity(self, cells: Iterable[Cell], now: float) -> None:
         for cell in cells:
@@ -72,6 +73,16 @@ class LocalSearch:
                 self._population_work -= search.lane_work * (search.membership is not None)
                 del self.searches[cell]
                 self._wake_times.pop(cell, None)
+                self._unpaired_searches += [
+                    each for each in self.searches.values() if each.pair and each.pair.partner is cell
+                ]
+
+    def _add_partners(self, now: float) -> None:
+        while self._unpaired_searches:
+            search = self._unpaired_searches.pop()
+            if search.pair is not None and self.searches.get(search.cell) is search:
+                self.add_cell(search.pair.partner, now)
+                search.set_partner(self.searches.get(search.pair.partner))
 
     def send_state(self, peer: Peer) -> None:
         for cell in dict.fromkeys(arc.cell for arc in peer.arcs):
@@ -93,6 +104,7 @@ class LocalSearch:
     def step(self, now: float) -> None:
         """Forward waves, and run a tick if one is due."""
         scope, neighbours, _, _ = self._agent
+        self._add_partners(now)
         touched, scope.problem.touched_cells = scope.problem.touched_cells, {}
         for cell in touched:
             for neighbour in self.searches[cell].list_moved_candidates() if cell in self.searches else ():
@@ -160,9 +172,9 @@ class LocalSearch:
         for cell in self._active_cells | dict.fromkeys(arc.cell for arc in scope.problem.violated_arcs):
             search = self.searches.get(cell)
             if search is not None and search.is_settled:
-                due_at = max(
-                    self._adoption_times[cell], search.conflict_at + delay_s, neighbours.single_lane_until
-                )
+                due_at = max(self._adoption_times[cell], search.conflict_at + delay_s)
+                if neighbours.census.is_widespread:
+                    due_at = max(due_at, now + options.census_round_s)
                 if due_at <= now:
                     neighbours.adoption_requests[cell] = True
                 else:

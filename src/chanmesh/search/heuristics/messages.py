@@ -15,8 +15,17 @@ MAX_LANE_COUNT = 2**14
 MAX_LANE_CHANNEL_COUNT = 256
 """The distinct channels of one cell in one item, so that an index is one byte."""
 MAX_GENERATION = 2**31
-SKETCH_BITS = 63
+SKETCH_BIT_COUNT = 63
 _BYTE_VALUES = bytes(range(256))
+
+
+class Sketch(Struct, frozen=True, array_like=True, gc=False):
+    """A sample of the cells in conflict anywhere in the attempt. See `census`."""
+
+    round: Annotated[int, Meta(ge=0, le=MAX_GENERATION)] = 0
+    bits: Counter = 0
+    was_full: bool = False
+    """Whether the previous round set half of the bits."""
 
 
 class LaneValues(Struct, frozen=True, array_like=True, tag=20, gc=False):
@@ -28,8 +37,7 @@ class LaneValues(Struct, frozen=True, array_like=True, tag=20, gc=False):
     """Empty if all lanes have the first channel."""
     wave: Counter = 0
     """The wave that numbers the lanes."""
-    sketch: Counter = 0
-    """A linear-counting bitmap of the cells that have joined the local search, anywhere in the attempt."""
+    sketch: Sketch = Sketch()
 
     def validate(self) -> None:
         if invalid := self.indices.translate(None, _BYTE_VALUES[: len(self.channels)]):

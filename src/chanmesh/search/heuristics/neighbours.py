@@ -1,20 +1,11 @@
 """The local search works on a graph of cells, in which an own cell is a neighbour like any other."""
 
 from collections.abc import Iterable, Sequence
-from math import inf, log
-from random import Random
 from typing import NamedTuple
 
 from chanmesh.model.rules import BaseRule
-from chanmesh.search.heuristics.messages import (
-    SKETCH_BITS,
-    Adoption,
-    Echo,
-    HeuristicItem,
-    LaneValues,
-    Probe,
-    Status,
-)
+from chanmesh.search.heuristics.census import Census
+from chanmesh.search.heuristics.messages import Adoption, Echo, HeuristicItem, LaneValues, Probe, Status
 from chanmesh.search.problem import Arc, Cell, Peer
 from chanmesh.search.scope import AttemptScope
 
@@ -63,21 +54,7 @@ class Neighbours:
         """The own cells with a new probe or echo, which does not wait for a tick."""
         self.adoption_requests: dict[Cell, bool] = {}
         """The own cells that are to adopt their lane value, and whether each starts the adoption."""
-        self.sketch = 0
-        self.is_widespread = False
-        """Whether `sketch` shows more than `widespread_cell_count` cells."""
-        self.single_lane_until = -inf
-        """No population or adoption starts before this time."""
-
-    def count_cell(self, random: Random) -> None:
-        """Add a cell to `sketch`, with a probability that sets half its bits at `widespread_cell_count`."""
-        if random.random() * self._scope.options.local_search.widespread_cell_count < SKETCH_BITS * log(2):
-            self.sketch |= 1 << random.randrange(SKETCH_BITS)
-
-    def read_sketch(self, now: float) -> None:
-        if self.sketch.bit_count() > SKETCH_BITS // 2 and not self.is_widespread:
-            self.is_widespread = True
-            self.single_lane_until = now + self._scope.options.local_search.widespread_delay_s
+        self.census = Census(scope.options.local_search)
 
     def is_in_population(self, neighbour: CellId) -> bool:
         probe = self.probes.get(neighbour)
@@ -136,7 +113,7 @@ class Neighbours:
 
     def _store_item(self, sender: CellId, item: HeuristicItem, receivers: Iterable[Cell]) -> None:
         if isinstance(item, LaneValues):
-            self.sketch |= item.sketch
+            self.census.merge_sketch(item.sketch)
             if item.channels:
                 self.values[sender] = item
             else:

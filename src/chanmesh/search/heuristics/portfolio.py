@@ -61,12 +61,12 @@ class Portfolio:
     def step(self, now: float) -> Mapping[Cell, int]:
         """Return the masks of the channels that backtracking should continue from, finitely often."""
         neighbours = self._neighbours
-        neighbours.read_sketch(now)
+        neighbours.census.advance_round(now)
         self._add_disturbed_cells(now)
         if self._search is not None:
             self._search.step(now)
             self._add_disturbed_cells(now)
-        if now < neighbours.single_lane_until:
+        if neighbours.census.is_widespread:
             neighbours.adoption_requests.clear()
         if not neighbours.adoption_requests:
             return {}
@@ -113,12 +113,14 @@ class Portfolio:
         if cells := [*moved_cells, *failed_cells]:
             activity = sum([len(cell.arcs) for cell in cells]) / (scope.weight + options.min_weight)
             self._activity += activity
-            is_widespread = self._neighbours.is_widespread
-            if is_widespread or self._activity > options.start_activity:
+            census = self._neighbours.census
+            if census.was_widespread or self._activity > options.start_activity:
                 search = self._get_search(now)
                 for cell in cells:
                     search.add_cell(cell, now)
-                if is_widespread and now > search.population_at + options.conflict_memory_s:
+                if census.is_widespread:
+                    self.resume_at = now + options.pause_s
+                elif census.was_widespread and now > search.population_at + options.conflict_memory_s:
                     self.resume_at = now + min(activity, 1) * options.pause_s
             if search is not None:
                 search.record_activity(cells, now)

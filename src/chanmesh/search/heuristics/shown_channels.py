@@ -1,9 +1,10 @@
 """Keeps a cell's lane values within the disclosure budget of its links."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from chanmesh.search.heuristics.lanes import Indices
-from chanmesh.search.heuristics.messages import MAX_LANE_CHANNEL_COUNT, LaneValues
+from chanmesh.search.heuristics.messages import MAX_LANE_CHANNEL_COUNT, LaneValues, Sketch
 from chanmesh.search.problem import Cell
 from chanmesh.search.scope import AttemptScope
 
@@ -26,24 +27,24 @@ class ShownChannels:
         for peer in self._peers:
             self._budget.record_channels(peer, self._cell, (self._cell.channels[index],))
 
-    def filter_moves(self, old: Indices, new: Indices) -> Indices:
-        """Return `new`, with `old` wherever the links have not earned the new channel.
+    def allow_values(self, values: Indices) -> NDArray[np.bool_] | bool:
+        """Return which of the channel indices in `values` the links have earned.
 
         A conflict that calls for a further channel counts as a dead end on each link, once for all lanes.
         """
         if not self._remaining_count and len(self._is_shown) <= MAX_LANE_CHANNEL_COUNT:
-            return new
-        hidden = new[~self._is_shown.take(new)]
+            return True
+        hidden = values[~self._is_shown.take(values)]
         if not len(hidden):
-            return new
+            return True
         if self._remaining_count:
             budget, cell = self._budget, self._cell
             budget.record_dead_end([peer for peer in self._peers if budget.get_allowance(peer, cell) < 0])
             if all(budget.get_allowance(peer, cell) >= 0 for peer in self._peers):
                 self._show_channel(int(hidden[0]))
-        return np.where(self._is_shown.take(new), new, old)
+        return self._is_shown.take(values)
 
-    def build_item(self, values: Indices, wave: int, sketch: int) -> LaneValues:
+    def build_item(self, values: Indices, wave: int, sketch: Sketch) -> LaneValues:
         """Return the item for `values`. It names only channels that a lane holds now."""
         cell = self._cell
         held = values if len(values) == 1 else np.bincount(values).nonzero()[0]
