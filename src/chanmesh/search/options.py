@@ -40,44 +40,73 @@ MAX_CACHE_SIZE = 4_096
 
 @dataclass(frozen=True, slots=True)
 class LocalSearchOptions:
-    """Each figure is from journal/search-population.md."""
+    """The lanes of the local search. The comparisons are in journal/search-population.md."""
 
     start_activity: float = 4.0
     min_weight: int = 10
-    pause_s: float = 10.0
+    """An agent starts once backtracking has disturbed that multiple of its weight plus this. `inf` is off.
+    1% of the cells of a tight network then join."""
     tick_s: float = 0.1
+    """A round trip. Half of it saves a quarter of the time, for twice the frames."""
+    full_rate_s: float = 600.0
+    """After the customer's ten minutes, the tick grows with the age of the search."""
     move_probability: float = 0.9
+    """Below 1, so that two cells that moved at once do not keep doing so."""
     temperature: float = 0.2
+    relative_temperature: float = 0.042
+    """A population's noise is that, plus this fraction of a channel's mean cost, which grows with weights."""
     weight_increment: float = 0.2
     weight_decay: float = 0.02
+    """For each choice in a lane."""
     tuple_weight_increment: float = 8.0
     tuple_weight_exponent: float = 0.7
     tuple_weight_decay: float = 0.0003
-    relative_temperature: float = 0.042
-    first_adoption_delay_s: float = 2.5
+    """In a tick, a weight w that all lanes violate grows by increment * w^exponent."""
+    replaced_fraction: float = 0.4
+    """Of the lanes, in each wave. This and the seven above are from a random search on full towns."""
+    max_lane_count: int = 512
+    """A cell's item is then about the size of the rest of its frame."""
+    single_lane_temperature: float = 0.1
+    single_lane_weight_increment: float = 0.8
+    """Without selection. An increment of 0.2 leaves a very tight network seven times the conflicts."""
     retuning_cost: float = 0.3
     retuning_selection_cost: float = 2.0
-    winner_weight: float = 4.0
-    boundary_decay: float = 0.85
-    conflict_memory_s: float = 5.0
+    """Of a retuned cell, in a choice and in a wave: about a third of a new conflict in each."""
     population_ticks: int = 10
+    conflict_memory_s: float = 5.0
+    """A cell starts a population after that many ticks in conflict, which it forgets over this long."""
     population_neighbour_count: int = 3
-    widespread_cell_count: int = 16_000
-    census_round_s: float = 5.0
-    census_recovery_rounds: int = 60
-    single_lane_weight_increment: float = 0.8
-    single_lane_temperature: float = 0.1
+    """It joins with this many neighbours in one. That covers a town, and stops in a sparse network."""
+    boundary_decay: float = 0.85
+    """A constraint that leaves the population costs 1 at first, and shrinks by this factor each wave."""
+    winner_weight: float = 4.0
+    """Of a constraint on a cell that has a population's solution, so that the other cell yields at once."""
     wave_s: float = 0.4
+    """From a cell's probe to its echo. A town's wave then takes a second, in which lanes move 3 times."""
     wave_timeout_s: float = 3.0
-    replaced_fraction: float = 0.4
-    max_lane_count: int = 512
-    full_rate_s: float = 600.0
-    max_step_work: int = 2**24
-    min_cell_work: int = 2**17
+    """Beyond twice the previous wave. It covers several retransmissions."""
+    first_adoption_delay_s: float = 2.5
+    """The head start of backtracking. Without it, a tight network took over 18 s instead of 5 s."""
     adoption_delay_s: float = 0.6
     adoption_backoff_factor: float = 1.4
+    """A cell starts an adoption that long after its last conflict, and this much later after each one."""
     adoption_pause_s: float = 0.4
+    """Backtracking rests while the neighbours adopt: a round trip and a retransmission."""
     max_adoption_count: int = 64
+    """For each cell. Any bound keeps backtracking complete."""
+    widespread_cell_count: int = 16_000
+    """The cells in conflict. Ten cities stay below it, and a diverging network exceeds it within 2 s."""
+    census_round_s: float = 5.0
+    census_recovery_rounds: int = 60
+    """Widespread conflict ends in round r once it involves less than r/this of that many cells."""
+    pause_s: float = 10.0
+    """From then on, backtracking moves all of an agent's cells at most this often, outside populations."""
+    max_step_work: int = 2**24
+    min_cell_work: int = 2**17
+    joint_rule_work: int = 512
+    """In array elements: one step (about 50 ms), the overhead of a cell, and a lane of a rule of 3+ cells."""
+    max_table_size: int = 2**19
+    """The tuple weights of a cell, 2 MiB. Only domains of hundreds of channels reach it."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -23,9 +23,6 @@ from chanmesh.search.heuristics.shown_channels import ShownChannels
 from chanmesh.search.problem import Cell, iterate_bits
 from chanmesh.search.scope import AttemptScope
 
-_JOINT_RULE_WORK = 512
-"""The array elements that take as long as Python takes for one lane of a rule over 3 or more cells."""
-
 
 class AgentState(NamedTuple):
     """What the searches of one agent's cells share."""
@@ -37,8 +34,8 @@ class AgentState(NamedTuple):
 
 
 class CellSearch:
-    def __init__(self, agent: AgentState, cell: Cell, now: float) -> None:
-        """Start from the initial channel of `cell`, or without one from its candidate value."""
+    def __init__(self, agent: AgentState, cell: Cell, value: int, now: float) -> None:
+        """Start from the initial channel of `cell`, or without one from its candidate value `value`."""
         scope = agent.scope
         self._agent = agent
         self._options = options = scope.options.local_search
@@ -52,12 +49,12 @@ class CellSearch:
         self.operators = dict.fromkeys(operator for operator, _ in self._edge_indices)
         self.lane_work = len(self._edges) * (len(cell.channels) + 8)
         """The array elements that a step handles for each lane, at most."""
-        self.lane_work += _JOINT_RULE_WORK * sum(len(edge.neighbours) > 1 for edge in self._edges)
+        self.lane_work += options.joint_rule_work * sum(len(edge.neighbours) > 1 for edge in self._edges)
         self._initial = cell.initial_value.bit_length() - 1 if cell.initial_value else None
-        first_index = (cell.initial_value or cell.value).bit_length() - 1
+        first_index = (cell.initial_value or value).bit_length() - 1
         self.lanes = Lanes(len(cell.channels), len(self._edges), first_index, options, agent.array_random)
         self._shown = ShownChannels(scope, cell, first_index)
-        self._rows = RowCache(cell, self._edges, self.lanes)
+        self._rows = RowCache(cell, self._edges, self.lanes, options.max_table_size)
         self._candidate_channels: dict[CellId, int | None] = {}
         """The values of the neighbours outside the local search, as they were last read."""
         self._boundary_masks: dict[int, int] = {}

@@ -49,9 +49,10 @@ class LocalSearch:
         self.population_at = -inf
         """When a cell was last in a population."""
 
-    def add_cell(self, cell: Cell, now: float) -> None:
+    def add_cell(self, cell: Cell, now: float, previous_value: int = 0) -> None:
+        """Start the search of `cell`, from `previous_value` if the candidate has just left that."""
         if cell not in self.searches and cell.value:
-            search = self.searches[cell] = CellSearch(self._agent, cell, now)
+            search = self.searches[cell] = CellSearch(self._agent, cell, previous_value or cell.value, now)
             self._agent.scope.counters["lane_join_count"] += 1
             self._wake_times[cell] = now
             self._adoption_times.setdefault(cell, now + self._options.first_adoption_delay_s)
@@ -72,6 +73,7 @@ class LocalSearch:
                 search.close()
                 self._population_work -= search.lane_work * (search.membership is not None)
                 del self.searches[cell]
+                self._agent.neighbours.record_move(cell)
                 self._wake_times.pop(cell, None)
                 self._unpaired_searches += [
                     each for each in self.searches.values() if each.pair and each.pair.partner is cell

@@ -95,7 +95,7 @@ class Neighbours:
                 scope.outbox.send_item(peer, key, item)
 
     def record_move(self, cell: Cell) -> None:
-        """Backtracking moved `cell`, which is not in the local search and so has that value in all lanes."""
+        """`cell` is not in the local search, so its new candidate value is its value in all lanes."""
         for other in _list_rule_cells(cell):
             self.changes.setdefault(other, {})[self._scope.operator, cell.name] = None
         for arc in cell.arcs:

@@ -26,6 +26,8 @@ class Portfolio:
         """For each cell outside the local search: its neighbours that have joined a population."""
         self._activity = 0.0
         """The constraints on the cells of all moves and dead ends, as a multiple of the agent's own."""
+        self._previous_values: dict[Cell, int] = {}
+        """The candidate when conflict became widespread. Later moves must not disturb the single lane."""
         self.resume_at = 0.0
         """Backtracking neither moves nor derives before this time."""
 
@@ -49,6 +51,7 @@ class Portfolio:
 
     def rebase(self) -> None:
         """The document or the committed channels changed."""
+        self._previous_values = {}
         if self._search is not None:
             self._search.remove_outdated_cells()
 
@@ -62,6 +65,8 @@ class Portfolio:
         """Return the masks of the channels that backtracking should continue from, finitely often."""
         neighbours = self._neighbours
         neighbours.census.advance_round(now)
+        if neighbours.census.was_widespread and not self._previous_values:
+            self._previous_values = {cell: cell.value for cell in self._scope.problem.cells.values()}
         self._add_disturbed_cells(now)
         if self._search is not None:
             self._search.step(now)
@@ -117,7 +122,7 @@ class Portfolio:
             if census.was_widespread or self._activity > options.start_activity:
                 search = self._get_search(now)
                 for cell in cells:
-                    search.add_cell(cell, now)
+                    search.add_cell(cell, now, self._previous_values.get(cell, 0))
                 if census.is_widespread:
                     self.resume_at = now + options.pause_s
                 elif census.was_widespread and now > search.population_at + options.conflict_memory_s:

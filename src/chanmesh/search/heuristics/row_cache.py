@@ -8,14 +8,13 @@ import numpy as np
 from chanmesh.search.heuristics.lanes import Indices, Lanes
 from chanmesh.search.heuristics.messages import LaneValues
 from chanmesh.search.heuristics.neighbours import Edge
+from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.problem import Cell
-
-_MAX_CACHED_ROW_COUNT = 2**14
-_MAX_TABLE_SIZE = 2**19
 
 
 class RowCache:
-    def __init__(self, cell: Cell, edges: Sequence[Edge], lanes: Lanes) -> None:
+    def __init__(self, cell: Cell, edges: Sequence[Edge], lanes: Lanes, max_table_size: int) -> None:
+        self._max_table_size = max_table_size
         self._cell = cell
         self._edges = edges
         self._lanes = lanes
@@ -25,7 +24,7 @@ class RowCache:
 
     def evict_rows(self) -> bool:
         """Return whether the table was full and has been emptied, so that each edge needs new rows."""
-        if (len(self._lanes.row_ids) - len(self._edges)) * len(self._cell.channels) < _MAX_TABLE_SIZE:
+        if (len(self._lanes.row_ids) - len(self._edges)) * len(self._cell.channels) < self._max_table_size:
             return False
         for entries in (self._lanes.row_ids, self._rows, self._item_rows):
             entries.clear()
@@ -34,7 +33,7 @@ class RowCache:
     def get_row(self, edge_index: int, channels: tuple[int | None, ...]) -> int:
         row = self._rows.get((edge_index, channels))
         if row is None:
-            if len(self._rows) >= _MAX_CACHED_ROW_COUNT:
+            if len(self._rows) >= MAX_CACHE_SIZE:
                 self._rows.clear()
             mask = self._edges[edge_index].compute_mask(self._cell, channels)
             row = self._rows[edge_index, channels] = self._lanes.get_row(edge_index, mask)
