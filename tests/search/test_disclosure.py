@@ -58,5 +58,5 @@ def test_one_constraint_and_one_change_reveal_no_channel_of_a_list(constraint, i
 
 def test_the_first_nogoods_of_a_separation_name_sent_values_and_later_ones_are_reported():
     network, literals = probe_list(Separation(("x", "owner/x"), 150), range(150, 300))
-    assert literals == [(150, 151), (151, 152), (152, 153), (153, 154), (266 - 149, 203 + 150)]
+    assert literals == [*((each, each + 1) for each in range(150, 158)), (266 - 149, 203 + 150)]
     assert network.shown["owner", "prober", "x"] - {228} == {203, 266}

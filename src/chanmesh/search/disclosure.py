@@ -27,9 +27,16 @@ class DisclosureBudget:
         """Add `count` dead ends that the own `cell` had or caused."""
         self._cell_dead_end_counts[cell] += count
 
-    def get_value_limit(self, cell: Cell) -> int:
-        """Return how many distinct channels `cell` may take by choice in the concurrent spaces."""
-        return 1 + self._cell_dead_end_counts[cell] // self._dead_ends_per_channel
+    def get_value_limit(self, cell: Cell, heartbeat_count: int) -> int:
+        """Return how many distinct channels `cell` may take by choice after `heartbeat_count` in the spaces.
+
+        They have dead ends far faster than one search, so a heartbeat earns one channel at most.
+        """
+        return 1 + min(heartbeat_count, self._cell_dead_end_counts[cell] // self._dead_ends_per_channel)
+
+    def has_dead_ends(self, cell: Cell) -> bool:
+        """Return whether the own `cell` has had or caused dead ends repeatedly."""
+        return self._cell_dead_end_counts[cell] > 1
 
     def get_dead_end_count(self, peer: Peer) -> int:
         return self._dead_end_counts[peer.name]
@@ -52,11 +59,7 @@ class DisclosureBudget:
 
     def try_disclose(self, peer: Peer, cell: Cell, mask: int) -> bool:
         """Return whether `peer` may be shown the channels in `mask`, and if so charge and report them."""
-        mask &= ~self.get_shown_mask(peer, cell)
-        if mask.bit_count() > self.get_allowance(peer, cell):
+        if (mask & ~self.get_shown_mask(peer, cell)).bit_count() > max(0, self.get_allowance(peer, cell)):
             return False
-        if mask:
-            channels = tuple([cell.channels[index] for index in iterate_bits(mask)])
-            self._disclosed.setdefault((peer.name, cell.name), set()).update(channels)
-            self._outbox.output.disclosed.append((peer.name, cell.name, channels))
+        self.record_channels(peer, cell, [cell.channels[index] for index in iterate_bits(mask)])
         return True

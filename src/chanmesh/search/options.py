@@ -113,10 +113,10 @@ class LocalSearchOptions:
 class SpaceOptions:
     """The concurrent spaces. A comparison is in journal/search-spaces.md."""
 
-    count: int = 128
-    """At most 256, and 0 is off. 32 take twice the time, with half the nogoods and more frames."""
+    count: int = 256
+    """At most 256, and 0 is off. 32 take over twice the time, and no fewer frames."""
     min_dead_end_count: int = 4
-    delay_s: float = 2.0
+    delay_s: float = 2.5
     """A cell joins after that many dead ends over this long, so that easy searches start no spaces."""
     pause_s: float = 1.0
     """The candidate's search rests this long after an adoption, and after a dead end of members alone."""
@@ -126,7 +126,7 @@ class SpaceOptions:
     """Just under a one-way delay. Half of it saves a tenth of the time, for 1.8 times the frames."""
     full_speed_region_size: int = 250
     max_region_size: int = 2_000
-    """A region larger than a town ticks less often, and stops at a size where only local search works."""
+    """Beyond a town's size a region ticks less often and invites nobody. Only local search suits 2,000."""
     oversized_backoff_s: float = 20.0
     """It starts anew after this long, by when local search has usually settled all but the hard parts."""
     lateness_factor: float = 2.0
@@ -174,8 +174,8 @@ class SearchOptions:
     """Under a separation, a link with enough dead ends has literals over all channels of equal effect."""
     max_nogoods_per_dead_end: int = 4
     """How many disjoint nogoods may await an answer."""
-    dead_ends_per_channel: int = 2
-    """The dead ends on a link that earn it one more channel of a cell, beyond the values sent on it."""
+    dead_ends_per_channel: int = 4
+    """The dead ends that earn one more channel of a cell. 2 showed more than textbook ABT does."""
     has_counting: bool = True
     """Look for cliques with more cells than channels. The figures below are in journal/search-counting.md."""
     counting_delay_s: float = 0.5

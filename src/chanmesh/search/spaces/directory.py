@@ -96,6 +96,7 @@ class Directory:
             variable.codebook = Codebook(sender.name, item.handle, item.cell, item.channels)
             if known is None:
                 self.neighbours[sender.name, item.cell], self.has_new_neighbours = variable, True
+                self.announce_members(sender)  # It may have dropped the first announcement.
         if item.rank != variable.rank:
             # The first rank of a variable matters only if a nogood is at the wrong member.
             self.has_new_ranks |= variable.rank > 0 or any(

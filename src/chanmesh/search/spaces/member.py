@@ -46,6 +46,7 @@ class Member:
         """Those that prefer the initial channel, and then the cheapest. No other depends on the candidate."""
         self.is_tight = False
         """Whether higher cells have ever left it fewer than three channels in most spaces."""
+        self.heartbeat_count = 0
         self.period = 1
         """The least number of ticks between two updates."""
         self.next_tick = 0
@@ -76,6 +77,7 @@ class Member:
     def begin_heartbeat(self, heartbeat: int, promising_space: int) -> None:
         """Take a new rank, evict unused reasons, and derive again the nogoods that a holder may have lost."""
         options = self._options
+        self.heartbeat_count += 1
         self._update_rank(self.variable.activity)
         self._outstanding, self._derived, self._masks = [], set(), {}
         self.reasons = [
@@ -170,7 +172,7 @@ class Member:
             retuned = ~variable.values[self.indices.index(index)] if index in self.indices else -1
             keepable &= ~(self.conservative_spaces & retuned & free[index])
         if self._restarted:
-            self._restarted, self._code_limit = 0, code_limit
+            self._restarted, self._code_limit = 0, max(code_limit, len(self.indices))
         values = [
             spaces & free[index] & keepable
             for index, spaces in zip(self.indices, variable.values, strict=True)

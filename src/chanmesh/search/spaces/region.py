@@ -102,6 +102,7 @@ class Region:
         elif isinstance(item, SpaceProgress):
             self._selection.receive_item(sender, item)
         elif isinstance(item, SpaceInvitation):
+            self._directory.announce_members(sender)
             self._joining.update({arc.cell: None for arc in sender.arcs if arc.cell.name == item.cell})
 
     def step(self, now: float) -> Mapping[Cell, int]:
@@ -202,7 +203,8 @@ class Region:
                 member.next_tick = self._tick + member.period
                 scope.disclosure.record_cell_nogoods(cell, member.variable.nogood_count)
                 member.variable.nogood_count = 0
-                if changed := member.update_values(scope.disclosure.get_value_limit(cell), self._heartbeat):
+                code_limit = scope.disclosure.get_value_limit(cell, member.heartbeat_count)
+                if changed := member.update_values(code_limit, self._heartbeat):
                     changed_members.append(member)
                     self._rules.record_change(member, changed)
                 for literals, reasons in member.derive_nogoods():
@@ -213,11 +215,11 @@ class Region:
 
     def _grow_region(self, stable: int) -> None:
         """Once for each heartbeat, invite the cells that are in the way of tight members or culprits."""
-        if stable and self._growth_heartbeat <= self._heartbeat:
+        if stable and self._growth_heartbeat <= self._heartbeat and self._selection.is_small:
             self._growth_heartbeat = self._heartbeat + 1
-            get_limit = self._scope.disclosure.get_value_limit
+            has_dead_ends = self._scope.disclosure.has_dead_ends
             if cells := [
-                cell for cell, member in self._members.items() if member.is_tight or get_limit(cell) > 1
+                cell for cell, member in self._members.items() if member.is_tight or has_dead_ends(cell)
             ]:
                 indices = list(iterate_bits(stable))
                 for index in self._random.sample(

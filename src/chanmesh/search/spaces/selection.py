@@ -57,8 +57,12 @@ class Selection:
     def is_oversized(self) -> bool:
         return self._size > self._options.max_region_size
 
+    @property
+    def is_small(self) -> bool:
+        return self._size < self._options.full_speed_region_size
+
     def compute_tick_s(self) -> float:
-        return self._options.tick_s * max(1.0, self._size / self._options.full_speed_region_size)
+        return self._options.tick_s * max(1.0, self._size / self._options.full_speed_region_size) ** 2
 
     def _compute_period_s(self) -> float:
         options = self._options
