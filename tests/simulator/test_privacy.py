@@ -9,7 +9,7 @@ import msgspec
 import pytest
 import uvloop
 
-from chanmesh.checkers.problem import is_satisfied
+from chanmesh.checkers.problem import is_satisfied, merge_patch
 from chanmesh.core.agent import Agent
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.model.parsing import parse_document
@@ -130,7 +130,7 @@ def give_each_cell_its_own_channels(documents):
 
 
 def exercise_protocol(documents, agent_options=DEFAULT_AGENT_OPTIONS):
-    """A cold solve or its refutation and audit, a bypass, a nightly run and a rejoin after a lost disk."""
+    """A cold solve or its refutation and audit, a bypass, a nightly run, a rejoin and a what-if."""
     cooperative = Cooperative(*documents.values(), agent_options=agent_options)
     offline, online = list(documents)[:2]
     cooperative.stop_agent(offline)
@@ -147,6 +147,13 @@ def exercise_protocol(documents, agent_options=DEFAULT_AGENT_OPTIONS):
     cooperative.start_agent(online)
     cooperative.clients.supply_lost_document(online)
     cooperative.run_for(10)
+    cells = {
+        name: {"channels": cell["channels"][:1]}
+        for name, cell in documents[offline]["cells"].items()
+        if cell.get("shared_with")
+    }
+    cooperative.clients.ask_what_if(merge_patch(documents[offline], {"cells": cells}), timeout_s=5)
+    cooperative.run_for(5)
     return cooperative
 
 
