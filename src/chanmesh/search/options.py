@@ -61,9 +61,13 @@ class LocalSearchOptions:
     tuple_weight_increment: float = 8.0
     tuple_weight_exponent: float = 0.7
     tuple_weight_decay: float = 0.0003
-    """In a tick, a weight w that all lanes violate grows by increment * w^exponent."""
+    """In a tick, a weight w that a fraction f of the lanes violate grows by f * increment * w^exponent."""
     replaced_fraction: float = 0.4
     """Of the lanes, in each wave. This and the seven above are from a random search on full towns."""
+    max_tuple_weight_rate: float = 0.08
+    """The cap on f * increment: lanes that are copies of one lane are no more evidence than it is."""
+    cells_per_wave: int = 150
+    """Tuple weights start after a wave for this many cells. Earlier, 4,000 cells stayed at 130 conflicts."""
     max_lane_count: int = 512
     """A cell's item is then about the size of the rest of its frame."""
     single_lane_temperature: float = 0.1

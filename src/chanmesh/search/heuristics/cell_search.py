@@ -193,6 +193,7 @@ class CellSearch:
                 None if is_blocked else self._initial,
                 self._has_won and self.membership is None,
                 self._shown.allow_values,
+                self.membership is not None and self.membership.is_annealed,
             )
         return self._rules
 

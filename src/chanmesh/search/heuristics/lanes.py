@@ -34,6 +34,7 @@ class MoveRules(NamedTuple):
     """Whether it moves only to free channels."""
     allow_values: Callable[[Indices], NDArray[np.bool_] | bool]
     """Returns which of the given values it may take."""
+    raises_tuple_weights: bool = False
 
 
 class Partner(NamedTuple):
@@ -155,7 +156,7 @@ class Lanes:
             costs += np.take_along_axis(partner_costs, answers, axis=1)
             channel_costs = channel_costs + partner.rules.channel_costs.take(answers)
         chosen = (costs + channel_costs + self._draw_noise(costs)).argmin(axis=1)
-        self._raise_weights(lanes, rows * self._channel_count + chosen)
+        self._raise_weights(lanes, rows * self._channel_count + chosen, rules.raises_tuple_weights)
         is_accepted = np.full(len(lanes), rules.allow_values(chosen))
         if rules.is_protected:
             is_accepted &= costs[positions, chosen] == 0
@@ -180,7 +181,7 @@ class Lanes:
             noise *= options.temperature + options.relative_temperature / self._channel_count * total_costs
         return noise
 
-    def _raise_weights(self, lanes: Indices, tuples: Indices) -> None:
+    def _raise_weights(self, lanes: Indices, tuples: Indices, raises_tuple_weights: bool) -> None:
         """`tuples` has a flat index into the table for each edge and each of `lanes`."""
         options, weights = self._options, self._weights.take(lanes, axis=1)
         violations = self._table.take(tuples)
@@ -189,6 +190,7 @@ class Lanes:
         if len(self.values) > 1:
             increment = options.weight_increment
             self.costs[lanes] += np.add.reduce(violations * weights)
+        if raises_tuple_weights:
             self._raise_tuple_weights(tuples[is_violated])
         weights += (1 - weights) * options.weight_decay + is_violated * np.float32(increment)
         self._weights[:, lanes] = weights
@@ -196,7 +198,11 @@ class Lanes:
     def _raise_tuple_weights(self, tuples: Indices) -> None:
         """`tuples` has a flat index into the table for each lane that violates it."""
         options, table = self._options, self._table[: len(self.row_ids) + 1].reshape(-1)
-        increments = table.take(tuples) ** options.tuple_weight_exponent
-        np.add.at(table, tuples, increments * (options.tuple_weight_increment / len(self.values)))
+        rates = np.bincount(tuples).take(tuples) * (options.tuple_weight_increment / len(self.values))
+        weights = table.take(tuples)
+        table[tuples] = (
+            weights
+            + np.minimum(rates, options.max_tuple_weight_rate) * weights**options.tuple_weight_exponent
+        )
         table += (np.sign(table) - table) * options.tuple_weight_decay
         np.minimum(table, _MAX_TUPLE_WEIGHT, out=table)

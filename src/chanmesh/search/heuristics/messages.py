@@ -14,7 +14,7 @@ from chanmesh.search.wire_types import CellName, Channel, Counter
 MAX_LANE_COUNT = 2**14
 MAX_LANE_CHANNEL_COUNT = 256
 """The distinct channels of one cell in one item, so that an index is one byte."""
-MAX_GENERATION = 2**31
+MAX_GENERATION = MAX_POPULATION_SIZE = 2**31
 SKETCH_BIT_COUNT = 63
 _BYTE_VALUES = bytes(range(256))
 
@@ -65,6 +65,8 @@ class Probe(Struct, frozen=True, array_like=True, tag=21, gc=False):
     status: Status = Status.RUNNING
     parent: CellName | None = None
     """The receiver's cell that will get the echo, if any."""
+    cell_count: Annotated[int, Meta(ge=1, le=MAX_POPULATION_SIZE)] = MAX_POPULATION_SIZE
+    """The size of the population, or the limit until a wave has counted it."""
 
     def validate(self) -> None:
         if len(self.sources) % 4:
@@ -83,6 +85,7 @@ class Echo(Struct, frozen=True, array_like=True, tag=22, gc=False):
     max_lane_count: Annotated[int, Meta(ge=1, le=MAX_LANE_COUNT)]
     is_contested: bool
     """Whether backtracking is still working on any of the cells."""
+    cell_count: Annotated[int, Meta(ge=1, le=MAX_POPULATION_SIZE)] = 1
 
     def validate(self) -> None:
         if len(self.costs) % 4 or len(self.retunings) != len(self.costs):

@@ -48,6 +48,11 @@ class Membership:
     def wake_at(self) -> float:
         return self._timeout_at if self._has_echoed else self._entered_at + self._options.wave_s
 
+    @property
+    def is_annealed(self) -> bool:
+        """Whether selection has had time to remove the easy conflicts, which grows with the cells."""
+        return self.wave_count * self._options.cells_per_wave >= self.probe.cell_count
+
     def update_members(self, changes: dict[CellId, None]) -> bool:
         """Return whether one of the neighbours in `changes` has joined, and so lacks this cell's state."""
         members, has_joined, has_left = self._members, False, False
@@ -72,14 +77,16 @@ class Membership:
         if parent is not None:
             self._enter_wave(latest, parent, now)
         elif now >= self._timeout_at:
-            self._start_wave(Status.RUNNING, b"", now)
+            self._start_wave(Status.RUNNING, b"", self.probe.cell_count, now)
         else:
             return False
         return True
 
-    def _start_wave(self, status: Status, sources: bytes, now: float) -> None:
+    def _start_wave(self, status: Status, sources: bytes, cell_count: int, now: float) -> None:
         generation, wave = min(self.probe.generation + 1, MAX_GENERATION), self._random.randrange(1, 2**63)
-        self._enter_wave(Probe(self._cell.name, generation, wave, sources, status), None, now)
+        self._enter_wave(
+            Probe(self._cell.name, generation, wave, sources, status, None, cell_count), None, now
+        )
 
     def _enter_wave(self, probe: Probe, parent: CellId | None, now: float) -> None:
         self.probe, self._parent = replace(probe, cell=self._cell.name, parent=None), parent
@@ -116,7 +123,7 @@ class Membership:
         self.wave_count += 1
         total = merge_echoes(own, children)
         if self._parent is None:
-            self._start_wave(*select_lanes(total, self._options), now)
+            self._start_wave(*select_lanes(total, self._options), total.cell_count, now)
             return True
         self._neighbours.send_item(self._cell, total, [self._parent[0]])
         return False

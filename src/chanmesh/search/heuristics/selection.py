@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from chanmesh.search.heuristics.lanes import Indices
-from chanmesh.search.heuristics.messages import Echo, Status
+from chanmesh.search.heuristics.messages import MAX_POPULATION_SIZE, Echo, Status
 from chanmesh.search.options import LocalSearchOptions
 
 
@@ -35,6 +35,7 @@ def merge_echoes(own: Echo, children: Sequence[Echo]) -> Echo:
         _sum_integers([echo.retunings for echo in echoes]),
         min(echo.max_lane_count for echo in echoes),
         any(echo.is_contested for echo in echoes),
+        min(sum(echo.cell_count for echo in echoes), MAX_POPULATION_SIZE),
     )
 
 
