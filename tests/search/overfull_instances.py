@@ -78,6 +78,24 @@ def build_partial_tables(size, random):
     return _build_table_clique(domains, lambda cell, channel: {channel // 2})
 
 
+def build_adjacent_interference(size, random):
+    """Each table forbids equal channels, and some adjacent ones."""
+
+    def build_table(a, b):
+        rows = [
+            [c, c + step] for c in range(size - 1) for step in (0, 1) if not step or random.random() < 0.1
+        ]
+        return {
+            "type": "forbidden",
+            "tuples": [[x, y] for x, y in rows if x in domains[a] and y in domains[b]],
+        }
+
+    domains = [
+        random.sample(range(size - 1), size - 2) if index % 2 else range(size - 1) for index in range(size)
+    ]
+    return _build_clique(domains, build_table)
+
+
 def build_several_cells(size, random):
     """Each of three operators owns several cells."""
     _, domains, edges = build_unequal_lists(size, random)
@@ -125,6 +143,7 @@ OVERFULL_BUILDERS = [
     build_bonded_channels,
     build_mixed_bonding,
     build_partial_tables,
+    build_adjacent_interference,
     build_several_cells,
     build_private_copies,
     build_foreign_copies,
