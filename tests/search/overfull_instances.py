@@ -49,11 +49,13 @@ def build_guard_bands(size, random):
     return _build_clique(domains, lambda a, b: build_separation(max(widths[a], widths[b])))
 
 
-def build_allowed_tables(size, random):
-    """Each operator numbers the channels in its own way."""
+def build_band_plans(size, random):
+    """Each operator numbers the channels in its own way, and tables of both types relate them."""
     domains = [random.sample(range(40), size - 1) for _ in range(size)]
 
     def build_table(a, b):
+        if random.random() < 0.5:
+            return {"type": "forbidden", "tuples": list(map(list, zip(domains[a], domains[b], strict=True)))}
         rows = [[domains[a][x], domains[b][y]] for x, y in permutations(range(size - 1), 2)]
         return {"type": "allowed", "tuples": rows}
 
@@ -139,7 +141,7 @@ OVERFULL_BUILDERS = [
     build_unequal_lists,
     build_mixed_widths,
     build_guard_bands,
-    build_allowed_tables,
+    build_band_plans,
     build_bonded_channels,
     build_mixed_bonding,
     build_partial_tables,

@@ -11,11 +11,13 @@ from itertools import pairwise
 
 from chanmesh.limits import MAX_CHANNEL
 from chanmesh.model.channel_sets import (
+    ALL_CHANNELS,
     NO_CHANNELS,
     ChannelSet,
     build_set,
     complement_set,
     has_channel,
+    intersect_sets,
     list_intervals,
     unite_sets,
 )
@@ -63,6 +65,8 @@ class Edge:
     def __init__(self, channels: Sequence[int]) -> None:
         self.table_channels: set[int] = set()
         """The vertex's channels in the tables among the relations, which need not be in `channels`."""
+        self.admitted = ALL_CHANNELS
+        """The neighbour's channels, as far as the `allowed` tables among the relations list them."""
         self._channels = channels
         self._relations: list[Callable[[int], ChannelSet]] = []
         self._separations: list[int] = []
@@ -76,6 +80,10 @@ class Edge:
             self._separations.append(rule.distance)
         elif isinstance(rule, Allowed | Forbidden):
             self.table_channels.update(row[index] for row in rule.tuples)
+        if isinstance(rule, Allowed):
+            self.admitted = intersect_sets(
+                [self.admitted, build_set({row[1 - index] for row in rule.tuples})]
+            )
 
     def add_relation(self, get_conflicts: Callable[[int], ChannelSet]) -> None:
         self._relations.append(get_conflicts)

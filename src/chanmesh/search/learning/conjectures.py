@@ -75,7 +75,9 @@ def _build_slots(blocks: Sequence[Sequence[int]], edges: Sequence[Edge], is_insi
     footprints = [Footprint(slots=tuple(map(build_set, blocks)))]
     for edge in edges:
         slots = [
-            intersect_sets([*map(edge.get_conflicts, block), own_slot if is_inside else ALL_CHANNELS])
+            intersect_sets(
+                [*map(edge.get_conflicts, block), edge.admitted, own_slot if is_inside else ALL_CHANNELS]
+            )
             for block, own_slot in zip(blocks, footprints[0].slots, strict=True)
         ]
         footprints.append(Footprint(slots=tuple(slots)))
@@ -83,5 +85,8 @@ def _build_slots(blocks: Sequence[Sequence[int]], edges: Sequence[Edge], is_insi
 
 
 def _is_usual_conflict(tables: Sequence[Edge], first: int, second: int) -> bool:
-    """Return whether most of `tables` forbid the channels `first` and `second` together."""
-    return 2 * sum([has_channel(edge.get_conflicts(first), second) for edge in tables]) > len(tables)
+    """Return whether most of `tables` forbid the channels `first` and `second` together, in both orders."""
+    return all(
+        2 * sum([has_channel(edge.get_conflicts(own), other) for edge in tables]) > len(tables)
+        for own, other in ((first, second), (second, first))
+    )
