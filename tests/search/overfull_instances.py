@@ -98,6 +98,13 @@ def build_adjacent_interference(size, random):
     return _build_clique(domains, build_table)
 
 
+def build_unaligned_bonding(size, random):
+    """A cell bonds two or three channels from any first one."""
+    widths = [2 + index % 2 for index in range(size)]
+    domains = [range(sum(widths) - width) for width in widths]
+    return _build_table_clique(domains, lambda cell, first: set(range(first, first + widths[cell])))
+
+
 def build_several_cells(size, random):
     """Each of three operators owns several cells."""
     _, domains, edges = build_unequal_lists(size, random)
@@ -146,6 +153,7 @@ OVERFULL_BUILDERS = [
     build_mixed_bonding,
     build_partial_tables,
     build_adjacent_interference,
+    build_unaligned_bonding,
     build_several_cells,
     build_private_copies,
     build_foreign_copies,

@@ -53,7 +53,13 @@ def _guess_slots(channels: Sequence[int], edges: Sequence[Edge]) -> Iterator[lis
                 break
         else:
             conflicting.append([channel])
-    for blocks, is_inside in product((conflicting, _group_channels(universe, tables)), (True, False)):
+    interchangeable = _group_channels(universe, tables)
+    guesses = list(product((conflicting, interchangeable), (True, False)))
+    # Where widths are no multiples of the own, disjoint blocks undercount: let a window slide instead.
+    if (size := len(conflicting[0])) > 1 and len(interchangeable) == len(universe):
+        windows = [universe[max(0, start) : start + size] for start in range(1 - size, len(universe))]
+        guesses.append((windows, False))
+    for blocks, is_inside in guesses:
         yield [each if any(each.slots) else NO_FOOTPRINT for each in _build_slots(blocks, edges, is_inside)]
 
 
