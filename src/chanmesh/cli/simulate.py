@@ -82,19 +82,25 @@ def simulate_command(
         raise click.UsageError("expected either SCENARIO or --seeds")
 
 
+def _replace_option(options: Any, name: str, text: str) -> Any:
+    """Return the dataclass `options` with the field at the dotted path `name` parsed from `text`."""
+    fields = {field.name: field.type for field in dataclasses.fields(options)}
+    group, _, rest = name.partition(".")
+    if rest and dataclasses.is_dataclass(fields.get(group)):
+        return dataclasses.replace(options, **{group: _replace_option(getattr(options, group), rest, text)})
+    if name not in fields:
+        raise InputError(f"--search-option: unknown option {name!r}{suggest_name(name, fields)}")
+    try:
+        return dataclasses.replace(options, **{name: msgspec.convert(text, fields[name], strict=False)})
+    except msgspec.ValidationError as error:
+        raise InputError(f"--search-option: {name} is {text!r}: {error}") from error
+
+
 def parse_search_options(base: SearchOptions, assignments: tuple[str, ...]) -> SearchOptions:
-    fields = {field.name: field.type for field in dataclasses.fields(base)}
-    overrides = {}
     for assignment in assignments:
         name, _, text = assignment.partition("=")
-        name = name.replace("-", "_")
-        if name not in fields:
-            raise InputError(f"--search-option: unknown option {name!r}{suggest_name(name, fields)}")
-        try:
-            overrides[name] = msgspec.convert(text, fields[name], strict=False)
-        except msgspec.ValidationError as error:
-            raise InputError(f"--search-option: {name} is {text!r}: {error}") from error
-    return dataclasses.replace(base, **overrides)
+        base = _replace_option(base, name.replace("-", "_"), text)
+    return base
 
 
 def parse_seed_range(text: str) -> range:

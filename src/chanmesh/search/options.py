@@ -124,11 +124,11 @@ class SpaceOptions:
     """A cell joins after that many dead ends over this long, so that easy searches start no spaces."""
     pause_s: float = 1.0
     """The candidate's search rests this long after an adoption, and after a dead end of members alone."""
-    first_pause_heartbeat: int = 10
-    """No such dead end pauses it earlier: pausing from the start doubled the time of tight networks."""
+    ramp_heartbeat_count: int = 12
+    """Until then no dead end pauses it, and the full-speed size ramps up: most regions end sooner."""
     tick_s: float = 0.04
     """Just under a one-way delay. Half of it saves a tenth of the time, for 1.8 times the frames."""
-    full_speed_region_size: int = 250
+    full_speed_region_size: int = 300
     max_region_size: int = 2_000
     """Beyond a town's size a region ticks less often and invites nobody. Only local search suits 2,000."""
     oversized_backoff_s: float = 20.0

@@ -73,7 +73,7 @@ class Region:
             if is_persistent and cell not in self._members:
                 self._joining[cell] = None
                 self._scope.outbox.request_step(now)
-        has_lasted = self._heartbeat >= self._options.first_pause_heartbeat
+        has_lasted = self._heartbeat >= self._options.ramp_heartbeat_count
         return has_lasted and all(cell in self._members for cell in cells)
 
     def update_link(self, peer: Peer) -> None:
@@ -124,7 +124,8 @@ class Region:
             # A late tick means that the CPU is short, so the spaces take less of it.
             lateness_s = max(0.0, now - self._requested_at)
             self._tick_at = now + min(
-                self._selection.compute_tick_s() + lateness_s * self._options.lateness_factor,
+                self._options.tick_s * self._selection.compute_slowdown()
+                + lateness_s * self._options.lateness_factor,
                 self._options.heartbeat_s,
             )
             values = self._run_tick(now)
@@ -215,7 +216,7 @@ class Region:
 
     def _grow_region(self, stable: int) -> None:
         """Once for each heartbeat, invite the cells that are in the way of tight members or culprits."""
-        if stable and self._growth_heartbeat <= self._heartbeat and self._selection.is_small:
+        if stable and self._growth_heartbeat <= self._heartbeat and self._selection.compute_slowdown() == 1:
             self._growth_heartbeat = self._heartbeat + 1
             has_dead_ends = self._scope.disclosure.has_dead_ends
             if cells := [

@@ -57,12 +57,13 @@ class Selection:
     def is_oversized(self) -> bool:
         return self._size > self._options.max_region_size
 
-    @property
-    def is_small(self) -> bool:
-        return self._size < self._options.full_speed_region_size
-
-    def compute_tick_s(self) -> float:
-        return self._options.tick_s * max(1.0, self._size / self._options.full_speed_region_size) ** 2
+    def compute_slowdown(self) -> float:
+        """Return the factor on the tick: 1 unless the region is large for its age."""
+        options = self._options
+        full_speed_size = options.full_speed_region_size * min(
+            1.0, (2 + self.heartbeat) / options.ramp_heartbeat_count
+        )
+        return max(1.0, self._size / full_speed_size) ** 2
 
     def _compute_period_s(self) -> float:
         options = self._options
