@@ -11,11 +11,14 @@ from chanmesh.cli.main import main
 from chanmesh.testing.history.check import check_history
 from chanmesh.testing.history.format import (
     AssignmentRead,
+    Audit,
     DocumentRead,
     Fault,
     Healed,
     Initial,
+    Listing,
     QuietNightly,
+    WhatIf,
     Write,
 )
 
@@ -189,6 +192,121 @@ def test_refutation_is_confirmed_if_every_possible_revision_is_unsatisfiable(his
     history["initial_a"].document["cells"]["x"]["channels"] = [1]
     events = [history[name] for name in ("initial_a", "initial_b", "retry", "contradiction", "b3")]
     assert check_history(events).counts["confirmed_refutation_count"] == 1
+
+
+def test_standing_contradiction_does_not_hide_a_false_refutation(history):
+    history["initial_c"] = Initial({"operator": "c", "cells": {"x": {"channels": [1, 2]}}})
+    history["restriction"] = build_write("c", 7, "fifth", ONLY_ONE, 2)
+    history["c3"] = build_read("c", 8, 3, 2, in_force={"revision": 1, "assignment": {"x": 2}})
+    for name in ("a3", "b3", "c3"):
+        history[name].result["refuted_count"] = 2
+    assert_violation(history, "P3", "epoch 3 refutes c, but")
+
+
+def test_revisions_that_contradict_only_each_other_are_confirmed(history):
+    events = [history[name] for name in ("initial_a", "initial_b", "retry", "contradiction")]
+    for operator, assignment in (("a", {"x": 2, "y": 3}), ("b", {"x": 1})):
+        in_force = {"revision": 1, "assignment": assignment}
+        events.append(build_read(operator, 8, 2, 2, in_force=in_force, refuted_count=2))
+    report = check_history([*events, Healed(7, 5)])
+    assert (report.violations, report.counts["confirmed_refutation_count"]) == ([], 2)
+
+
+@pytest.mark.parametrize(("at", "epoch", "is_excused"), [(14.6, 4, True), (17, 5, False)])
+def test_lost_disk_excuses_missing_channels_until_the_recovery(history, at, epoch, is_excused):
+    history["no_channels"] = build_read("b", at, epoch, 0, status="pending", saved_revision=4)
+    promises = [violation.promise for violation in check_history(history.values()).violations]
+    assert promises == ([] if is_excused else ["P8"])
+
+
+@pytest.mark.parametrize(
+    ("lost_at", "has_channels", "is_excused"), [(18.6, True, True), (18.6, False, False), (2, True, False)]
+)
+def test_lost_registry_excuses_only_uncovered_channels(history, lost_at, has_channels, is_excused):
+    in_force = {"revision": 2, "assignment": {"x": 1, "y": 3}} if has_channels else None
+    history["uncovered"] = build_read("a", 19, 7, 0, status="pending", saved_revision=2, in_force=in_force)
+    history["registry_loss"] = Fault(lost_at, "registry_loss", is_registry_lost=True)
+    promises = [violation.promise for violation in check_history(history.values()).violations]
+    assert promises == ([] if is_excused else ["P8"])
+
+
+def test_reported_epoch_must_stay_readable(history):
+    history["refusal"] = AssignmentRead(**build_request("a", 11, "refused"), epoch=2)
+    assert_violation(history, "P2", "epoch 2 was reported")
+
+
+@pytest.mark.parametrize(("after", "is_skipping"), [(1, True), (2, False)])
+def test_feed_must_not_skip_a_retuning(history, after, is_skipping):
+    history["feed"] = build_read("a", 10, 4, 2, {"x": 1, "y": 2})
+    history["feed"].after = after
+    messages = [violation.message for violation in check_history(history.values()).violations]
+    assert ["skipped the channels {'x': 1, 'y': 3}" in message for message in messages] == [
+        True
+    ] * is_skipping
+
+
+@pytest.mark.parametrize(
+    ("is_satisfiable", "result", "promises"),
+    [
+        (True, {"status": "fits", "assignment": {"z": 1}}, []),
+        (True, {"status": "fits", "assignment": {"z": 2}}, ["P1"]),
+        (False, {"status": "retunes_neighbours", "assignment": {"z": 1}}, ["P1"]),
+        (False, {"status": "fits", "assignment": {"z": 1}, "unbound": ["z"]}, []),
+        (True, {"status": "unsatisfiable", "explanation": {"cells": {"z": {}}}}, ["P3"]),
+        (False, {"status": "unsatisfiable", "explanation": {"cells": {"z": {}}}}, []),
+    ],
+)
+def test_wrong_what_if_is_reported(history, is_satisfiable, result, promises):
+    patch = {"cells": {"z": {"channels": [1]}}}
+    history["what_if"] = WhatIf(
+        **build_request("a", 6), patch=patch, is_satisfiable=is_satisfiable, result=result
+    )
+    assert [violation.promise for violation in check_history(history.values()).violations] == promises
+
+
+@pytest.fixture
+def listings(history):
+    constraint, cells = DOCUMENT_A["constraints"]["k"], ONLY_ONE["cells"]
+    explanation = {"cells": cells, "rules": {}, "constraints": {}, "neighbour_constraints": []}
+    history["listing_a"] = Listing(
+        "a", 3, [], explanation | {"constraints": {"k": constraint}, "neighbours": ["b"]}
+    )
+    history["listing_b"] = Listing("b", 3, [], explanation | {"neighbours": ["a"]})
+    history["audit"] = Audit(19, "verified")
+    assert check_history(history.values()).violations == []
+    return history
+
+
+@pytest.mark.parametrize("bound", [None, {"type": "separation", "distance": 2, "cells": ["x", "b/x"]}])
+def test_binding_constraint_must_be_listed_on_its_terms(history, bound):
+    incoming = {"operator": "a", "name": "k", "bound": DOCUMENT_A["constraints"]["k"]}
+    history["listing"] = Listing("b", 5, [incoming], None)
+    assert check_history(history.values()).violations == []
+    incoming["bound"] = bound
+    assert_violation(history, "P11", "'a/k' is listed")
+
+
+@pytest.mark.parametrize(
+    ("name", "fields", "text"),
+    [
+        ("listing_a", {"constraints": {}}, "the explanations have a solution"),
+        ("listing_b", {"rules": DOCUMENT_A["rules"]}, "rules.r, which b lacks"),
+    ],
+)
+def test_wrong_explanation_is_reported(listings, name, fields, text):
+    listings[name].explanation.update(fields)
+    assert_violation(listings, "P10", text)
+
+
+def test_failed_audit_is_reported(listings):
+    listings["audit"].state = "failed"
+    assert_violation(listings, "P10", "is 'failed'")
+
+
+def test_changes_before_the_history_count_as_acknowledged(history):
+    events = [Initial(DOCUMENT_A, (ONLY_ONE,)), history["initial_b"], Healed(0, 10), history["b2"]]
+    assert check_history([*events, history["a2"]]).violations == []
+    assert_violation(dict(enumerate([*events, history["a1"]])), "P4", "revision 2 was acknowledged")
 
 
 def test_check_command_sets_the_exit_code(history, tmp_path):

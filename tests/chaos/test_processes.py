@@ -46,6 +46,39 @@ def find_pending(self):
 ProofTable._find_refuted = find_pending
 ProofTable.update_roles = lambda self, operator: setattr(self, "is_changed", True)
 """
+REFUTE_BYSTANDERS = """
+from chanmesh.core.leader.proofs import ProofTable
+
+find_refuted, update_roles = ProofTable._find_refuted, ProofTable.update_roles
+
+def add_pending(self):
+    refuted = find_refuted(self)
+    syncs = {name: session.sync for name, session in self._sessions.sessions.items() if refuted}
+    pending = {name: sync.saved for name, sync in syncs.items() if sync.saved.number > sync.in_force > 0}
+    return pending | refuted
+
+def update_roles_always(self, operator):
+    update_roles(self, operator)
+    self.is_changed = True
+
+ProofTable._find_refuted, ProofTable.update_roles = add_pending, update_roles_always
+"""
+HIDE_EXCLUSIONS = """
+from chanmesh.core.agent.storage.committed import CommittedState
+
+CommittedState.list_excluded = lambda self: ()
+"""
+SKIP_FEED_CHANGES = """
+from chanmesh.agent import reads
+
+reads._find_next_change = lambda core, after: core.get_result()
+"""
+HIDE_NEIGHBOUR_CONSTRAINT = """
+from chanmesh.agent import consent
+
+list_all = consent.list_incoming_constraints
+consent.list_incoming_constraints = lambda *arguments: list_all(*arguments)[1:]
+"""
 
 
 def run_chaos(directory, *arguments, environment=None):
@@ -82,12 +115,20 @@ def test_cold_solves_are_requested_while_the_coordinator_is_killed(tmp_path):
         (ANSWER_WITHOUT_READ_INDEX, ("--duration=2", "--fault=pause"), "P2"),
         (DECIDE_WITHOUT_BALANCE, ("--duration=2", "--fault=pause", "--rtt-ms=20", "--rate=50"), "P1"),
         (REFUTE_EVERY_CHANGE, ("--duration=0.5", "--fault=pause"), "P3"),
+        (REFUTE_BYSTANDERS, ("--duration=7", "--fault=pause", "--rtt-ms=20", "--rate=30"), "P3"),
+        (HIDE_EXCLUSIONS, ("--duration=7", "--fault=pause", "--rate=30"), "P1"),
+        (SKIP_FEED_CHANGES, ("--duration=3", "--fault=pause", "--rate=50", "--read-rate=400"), "P2"),
+        (HIDE_NEIGHBOUR_CONSTRAINT, ("--duration=0.5", "--fault=pause"), "P11"),
     ],
     ids=[
         "acknowledge_before_write",
         "answer_without_read_index",
         "decide_without_balance",
         "false_refutation",
+        "refute_bystanders",
+        "hide_exclusions",
+        "skip_feed_changes",
+        "hide_neighbour_constraint",
     ],
 )
 def test_sabotaged_system_is_caught(tmp_path, sabotage, arguments, promise):

@@ -186,7 +186,7 @@ class _Checker:
                     )
 
     def check_retained_channels(self) -> Iterator[Violation]:
-        """Channels are missing, uncovered or unverified only from a loss until the recovery from it."""
+        """Only a lost disk excuses missing channels, and a lost registry uncovered ones, until recovery."""
         for read, result in self._reads:
             operator, epoch, until = read.operator, result["epoch"], read.completed_at
             prefix = f"{operator}: the read at {read.invoked_at:.3f} s"
@@ -195,7 +195,10 @@ class _Checker:
                 (in_force is None or result["revision"] < in_force["revision"])
                 and (solved := self._find_last_solved(operator, epoch, until))
                 and not self._is_recovering(operator, epoch, until)
-                and not self._has_lost_registry(self._get_earliest_decision(solved.result["epoch"]), until)
+                and not (
+                    in_force
+                    and self._has_lost_registry(self._get_earliest_decision(solved.result["epoch"]), until)
+                )
             ):
                 defect = "an in_force that its epoch lacks" if in_force else "no in_force"
                 yield Violation("P8", f"{prefix} has {defect}, but epoch {solved.result['epoch']} was solved")
@@ -356,8 +359,14 @@ class _Checker:
             return [owners[operator]] if operator in remaining else list_candidates(operator, True)
 
         remaining = [owner for owner in owners if not is_confirmed(owner, [owner])]
-        if len(remaining) > 1:
-            remaining = [owner for owner in remaining if not is_confirmed(owner, remaining)]
+        # An owner without a revision in force can be refuted together with those that its last one refutes.
+        absent = {owner for owner in remaining if not reports[owner].in_force}
+        group = {
+            *remaining,
+            *(owner for owner in owners if absent & self._refutations.get_participants(owner)),
+        }
+        if len(group) > 1:
+            remaining = [owner for owner in remaining if not is_confirmed(owner, group)]
         for is_writers_only in (True, False):
             remaining = [
                 owner

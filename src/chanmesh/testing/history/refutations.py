@@ -29,12 +29,15 @@ class RefutationChecker:
         self._participants: dict[str, set[str]] = {}
         """For each owner, the operators whose documents confirmed its last refutation."""
 
+    def get_participants(self, owner: str) -> set[str]:
+        return self._participants.get(owner, set())
+
     def is_confirmed_nearby(
         self, refuted: JsonObject, in_force: JsonObject | None, list_documents: DocumentSource
     ) -> bool:
         """Return whether the writers' cells around the new entries of `refuted` have no solution."""
         owner, cells = refuted["operator"], _list_changed_cells(refuted, in_force or {})
-        for operators in (self._participants.get(owner, ()), self._writers):
+        for operators in (self.get_participants(owner), self._writers):
             problem = _build_common_problem(operators, list_documents)
             if region := find_contradictory_region(problem, {(owner, cell) for cell in cells}):
                 self._participants[owner] = {operator for operator, _ in region.cells}

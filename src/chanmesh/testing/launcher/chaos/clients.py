@@ -133,7 +133,7 @@ class ClientLoad:
             if request_nightly is not None:
                 async with asyncio.timeout(timeout_s):
                     result = await self._run_quiet_nightly(request_nightly)
-                    await self._read_listings(result.epoch)
+                await self._read_listings(result.epoch)
                 if result.refuted_count and run_audit is not None:
                     self._recorder.record_audit(await run_audit())
         await self.close()
