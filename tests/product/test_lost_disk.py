@@ -67,6 +67,24 @@ def test_current_channels_survive_a_lost_disk_and_diff_says_what_it_cannot_know(
     assert "Earlier channels are not known" in alder.run_command("diff")
 
 
+def test_file_from_before_an_accept_keeps_the_consent_after_a_lost_disk(live):
+    cells = {"x": {"channels": [1, 2], "current": 1}}
+    constraint = {"type": "separation", "cells": ["x", "alder/x"], "distance": 1}
+    alder = live.add_operator("alder", cells=cells)
+    birch = live.add_operator("birch", cells={"x": {"channels": [1]}})
+    birch.apply_document(
+        "--wait --timeout 30", 5, cells={"x": {"channels": [1]}}, constraints={"k": constraint}
+    )
+    poll_until(lambda: alder.read_json("status")["consent_requests"])
+    alder.run_command("accept birch k --wait")
+    delete_store(alder)
+    alder.start_agent(is_connected=False)
+    poll_until(lambda: alder.read_json("status")["lost_revisions"])
+    assert "except those that you had accepted" in alder.apply_document(cells=cells)
+    poll_until(lambda: alder.get_result().assignment == {"x": 2})
+    assert birch.get_result().status == "solved"
+
+
 def test_rejoined_operator_is_told_which_neighbour_it_could_not_verify(live):
     shared_cells = {"x": {"channels": [1], "shared_with": ["alder"]}}
     birch, _ = (live.add_operator(name, cells=shared_cells) for name in ("birch", "cedar"))

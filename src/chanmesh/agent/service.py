@@ -180,7 +180,7 @@ class AgentService:
                 raise ConsentChangeError(unconfirmed)
             withdrawals = _load_withdrawals(core)
             updated = consent.update_withdrawals(withdrawals, core.document, document)
-            revision = core.save_document(document, idempotency, edit.is_replacement)
+            revision = core.save_document(document, idempotency, edit.is_replacement, edit.keeps_consent)
             if updated != withdrawals:
                 core.set_metadata(_WITHDRAWALS_KEY, msgpack.encode(sorted(updated)))
         return revision

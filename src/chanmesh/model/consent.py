@@ -1,6 +1,6 @@
 """An operator's consent to its neighbours' constraints: what it reads, and the edits that change it."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Literal, get_args
 
 from msgspec import Struct
@@ -88,9 +88,20 @@ def keep_consent(document: Document, saved: Document, sections: Collection[str])
     return replace(document, accepted=accepted, declined=declined)
 
 
-def describe_recovery(document: Document) -> str:
+def restore_accepted(document: Document, lost: Mapping[str, Constraint]) -> Document:
+    """Return `document` with the `lost` entries of `accepted` that `keep_consent` keeps and that it lacks."""
+    saved = replace(document, accepted={**lost, **document.accepted})
+    restored = keep_consent(document, saved, ("accepted",))
+    return document if restored.accepted == document.accepted else _validate_edit(document, restored)
+
+
+def describe_recovery(document: Document, keeps_consent: bool) -> str:
     """Return what replacing lost revisions by `document` can cost. The agent has no links to tell exactly."""
-    warning = "The agent lost revisions. Constraints that this document does not consent to become unbound."
+    exception = ", except those that you had accepted" if keeps_consent else ""
+    warning = (
+        "The agent lost revisions. "
+        f"Constraints that this document does not consent to become unbound{exception}."
+    )
     names = [name for name, cell in document.cells.items() if cell.current is None and len(cell.domain) > 1]
     return f"{warning} Cells without `current` may be retuned: {', '.join(names)}." if names else warning
 

@@ -6,7 +6,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh.model.rules import Constraint
-from chanmesh.protocol.declaration import Declaration
+from chanmesh.protocol.declaration import Declaration, NamedConstraints
 from chanmesh.search.messages import Nogood, SearchItem
 from chanmesh.search.wire_types import Channel, Codebook, Counter, NogoodId, OperatorNames
 
@@ -59,6 +59,13 @@ class HeldEnd(Struct, frozen=True, array_like=True, gc=False):
     recovery_key: Digest
 
 
+class HeldConsent(Struct, frozen=True, array_like=True, gc=False):
+    """What an agent had accepted, as its neighbour held it until the reset in `epoch` dropped their link."""
+
+    epoch: Annotated[int, Meta(ge=1)]
+    accepted: NamedConstraints
+
+
 class LinkHandshake(Struct, frozen=True, array_like=True, gc=False):
     """How the sender's end of the link differs from the committed one. It replaces any earlier handshake."""
 
@@ -71,6 +78,7 @@ class LinkHandshake(Struct, frozen=True, array_like=True, gc=False):
     """With `is_full`: the key of the sender's fingerprint, which the receiver keeps for it."""
     needs_held_end: bool = False
     held_end: HeldEnd | None = None
+    held_consent: HeldConsent | None = None
 
 
 class Frame(Struct, array_like=True, tag=0, gc=False):

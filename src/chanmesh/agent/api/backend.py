@@ -21,6 +21,8 @@ class Edit(NamedTuple):
     """The new document is whole, so an agent that lost revisions can take it."""
     confirmed: tuple[ChangeKind, ...] = ()
     """The kinds of consent change that the operator has confirmed."""
+    keeps_consent: bool = False
+    """The replacement has no section `accepted`, so the earlier entries stay, also if they were lost."""
 
 
 class Backend(Protocol):

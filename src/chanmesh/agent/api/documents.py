@@ -26,7 +26,11 @@ def _parse_replacement(operator: str, data: object) -> Edit:
     if document.operator != operator:
         raise InputError(f"operator is {document.operator!r}; expected {operator!r}, as in the URL")
     omitted = set(CONSENT_SECTIONS).difference(require_object(data, "the document"))
-    return Edit(lambda saved: consent.keep_consent(document, saved, omitted), is_replacement=True)
+    return Edit(
+        lambda saved: consent.keep_consent(document, saved, omitted),
+        is_replacement=True,
+        keeps_consent="accepted" in omitted,
+    )
 
 
 def _parse_patch(data: object) -> Edit:
@@ -72,7 +76,9 @@ async def _write_document(
         revision = await service.edit_document(edit, write.if_match, write.idempotency)
     except consent.ConsentChangeError as error:
         return create_json_response(ErrorReply(str(error), "consent_change", error.changes), 409)
-    warning = consent.describe_recovery((await service.get_document())[1]) if is_recovery else ""
+    warning = ""
+    if is_recovery:
+        warning = consent.describe_recovery((await service.get_document())[1], edit.keeps_consent)
     return create_json_response(WriteReply(operator, revision, warning), revision=revision)
 
 

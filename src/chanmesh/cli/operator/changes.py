@@ -97,6 +97,7 @@ class _Change:
     new: Document
     patch: Patch
     is_replacement: bool
+    keeps_consent: bool
 
 
 def _find_removed_sharing(old: Document, new: Document) -> dict[str, list[str]]:
@@ -141,13 +142,14 @@ async def _save_change(
 
     async def write_change(is_forced: bool) -> int:
         if change.is_replacement:
-            return await client.replace_document(
-                asdict(change.new), if_match=change.revision, force=is_forced
-            )
+            sections = asdict(change.new)
+            if change.keeps_consent:
+                del sections["accepted"]
+            return await client.replace_document(sections, if_match=change.revision, force=is_forced)
         return await client.patch_document(change.patch, if_match=change.revision, force=is_forced)
 
     if change.is_replacement and (await client.get_status()).lost_revisions:
-        warning = describe_recovery(change.new)
+        warning = describe_recovery(change.new, change.keeps_consent)
         if options.is_forced or not is_interactive():
             print_line(warning, is_error=True)
         elif not _ask_to_save(warning):
@@ -192,11 +194,13 @@ async def submit_change(
     edit: Callable[[Document], Document],
     is_replacement: bool = False,
     confirmed: tuple[ChangeKind, ...] = (),
+    keeps_consent: bool = False,
 ) -> ExitCode:
     """Save `edit` of the current document. If another client writes in between, edit its revision instead.
 
     A replacement is saved even if it changes nothing: an agent that lost its disk waits for one.
-    `confirmed` are the kinds of consent change that the command itself asks for.
+    `confirmed` are the kinds of consent change that the command itself asks for. With `keeps_consent`, a
+    replacement leaves `accepted` to the agent, which also recovers the entries of a lost disk.
     """
     consent_changes: tuple[ConsentChange, ...] = ()
     for attempt_number in range(1, MAX_WRITE_ATTEMPT_COUNT + 1):
@@ -204,7 +208,7 @@ async def submit_change(
         if options.if_revision not in (None, revision):
             raise RevisionMismatchError(f"the saved revision is {revision}, not {options.if_revision}")
         new = edit(old)
-        change = _Change(revision, old, new, create_patch(old, new), is_replacement)
+        change = _Change(revision, old, new, create_patch(old, new), is_replacement, keeps_consent)
         if options.is_dry_run:
             return await _try_change(client, change, options)
         is_saving = is_replacement or bool(change.patch)

@@ -87,8 +87,9 @@ async def apply_command(
             kept = ("declined",) if is_unsharing else CONSENT_SECTIONS
             return keep_consent(document, saved, [name for name in kept if not get_section(document, name)])
 
+        keeps_consent = is_replacement and not (is_unsharing or build(Document(client.operator, {})).accepted)
         return await submit_change(
-            client, options, edit_document, is_replacement, ("unbind",) if is_unsharing else ()
+            client, options, edit_document, is_replacement, ("unbind",) if is_unsharing else (), keeps_consent
         )
 
     loaded = load_files(files)

@@ -114,6 +114,9 @@ class ChangeScheduler:
         if not self._is_proved:
             self._retry_at = min(self._retry_at, retry_at)
 
+    def delay_start(self, start_at: float) -> None:
+        self._retry_at = max(self._retry_at, start_at)
+
     def _is_own(self, attempt: AttemptState) -> bool:
         return attempt.id.kind is AttemptKind.CHANGE and attempt.id.initiators == (self._context.operator,)
 

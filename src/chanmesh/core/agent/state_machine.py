@@ -27,6 +27,7 @@ from chanmesh.core.agent.storage.attempt_rows import AttemptRows
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
 from chanmesh.core.agent.storage.history import History
+from chanmesh.core.agent.storage.lost_consent import ConsentRecovery
 from chanmesh.core.agent.storage.migration import migrate_store
 from chanmesh.core.agent.storage.replay import LogReplayer
 from chanmesh.core.agent.storage.revisions import RevisionLog
@@ -101,8 +102,11 @@ class Agent:
         self._session = LeaderSession(int.from_bytes(random_bytes(7)), options)
         self._reporter = StateReporter(context, self._session, attempts, self._auditor, self._change)
         self._view = OperatorView(context, history, attempts, self._auditor, self._change)
+        self._consent_recovery = ConsentRecovery(transaction)
         self._is_restored = store.get(RESTORED_KEY) is not None
         self._is_registry_behind = self._is_held = self._has_unchecked_replacement = False
+        self._keeps_consent = False
+        """The argument of the last replacement of the document."""
         self._is_writable = not has_failed_write
         self._write_probe_at: float | None = None
         self._resume_at = inf
@@ -189,9 +193,16 @@ class Agent:
         return {**self._context.searches.sum_counters(), **self._context.counters}
 
     def save_document(
-        self, document: Document, idempotency: tuple[str, bytes] | None = None, is_replacement: bool = True
+        self,
+        document: Document,
+        idempotency: tuple[str, bytes] | None = None,
+        is_replacement: bool = True,
+        keeps_consent: bool = False,
     ) -> int:
-        """Return the new revision. It is saved once the next step's write is durable."""
+        """Return the new revision. It is saved once the next step's write is durable.
+
+        With `keeps_consent`, a replacement of a lost revision in force regains that revision's `accepted`.
+        """
         committed, lost_revision = self._committed, self._committed.header.lost_revision
         if self._is_restored:
             raise UndecidedError(
@@ -202,14 +213,23 @@ class Agent:
             raise ConflictError(self._view.describe_loss())
         number = max(self.saved_revision, lost_revision) + 1
         self._revisions.save(document, number, idempotency)
+        if is_replacement:
+            self._keeps_consent = keeps_consent
+            if not keeps_consent:
+                self._consent_recovery.end_recovery()
         if lost_revision:
-            self._replayer.accept_replacement(number)
+            self._accept_replacement()
         if is_replacement and not self._attempts.incarnation:
             self._has_unchecked_replacement = True
         if not committed.is_in_force:
             self._context.peers.watch_peers(committed.get_index(self._revisions.saved).declarations)
         self._change.update_state(self._auditor.list_owned_notices())
         return number
+
+    def _accept_replacement(self) -> None:
+        self._replayer.accept_replacement(self.saved_revision)
+        if self._keeps_consent and self._revisions.find_document(self._committed.header.recorded) is None:
+            self._consent_recovery.start_recovery()
 
     def set_metadata(self, key: str, data: bytes) -> None:
         self.metadata[key] = data
@@ -336,6 +356,8 @@ class Agent:
         self.completed_read, self._is_registry_behind = update.sequence, False
         self._is_held, self._announced = update.is_held, update.attempts
         self._reporter.on_update(update, now)
+        if committed.is_in_force:
+            self._consent_recovery.on_in_force(committed.header.state_epoch)
         if update.nightly_number:
             self._answer_nightly_run(update.nightly_number, now, output)
         for closure in (*update.closures, *attempts.list_committed()):
@@ -359,9 +381,12 @@ class Agent:
             context.transaction.delete(RESTORED_KEY)
         # The operator replaced the document before this agent could know that revisions are lost.
         if lost_revision >= self.saved_revision and self._has_unchecked_replacement:
-            self.save_document(self.document)
+            self.save_document(self.document, keeps_consent=self._keeps_consent)
         elif lost_revision and self._has_unchecked_replacement:
-            self._replayer.accept_replacement(self.saved_revision)
+            self._accept_replacement()
+        if lost_revision and self._keeps_consent:
+            # Neighbours look for the reset when this agent returns, so they must first see it as offline.
+            self._change.delay_start(self._resume_at)
 
     def _answer_nightly_run(self, number: int, now: float, output: AgentOutput) -> None:
         if number != self._nightly_number:
@@ -385,8 +410,11 @@ class Agent:
                 if presence is None or peers.set_presence(peer, presence, now):
                     changed.append(peer)
         for peer in changed:
-            if peers.is_absent(peer) and peer in self._committed.links and self._committed.is_in_force:
+            link = self._committed.links.get(peer) if self._committed.is_in_force else None
+            if link is not None and peers.is_absent(peer):
                 self._session.request_catch_up()  # An epoch may have removed it.
+            elif link is not None and link.peer.declaration.accepted and peer not in peers.unreachable:
+                self._session.request_sync()  # It may have rejoined without the consent that the link holds.
             self._change.on_reachability_changed(peer, now)
             for state in self._attempts.open.values():
                 state.on_reachability_changed(peer, now)
@@ -409,14 +437,31 @@ class Agent:
         self._announced = ()
         messages, self._messages = self._messages, []
         for sender, message in messages:
-            if isinstance(message, Frame):
-                attempts.deliver_frame(sender, message, now)
-            else:
+            if not isinstance(message, Frame):
                 auditor.receive_message(sender, message, now)
+            elif self._session.is_answered or not (message.handshake and message.handshake.needs_held_end):
+                # Without a session, a held end could have consent that its operator has withdrawn since.
+                attempts.deliver_frame(sender, message, now)
         wake_at = inf if self._is_held else self._change.schedule_attempts(now)
         if self._what_ifs.what_ifs:
             self._what_ifs.start_attempts(now)
-        return min(wake_at, attempts.step(now, output, has_backlog), auditor.step(now, output))
+        wake_at = min(wake_at, attempts.step(now, output, has_backlog))
+        if self._restore_consent():
+            wake_at = now
+        return min(wake_at, auditor.step(now, output))
+
+    def _restore_consent(self) -> bool:
+        """Save the lost consent that neighbours have returned. Return whether there was any."""
+        document = self.document
+        for state in self._attempts.open.values():
+            if handshakes := state.take_consent_handshakes():
+                document = self._consent_recovery.restore_consent(document, handshakes)
+        if document is self.document:
+            return False
+        if self._committed.header.is_rejoining:
+            self._attempts.leave_all_attempts()  # Their votes would unbind the constraints.
+        self.save_document(document, is_replacement=False)
+        return True
 
     def _delete_unused_rows(self) -> None:
         context, attempts = self._context, self._attempts

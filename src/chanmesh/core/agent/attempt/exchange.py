@@ -177,7 +177,7 @@ class Exchange:
         return is_ready and self._context.peers.is_reachable(peer, self._attempt)
 
     def _enqueue_end(self, peer: str, link: TentativeLink, session: PeerSession) -> None:
-        handshake, values = self._overlay.build_handshake(link), self._overlay.build_values(link)
+        handshake, values = self._overlay.build_handshake(peer, link), self._overlay.build_values(link)
         previous = session.sent_values
         if handshake != session.sent_handshake:
             session.sent_handshake, session.sent_values = handshake, None

@@ -11,11 +11,10 @@ from msgspec import Struct
 from msgspec.msgpack import encode
 
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.binding import validate_declaration
+from chanmesh.core.agent.link.binding import validate_handshake
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.recovery import matches_fingerprint
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end, map_values
-from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.protocol.peer import AttemptId, HeldEnd, LinkHandshake
 
@@ -67,6 +66,7 @@ class LinkOverlay:
         self._is_initiator = attempt.is_global or context.operator in attempt.initiators
         self._changed: dict[str, None] = {}
         self._kept: dict[str, Link] = {}
+        self._consent_handshakes: dict[str, LinkHandshake] = {}
 
     def take_changed(self) -> dict[str, None]:
         """Return the peers at which either end of the link may have changed since the last call."""
@@ -145,10 +145,9 @@ class LinkOverlay:
         link = self.open_link(peer)
         is_first, link.has_received_frame = not link.has_received_frame, True
         if handshake is not None:
-            if handshake.declaration is not None:
-                validate_declaration(handshake.declaration, self._context.operator)
-            elif handshake.is_full:
-                raise PeerProtocolError(f"{peer!r} sent a full handshake without a declaration")
+            validate_handshake(handshake, peer, self._context.operator)
+            if handshake.held_consent or (handshake.held_end and handshake.held_end.declaration.accepted):
+                self._consent_handshakes[peer] = handshake
             link.handshake, link.received_values = handshake, None
         if values is not None:
             link.received_values = values
@@ -156,7 +155,7 @@ class LinkOverlay:
             link.is_full = link.is_full or link.handshake.is_full or self._needs_full_link(peer, link)
             self._resolve_end(peer, link)
 
-    def build_handshake(self, link: TentativeLink) -> LinkHandshake:
+    def build_handshake(self, peer: str, link: TentativeLink) -> LinkHandshake:
         if link.is_full:
             return LinkHandshake(
                 link.own,
@@ -165,6 +164,7 @@ class LinkOverlay:
                 self._committed.recovery_key,
                 self._committed.header.is_rejoining,
                 link.held_end,
+                self._committed.held_consent.by_peer.get(peer),
             )
         is_changed = link.is_verified and link.base is not None and link.own != link.base.own.declaration
         return LinkHandshake(link.own if is_changed else None, False, link.needs_reply)
@@ -206,6 +206,13 @@ class LinkOverlay:
         """Whether every awaited peer has at least sent its declaration."""
         links = self.links
         return all(links[peer].has_received_frame and links[peer].declaration for peer in self.awaited)
+
+    def take_consent_handshakes(self) -> dict[str, LinkHandshake]:
+        """Return the new handshakes that hold this operator's earlier consent, once no more are awaited."""
+        if not (self._consent_handshakes and self.has_handshakes):
+            return {}
+        handshakes, self._consent_handshakes = self._consent_handshakes, {}
+        return handshakes
 
     def collect_held_ends(self) -> dict[str, HeldEnd]:
         """Return this agent's committed ends, as far as the neighbours have sent them."""

@@ -20,7 +20,7 @@ from chanmesh.core.io import AgentOutput
 from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.control import Abort, Progress, Revision, Vote
 from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import AttemptId, Frame
+from chanmesh.protocol.peer import AttemptId, Frame, LinkHandshake
 
 MIN_TIMER_INTERVAL_S = 0.5
 """Each check of the timers visits every session."""
@@ -90,6 +90,9 @@ class AttemptState:
     def collect_declarations(self) -> dict[str, Declaration]:
         """Return the neighbours' declarations for the links that this attempt has reached."""
         return {peer: link.declaration for peer, link in self._overlay.links.items() if link.declaration}
+
+    def take_consent_handshakes(self) -> dict[str, LinkHandshake]:
+        return self._overlay.take_consent_handshakes()
 
     # Events
 

@@ -13,6 +13,7 @@ from chanmesh.model.document import split_reference
 from chanmesh.model.rules import Constraint
 from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
 from chanmesh.protocol.declaration import Declaration, NamedConstraints
+from chanmesh.protocol.peer import LinkHandshake
 from chanmesh.search.interface import BoundConstraint
 
 
@@ -42,6 +43,22 @@ def validate_declaration(declaration: Declaration, receiver: str) -> None:
     _validate_constraints(declaration.constraints, cells, receiver)
     _validate_constraints(declaration.accepted, cells, receiver)
     _validate_constraints(declaration.declined, None, receiver)
+
+
+def validate_handshake(handshake: LinkHandshake, sender: str, receiver: str) -> None:
+    """Raise `PeerProtocolError` unless a correct `sender` could have sent `handshake` to `receiver`."""
+    if handshake.declaration is not None:
+        validate_declaration(handshake.declaration, receiver)
+    elif handshake.is_full:
+        raise PeerProtocolError(f"{sender!r} sent a full handshake without a declaration")
+    if (held := handshake.held_end) is not None:
+        validate_declaration(held.declaration, sender)
+        if held.values.keys() != set(held.declaration.cells):
+            raise PeerProtocolError(
+                f"the end that {sender!r} holds has values for other cells than it shares"
+            )
+    if handshake.held_consent is not None:
+        _validate_constraints(handshake.held_consent.accepted, None, sender)
 
 
 def _resolve_terms(

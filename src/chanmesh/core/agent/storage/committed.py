@@ -11,6 +11,7 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.recovery import compute_fingerprint, derive_recovery_key
 from chanmesh.core.agent.link.state import Link, LinkState, build_end
+from chanmesh.core.agent.storage.lost_consent import HeldConsentRows
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header
 from chanmesh.core.agent.storage.transaction import Transaction
@@ -37,6 +38,7 @@ class CommittedState:
             peer: row[0] for peer, row in transaction.load_all("exclusion/", tuple[Declaration | None])
         }
         """The declarations of neighbours' refuted revisions. None if this agent could not read one."""
+        self.held_consent = HeldConsentRows(transaction)
         self.recovery_key = derive_recovery_key(self.header.secret)
         self._fingerprint: tuple[Mapping[str, Declaration], int] = ({}, 0)
         self._indexes: dict[Revision, DeclarationIndex] = {}
@@ -179,6 +181,7 @@ class CommittedState:
         if link is not None and not link.is_empty:
             self.links[peer] = link
             self._transaction.put(f"link/{peer}", link)
+            self.held_consent.remove_consent(peer)
         elif self.links.pop(peer, None) is not None:
             self._transaction.delete(f"link/{peer}")
 

@@ -18,6 +18,7 @@ from chanmesh.core.agent.storage.rows import Candidate, LinkChange
 from chanmesh.core.timeline import UNKNOWN
 from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.control import NO_REVISION, LogEntry, Update
+from chanmesh.protocol.peer import HeldConsent
 
 
 class LogReplayer:
@@ -107,6 +108,9 @@ class LogReplayer:
         self._counters["link_reset_count"] += 1
         if entry.link_updates.get(operator) != b"":
             committed.set_link(operator, None)
+            if link.peer.declaration.accepted and link.state is not LinkState.REMEMBERED:
+                consent = HeldConsent(entry.epoch, link.peer.declaration.accepted)
+                committed.held_consent.add_consent(operator, consent)
         elif link.state is not LinkState.LOST:
             committed.set_link(operator, replace(link, state=LinkState.LOST_BY_PEER))
         return True
