@@ -1,5 +1,6 @@
-"""The bounds on what an agent stores about past requests and results."""
+"""The bounds on what agents and the registry store about past requests and epochs."""
 
+from dataclasses import replace
 from random import Random
 
 import pytest
@@ -8,7 +9,7 @@ from chanmesh.core.agent import Agent
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.store import SimulatedStore
-from tests.core.cooperative import Cooperative, create_document
+from tests.core.cooperative import Cooperative, create_document, create_star
 
 
 def test_only_the_last_1000_idempotency_keys_are_kept_across_restarts():
@@ -45,3 +46,24 @@ def test_only_the_last_1000_changed_results_are_served_across_a_restart():
     assert len(driver.store.scan("history/")) == 1000
     # The limit counts changes of the result, so an unchanged operator still serves the first epoch.
     assert cooperative.agents["b"].agent.get_result(1).assignment == {"x": 1}
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_log_of_a_member_is_bounded_and_only_a_member_that_missed_an_entry_rejoins(is_offline):
+    cooperative = create_star()
+    cooperative.cluster.leader_options = replace(cooperative.cluster.leader_options, max_log_bytes=2_000)
+    if is_offline:
+        cooperative.stop_agent("h")
+    for channel in range(10, 40):
+        if channel % 10 == 0:
+            cooperative.replace_leader()
+            cooperative.run_for(5)
+        cooperative.set_channels("a", [channel])
+        assert cooperative.wait_for_commit("a", 1)
+        rows = [row for key, row in cooperative.cluster.registry.items() if key.startswith("log/h/")]
+        assert 0 < sum(map(len, rows)) <= 2_000
+    cooperative.check_promises()
+    hub = cooperative.agents["h"].agent
+    assert hub.counters.get("rejoin_count", 0) == is_offline
+    assert hub.links["a"].peer.values == (39,)
+    assert cooperative.read_latest("h").assignment == {"a": 2, "b": 2, "c": 2}

@@ -70,6 +70,8 @@ class LeaderOptions:
     """The least time between two pushes of epochs that do not concern their receiver."""
     max_step_update_count: int = 2_000
     """Later steps send the rest, so that agents start on theirs while the leader builds the others."""
+    max_log_bytes: int = 8 << 20
+    """For each member, so that its log fits in one frame. A member that misses a deleted entry rejoins."""
     history_length: int = 200
     """Epoch summaries kept for the status page."""
 

@@ -10,9 +10,12 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh.protocol.peer import AttemptId, Digest
-from chanmesh.search.wire_types import Counter
+from chanmesh.search.wire_types import Counter, OperatorName
 
 Identifier = Annotated[bytes, Meta(max_length=32)]
+MAX_WAITING_FOR_COUNT = 100
+WaitingFor = Annotated[tuple[OperatorName, ...], Meta(max_length=MAX_WAITING_FOR_COUNT)]
+"""Bounded, because the leader keeps it and passes it on to other members."""
 
 
 class Presence(StrEnum):
@@ -100,7 +103,7 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     in_force: Counter = 0
     saved: Revision = NO_REVISION
     state: ChangeState = ChangeState.COMMITTED
-    waiting_for: tuple[str, ...] = ()
+    waiting_for: WaitingFor = ()
     is_available: bool = True
     """False while the agent cannot write, or waits for a lost document."""
     is_rejoining: bool = False
@@ -112,7 +115,7 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     live_votes: tuple[Counter, ...] = ()
     """Every other vote up to number `vote_count` is withdrawn."""
     proofs: tuple[ProofReport, ...] = ()
-    exclusions: dict[str, bytes] | None = None
+    exclusions: dict[OperatorName, bytes] | None = None
     """While a proof is about to refute `saved`: its changed declarations, sealed for each neighbour."""
 
 
@@ -153,7 +156,7 @@ class Vote(Struct, frozen=True, array_like=True, tag=1, gc=False):
     is_locking: bool
     """It changes the sender's revision in force or its values."""
     is_rejoining: bool
-    links: dict[str, LinkVote]
+    links: dict[OperatorName, LinkVote]
     digest_sum: Digest = b""
     """In a global attempt: the cancelling digests of the unlisted links, which need their other end."""
     fingerprint: Digest = b""
@@ -173,7 +176,7 @@ class Abort(Struct, frozen=True, array_like=True, tag=3, gc=False):
     """The attempt cannot finish. A new one can, at once or when one of `waiting_for` takes part."""
 
     attempt: AttemptId
-    waiting_for: tuple[str, ...] = ()
+    waiting_for: WaitingFor = ()
 
 
 class Rechecked(Struct, frozen=True, array_like=True, tag=4, gc=False):

@@ -8,10 +8,16 @@ from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.options import MAX_RETRY_COUNT
-from chanmesh.protocol.control import NO_REVISION, ChangeState, Closure, Outcome, ProofNotice
+from chanmesh.protocol.control import (
+    MAX_WAITING_FOR_COUNT,
+    NO_REVISION,
+    ChangeState,
+    Closure,
+    Outcome,
+    ProofNotice,
+)
 from chanmesh.protocol.peer import AttemptKind
 
-MAX_WAITING_FOR_COUNT = 100
 _RETRY_BACKOFF = Backoff(0.1, 10.0)
 _BLOCKED_BACKOFF = Backoff(2.0, 60.0)
 _PRESENCE_DELAY_S = 0.2

@@ -128,8 +128,10 @@ class AttemptTable:
         attempt.waiting_for = closure.waiting_for
         for operator in attempt.votes:
             del self._voted[operator][attempt]
-        for operator in attempt.id.initiators:
-            self._initiated[operator].pop(attempt, None)
+        for operator in set(attempt.id.initiators):
+            del self._initiated[operator][attempt]
+            if not self._initiated[operator]:
+                del self._initiated[operator]
         if len(self._closures[0]) >= MAX_CLOSURE_COUNT // 2:
             self._closures = ({}, self._closures[0])
         self._closures[0][closure.attempt] = closure

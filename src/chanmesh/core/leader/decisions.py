@@ -95,6 +95,9 @@ class AttemptDecider:
                 self._updates.add_closure(operator, closure or Closure(attempt_id.number, Outcome.ABORTED))
                 return None
             attempt = self._attempts.open_attempt(attempt_id, now)
+        elif attempt.id != attempt_id:
+            self._counters["bad_message_count"] += 1
+            return None
         attempt.listeners[operator] = None
         return attempt
 

@@ -60,6 +60,8 @@ class ProofTable:
         proof = ProofRecord(attempt, depth, members)
         if _is_void(proof) or set(_list_members(proof, ProofRole.LIFTER)) & set(attempt.initiators):
             return False
+        if attempt.number in self.proofs:
+            self.remove_proof(attempt.number)  # An earlier leader accepted it, maybe with other participants.
         self._index_proof(proof)
         self._save_proof(proof)
         return True

@@ -1,10 +1,11 @@
 """The leader's durable state, and how an epoch changes it.
 
 Everything that one step decides forms one epoch. Each member has a log of what the epochs did to it, which
-is truncated once the member has applied it durably.
+is truncated once the member has applied it durably, or when it exceeds `LeaderOptions.max_log_bytes`.
 """
 
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
@@ -12,14 +13,19 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from chanmesh.core.io import format_number
+from chanmesh.core.leader.member_log import MemberLog
 from chanmesh.core.leader.rows import FORMAT_VERSION, HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
 from chanmesh.core.leader.status import EpochKind, EpochSummary, Verdict
+from chanmesh.core.options import LeaderOptions
 from chanmesh.core.timeline import UNKNOWN, VerdictTimeline
 from chanmesh.protocol.control import NO_REVISION, LogEntry, Revision, Vote
 
 NO_RECORD = MemberRecord()
+_EMPTY_LOG = MemberLog()
 MAX_SKIPPED_RANGE_COUNT = 10_000
 MAX_SOLVE_SUMMARY_COUNT = 30
+MAX_EPOCH_LEAD = 1 << 42
+"""How far a lost history can be ahead of this one: 139 years of one epoch in each millisecond."""
 
 
 @dataclass(slots=True)
@@ -38,17 +44,17 @@ class RegistryState:
         self,
         stored: Mapping[str, bytes],
         random_bytes: Callable[[int], bytes],
-        history_length: int,
+        options: LeaderOptions,
         minimum_epoch: int,
     ) -> None:
         self._random_bytes = random_bytes
-        self._history_length = history_length
+        self._options = options
         self._minimum_epoch = minimum_epoch
         self._is_new = HEADER_KEY not in stored
         self._open_epoch: OpenEpoch | None = None
         self.writes: dict[str, bytes | None] = {}
         self.records: dict[str, MemberRecord] = {}
-        self._logs: dict[str, list[LogEntry]] = {}
+        self._logs: defaultdict[str, MemberLog] = defaultdict(MemberLog)
         self._resets: list[tuple[int, str]] = []
         self._exclusions: dict[str, dict[str, bytes]] = {}
         self._summaries: dict[bool, list[EpochSummary]] = {False: [], True: []}
@@ -72,7 +78,7 @@ class RegistryState:
         if table == "member":
             self.records[name] = decode(data, type=MemberRecord)
         elif table == "log":
-            self._logs.setdefault(name.partition("/")[0], []).append(decode(data, type=LogEntry))
+            self._logs[name.partition("/")[0]].append_entry(decode(data, type=LogEntry), len(data))
         elif table == "reset":
             self._resets += [(int(name), operator) for operator in decode(data, type=list[str])]
         elif table == "exclusions":
@@ -97,12 +103,12 @@ class RegistryState:
 
     def get_head_epoch(self, operator: str) -> int:
         """Return the last epoch that concerned `operator`."""
-        log = self._logs.get(operator)
-        return log[-1].epoch if log else self.get_record(operator).truncated_epoch
+        log = self._logs.get(operator, _EMPTY_LOG)
+        return log.entries[-1].epoch if log.entries else self.get_record(operator).truncated_epoch
 
     def list_entries_after(self, operator: str, epoch: int) -> tuple[LogEntry, ...]:
-        log = self._logs.get(operator)
-        return tuple(log[bisect_right(log, epoch, key=lambda entry: entry.epoch) :]) if log else ()
+        log = self._logs.get(operator, _EMPTY_LOG)
+        return tuple(log.entries[log.count_entries_until(epoch) :]) if log.entries else ()
 
     @property
     def last_reset_epoch(self) -> int:
@@ -115,6 +121,10 @@ class RegistryState:
 
     def list_summaries(self) -> list[EpochSummary]:
         return sorted([*self._summaries[True], *self._summaries[False]], key=lambda summary: summary.epoch)
+
+    def is_possible_epoch(self, epoch: int) -> bool:
+        """Return whether any history can have reached `epoch`. A new one would continue from it."""
+        return epoch <= max(self.header.epoch, self._minimum_epoch) + MAX_EPOCH_LEAD
 
     def has_decided(self, epoch: int) -> bool:
         """Return False if `epoch` is a number that this history has not reached or has skipped."""
@@ -207,8 +217,10 @@ class RegistryState:
         if epoch is None:
             return None
         for operator, entry in epoch.entries.items():
-            self._logs.setdefault(operator, []).append(entry)
-            self.writes[format_log_key(operator, entry.epoch)] = encode(entry)
+            log, row = self._logs[operator], encode(entry)
+            log.append_entry(entry, len(row))
+            self.writes[format_log_key(operator, entry.epoch)] = row
+            self._delete_oldest_entries(operator, log.count_excess_entries(self._options.max_log_bytes))
         if self.timeline.set_verdict(epoch.number, len(self.refuted)):
             self.writes["verdicts"] = encode(self.timeline.changes)
         self.header.epoch = epoch.number
@@ -232,7 +244,7 @@ class RegistryState:
         summaries = self._summaries[is_solve]
         summaries.append(summary)
         self.writes[f"epoch/{format_number(epoch.number)}"] = encode(summary)
-        while len(summaries) > (MAX_SOLVE_SUMMARY_COUNT if is_solve else self._history_length):
+        while len(summaries) > (MAX_SOLVE_SUMMARY_COUNT if is_solve else self._options.history_length):
             self.writes[f"epoch/{format_number(summaries.pop(0).epoch)}"] = None
 
     def _add_reset(self, operator: str) -> None:
@@ -248,17 +260,19 @@ class RegistryState:
     # Maintenance
 
     def truncate_log(self, operator: str, durable_epoch: int) -> None:
-        log = self._logs.get(operator)
-        if not log or log[0].epoch > durable_epoch:
+        log = self._logs.get(operator, _EMPTY_LOG)
+        self._delete_oldest_entries(operator, log.count_entries_until(durable_epoch))
+
+    def _delete_oldest_entries(self, operator: str, count: int) -> None:
+        if not count:
             return
-        count = bisect_right(log, durable_epoch, key=lambda entry: entry.epoch)
-        self._set_record(operator, replace(self.get_record(operator), truncated_epoch=log[count - 1].epoch))
-        for entry in log[:count]:
+        entries = self._logs[operator].take_oldest_entries(count)
+        self._set_record(operator, replace(self.get_record(operator), truncated_epoch=entries[-1].epoch))
+        for entry in entries:
             self.writes[format_log_key(operator, entry.epoch)] = None
-        del log[:count]
 
     def _delete_log(self, operator: str) -> None:
-        for entry in self._logs.pop(operator, ()):
+        for entry in self._logs.pop(operator, _EMPTY_LOG).entries:
             self.writes[format_log_key(operator, entry.epoch)] = None
 
     def start_new_history(self, highest_epoch: int) -> None:

@@ -50,7 +50,7 @@ class Leader:
         writes, removed = migrate_registry(stored)
         if writes:
             stored = {key: row for key, row in {**stored, **writes}.items() if row is not None}
-        self._registry = registry = RegistryState(stored, random_bytes, options.history_length, minimum_epoch)
+        self._registry = registry = RegistryState(stored, random_bytes, options, minimum_epoch)
         registry.writes = writes | registry.writes
         if options.is_held and HEADER_KEY not in stored:
             registry.header.hold = "first"
@@ -216,6 +216,9 @@ class Leader:
 
     def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
         sessions, registry = self._sessions, self._registry
+        if not registry.is_possible_epoch(sync.applied_epoch):
+            self.counters["bad_message_count"] += 1
+            return
         previous = sessions.sessions.get(operator)
         previous_saved = previous.sync.saved if previous else sync.saved
         if not sessions.accept_sync(operator, sync):

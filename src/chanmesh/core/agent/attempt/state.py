@@ -18,7 +18,7 @@ from chanmesh.core.agent.link.guard import satisfies_link
 from chanmesh.core.agent.link.state import build_end
 from chanmesh.core.io import AgentOutput
 from chanmesh.errors import PeerProtocolError
-from chanmesh.protocol.control import Abort, Progress, Revision, Vote
+from chanmesh.protocol.control import MAX_WAITING_FOR_COUNT, Abort, Progress, Revision, Vote
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.protocol.peer import AttemptId, Frame, LinkHandshake
 
@@ -339,4 +339,4 @@ class AttemptState:
     def _request_abort(self, waiting_for: tuple[str, ...] = ()) -> None:
         if self.abort is None:
             self._context.counters["blocked_count" if waiting_for else "retry_count"] += 1
-            self.abort = Abort(self.id, waiting_for)
+            self.abort = Abort(self.id, waiting_for[:MAX_WAITING_FOR_COUNT])

@@ -13,6 +13,7 @@ from chanmesh.core.agent.link.state import Link, LinkEnd, derive_key
 from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.protocol.peer import Digest
+from chanmesh.search.wire_types import Channel
 
 BLOCK_BYTES = 256
 
@@ -22,7 +23,7 @@ T = TypeVar("T")
 class _EndUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     declaration: Declaration | None
     """None when it is unchanged."""
-    values: tuple[int, ...]
+    values: tuple[Channel, ...]
     recovery_key: Digest = b""
 
 
