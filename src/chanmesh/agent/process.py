@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import os
 import signal
 import sys
 import threading
@@ -16,6 +17,11 @@ def tune_interpreter() -> None:
     sys.setswitchinterval(0.001)
     # For start-up, whose objects are long-lived. `chanmesh.collector` takes over afterwards.
     gc.set_threshold(10_000, 10, 10)
+
+
+def disable_system_certificates() -> None:
+    """Call it before importing aiohttp, which loads them twice. An agent trusts only its cooperative."""
+    os.environ["SSL_CERT_FILE"] = os.devnull
 
 
 @contextlib.contextmanager

@@ -15,7 +15,6 @@ from chanmesh.agent.api.backend import Edit, Idempotency
 from chanmesh.agent.memory import estimate_growth_bytes, require_memory, translate_memory_error
 from chanmesh.agent.reads import establish_read, read_result
 from chanmesh.agent.runner import AgentRunner
-from chanmesh.agent.what_if import add_retunings, answer_locally
 from chanmesh.coordinator.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ConflictError, InputError, RevisionMismatchError, UndecidedError
@@ -205,6 +204,8 @@ class AgentService:
 
     async def run_what_if(self, edit: Edit, is_local: bool, timeout_s: float) -> WhatIfResult:
         """Return what saving `edit` would do. Without `is_local`, it may ask the neighbours."""
+        from chanmesh.agent.what_if import answer_locally  # Imported on demand, to save memory.
+
         deadline = asyncio.get_running_loop().time() + timeout_s
         async with self._local_what_if_lock:
             core = self._runner.get_core()
@@ -216,6 +217,8 @@ class AgentService:
         return replace(result, consent_changes=tuple(changes))
 
     async def _ask_neighbours(self, document: Document, deadline: float) -> WhatIfResult:
+        from chanmesh.agent.what_if import add_retunings
+
         runner = self._runner
         core = runner.get_core()
         try:

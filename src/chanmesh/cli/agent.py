@@ -1,15 +1,14 @@
-"""`chanmesh agent`, `backup` and `restore`."""
+"""`chanmesh agent`, `backup` and `restore`. Each imports only what it needs, to save memory."""
 
 import logging
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 import uvloop
 
-from chanmesh.agent.backup import create_backup, restore_backup
 from chanmesh.agent.directory import OperatorDirectory
-from chanmesh.agent.host import Host, HostSettings
-from chanmesh.agent.process import catch_stop_signals, tune_interpreter
+from chanmesh.agent.process import catch_stop_signals, disable_system_certificates, tune_interpreter
 from chanmesh.cli.settings import (
     ADDRESS,
     SEARCH_PRESETS,
@@ -24,6 +23,9 @@ from chanmesh.collector import GarbageCollector
 from chanmesh.core.options import AgentOptions
 from chanmesh.net.conditions import NetworkConditions
 from chanmesh.net.descriptors import raise_open_file_limit
+
+if TYPE_CHECKING:
+    from chanmesh.agent.host import Host
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +64,9 @@ def agent_command(
     If the data directory is the parent of several operators' directories, one process runs them all.
     """
     tune_interpreter()
+    disable_system_certificates()
+    from chanmesh.agent.host import Host, HostSettings
+
     options = AgentOptions(search=SEARCH_PRESETS[search])
     settings = HostSettings(data_directory, listen, advertise, api_listen, coordinators, options)
     raise_open_file_limit()
@@ -73,7 +78,7 @@ def agent_command(
         uvloop.run(_run_host(Host(settings)))
 
 
-async def _run_host(host: Host) -> None:
+async def _run_host(host: "Host") -> None:
     with catch_stop_signals() as is_stopping:
         async with host:
             endpoints = host.endpoints
@@ -92,6 +97,8 @@ def backup_command(backup_path: Path, data_directory: Path) -> None:
 
     FILE holds the private key and the private document, and only its owner can read it.
     """
+    from chanmesh.agent.backup import create_backup
+
     operator, revision = create_backup(OperatorDirectory(data_directory), backup_path)
     content = f"revision {revision}" if revision else "no document"
     click.echo(f"Backed up {operator} to {backup_path}, with {content}.")
@@ -106,5 +113,7 @@ def restore_command(backup_path: Path, data_directory: Path, force: bool) -> Non
 
     At its next start the agent catches up, and `chanmesh status` names any revisions that FILE lacks.
     """
+    from chanmesh.agent.backup import restore_backup
+
     operator = restore_backup(backup_path, OperatorDirectory(data_directory), force)
     click.echo(f"Restored {operator} into {data_directory}. Start `chanmesh agent` to catch up.")

@@ -3,9 +3,7 @@
 The option `--api-listen` is the variable `CHANMESH_API_LISTEN` and the TOML key `api-listen`.
 """
 
-import difflib
 import functools
-import tomllib
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -47,6 +45,10 @@ def add_setting(flag: str, *declarations: str, **attributes: Any) -> Callable[[C
 def _load_config_file(context: click.Context, config: click.Parameter, path: Path | None) -> None:
     if path is None:
         return
+    # Imported on demand, to save an agent's memory.
+    import difflib
+    import tomllib
+
     try:
         table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except (OSError, ValueError) as error:

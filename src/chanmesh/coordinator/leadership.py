@@ -28,7 +28,6 @@ from chanmesh.coordinator.wire import DirectoryEntry, Rejected
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.migration import read_stored_epoch
-from chanmesh.core.leader.status import LeaderStatus
 from chanmesh.core.options import LeaderOptions
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.net.pki import Authority
@@ -130,7 +129,8 @@ class Leadership:
             timer.cancel()
 
     def get_status(self) -> admin.CooperativeStatus:
-        status = self._record_decisions()
+        self._record_decisions()
+        status = self._core.get_status(time.monotonic())
         administration, members = self._administration, self._membership.members
         health = administration.health.summarize_members(administration.requirements, time.time())
         offline = tuple(sorted({*status.offline, *(name for name in self._detached if name in members)}))
@@ -223,12 +223,10 @@ class Leadership:
                 len(link.attachments), len(self._routes), len(self._links)
             )
 
-    def _record_decisions(self) -> LeaderStatus:
+    def _record_decisions(self) -> None:
         self._has_unrecorded_writes = False
-        status = self._core.get_status(time.monotonic())
-        for summary in self._schedule.record_decisions(status.history, time.time()):
+        for summary in self._schedule.record_decisions(self._core.list_summaries(), time.time()):
             logger.info("epoch decided", extra=msgspec.structs.asdict(summary))
-        return status
 
     def _handle_events(self) -> None:
         message_count = 0

@@ -2,7 +2,6 @@
 
 import reprlib
 from collections.abc import Iterable
-from difflib import get_close_matches
 from itertools import islice
 from unicodedata import normalize
 
@@ -22,6 +21,8 @@ def format_value(value: object) -> str:
 
 def suggest_name(name: object, candidates: Iterable[str]) -> str:
     """Return "; did you mean ...?" for the candidate closest to `name`, or "" if none is close."""
+    from difflib import get_close_matches  # Imported on demand, to save an agent's memory.
+
     folded = {candidate.casefold(): candidate for candidate in islice(candidates, MAX_CANDIDATE_COUNT)}
     matches = get_close_matches(str(name)[:256].casefold(), folded, n=1)
     if not matches:

@@ -6,7 +6,6 @@ types. Checks that are particular to a rule type are in its `validate` method.
 
 import json
 import re
-import tomllib
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
@@ -102,6 +101,8 @@ def decode_json(content: bytes | str, source: str = "") -> object:
 
 
 def _load_toml(text: str) -> object:
+    import tomllib  # Imported on demand, to save an agent's memory.
+
     if _DEEP_TOML_KEY.search(text):
         raise RecursionError
     # Without a final newline, an error in the last line would have no line number.

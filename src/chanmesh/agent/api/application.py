@@ -9,7 +9,6 @@ from chanmesh import limits
 from chanmesh.agent.api import documents
 from chanmesh.agent.api.admission import Admission
 from chanmesh.agent.api.backend import Backend
-from chanmesh.agent.api.openapi import build_description
 from chanmesh.agent.api.requests import check_query, parse_assignment_query
 from chanmesh.errors import UndecidedError
 from chanmesh.net.http_tokens import enable_signed_requests
@@ -74,6 +73,8 @@ async def get_host_readiness(services: Mapping[str, Backend], request: web.Reque
 
 
 async def get_description(request: web.Request) -> web.Response:
+    from chanmesh.agent.api.openapi import build_description
+
     return create_json_response(build_description())
 
 

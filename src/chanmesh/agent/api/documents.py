@@ -13,7 +13,6 @@ from chanmesh.model import consent
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Document
 from chanmesh.model.editing import CONSENT_SECTIONS
-from chanmesh.model.notation import NumberFormat, parse_channels
 from chanmesh.model.parsing import apply_patch, check_fields, parse_document, require_object
 from chanmesh.model.replies import ErrorReply, WriteReply
 from chanmesh.net.responses import create_json_response
@@ -124,6 +123,8 @@ async def run_what_if(request: web.Request, operator: str, service: Backend) -> 
 
 
 async def convert_channels(request: web.Request, operator: str, service: Backend) -> web.Response:
+    from chanmesh.model.notation import NumberFormat, parse_channels  # Only the web page needs it.
+
     numbers = NumberFormat(service.get_band_plan())
 
     def parse_text(data: object) -> list[int]:

@@ -207,6 +207,8 @@ class ClusterDriver:
             receipt = await client.request_solve(kind)
             if on_start is not None:
                 on_start()
+            if self._on_progress is ignore_progress:
+                await asyncio.wait([polling])  # Before the first epoch, a status lists every member's change.
             while True:
                 status = await self.get_leader_status()
                 if summaries := [item for item in status.history if receipt.is_answered_by(item, kind)]:
