@@ -7,7 +7,7 @@ import tempfile
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Sequence
-from functools import reduce
+from functools import cache, reduce
 from itertools import groupby, islice
 from operator import attrgetter
 from pathlib import Path
@@ -16,7 +16,7 @@ from typing import Any, Literal, NamedTuple
 
 import msgspec
 
-from chanmesh.checkers.problem import build_problem, get_neighbour, merge_patch
+from chanmesh.checkers.problem import JsonObject, build_problem, get_neighbour, merge_patch
 from chanmesh.checkers.refuted import get_in_force
 from chanmesh.checkers.verify import check_assignments, verify_results
 from chanmesh.errors import ChanmeshError, EpochUnavailableError
@@ -122,14 +122,38 @@ class Session:
         patches = defaultdict(list)
         for change in self.changes:
             patches[change.operator].append(change.patch)
+
+        @cache
+        def group_constraint_names(operator: str) -> dict[str, set[str]]:
+            """Return for each neighbour the constraints that name it in any revision of `operator`."""
+            names = defaultdict(set)
+            for source in (documents[operator], *patches[operator]):
+                for name, entry in source.get("constraints", {}).items():
+                    if entry and "cells" in entry:
+                        names[get_neighbour(entry)].add(name)
+            return names
+
+        def restrict_document(operator: str, neighbours: list[str]) -> JsonObject:
+            """Omit the constraints on other operators, which cannot be checked without their answers."""
+            entries, by_peer = documents[operator].get("constraints", {}), group_constraint_names(operator)
+            names = [
+                name for neighbour in neighbours for name in by_peer.get(neighbour, ()) if name in entries
+            ]
+            return documents[operator] | {"constraints": {name: entries[name] for name in names}}
+
         counts, get_epoch = Counter[str](), attrgetter("result.epoch")
-        for epoch, group in groupby(sorted(outcomes, key=get_epoch), get_epoch):
-            answers, operators = [], set()
+        groups = [list(group) for _, group in groupby(sorted(outcomes, key=get_epoch), get_epoch)]
+
+        async def read_neighbours(group: list[ChangeOutcome]) -> tuple[set[str], list[Result]]:
+            operators = set()
             for outcome in group:
-                answers.append(outcome.result)
                 constraints = filter(None, outcome.change.patch.get("constraints", {}).values())
                 operators |= {outcome.change.operator, *map(get_neighbour, constraints)}
-            replies = await self.driver.read_epoch(epoch, sorted(operators))
+            return operators, await self.driver.read_epoch(group[0].result.epoch, sorted(operators))
+
+        reads = await self.driver.map_concurrently(read_neighbours, groups)
+        for group, (operators, replies) in zip(groups, reads, strict=True):
+            epoch, answers = group[0].result.epoch, [outcome.result for outcome in group]
             results = {result.operator: result for result in (*answers, *replies)}
             counts["unavailable_neighbour_count"] += len(operators) - len(results)
             in_force = list(filter(None, map(get_in_force, msgspec.to_builtins(list(results.values())))))
@@ -142,7 +166,8 @@ class Session:
                 new_patches = patches[operator][applied_counts[operator] : patch_count]
                 documents[operator] = reduce(merge_patch, new_patches, documents[operator])
                 applied_counts[operator] = patch_count
-            problem = build_problem(documents[answer["operator"]] for answer in in_force)
+            answered = [answer["operator"] for answer in in_force]
+            problem = build_problem(restrict_document(operator, answered) for operator in answered)
             violations = [
                 f"{each.operator}: the answer changed" for each in answers if each != results[each.operator]
             ]
@@ -152,12 +177,14 @@ class Session:
         return dict(counts)
 
     def _verify_results(self, results: Sequence[Result], allow_earlier_revisions: bool) -> None:
+        gc.disable()  # Collections would take most of the verifier's time.
         verification = verify_results(
             self._plain_documents,
             msgspec.to_builtins(results),
             msgspec.to_builtins(self.changes),
             allow_earlier_revisions=allow_earlier_revisions,
         )
+        gc.enable()
         if verification.outcome != "accepted":
             raise ChanmeshError(f"the result is {verification.outcome}: {verification.violations[:5]}")
 
