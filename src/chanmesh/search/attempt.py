@@ -5,6 +5,7 @@ backtracking then reports its moves and dead ends to all three.
 """
 
 from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING
 
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.abt.backtracking import Backtracking
@@ -12,12 +13,14 @@ from chanmesh.search.abt.messages import BacktrackingItem
 from chanmesh.search.heuristics.messages import HeuristicItem
 from chanmesh.search.heuristics.portfolio import Portfolio
 from chanmesh.search.interface import Priority, SearchOutput
-from chanmesh.search.learning.learner import Learner
 from chanmesh.search.messages import SearchItem
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.spaces.messages import SpaceItem
 from chanmesh.search.spaces.supervisor import SpaceSupervisor
+
+if TYPE_CHECKING:
+    from chanmesh.search.learning.learner import Learner
 
 
 class AttemptSearch:
@@ -39,8 +42,10 @@ class AttemptSearch:
         """Whether the last step changed a value."""
         return bool(self._backtracking.moved_cells)
 
-    def _get_learner(self) -> Learner:
+    def _get_learner(self) -> "Learner":
         if self._learner is None:
+            from chanmesh.search.learning.learner import Learner  # Most agents never reach a dead end.
+
             self._learner = Learner(self._scope)
         return self._learner
 

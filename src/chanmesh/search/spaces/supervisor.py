@@ -2,11 +2,14 @@
 
 from collections.abc import Iterable, Mapping
 from math import inf
+from typing import TYPE_CHECKING
 
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.spaces.messages import SpaceItem, SpaceStop
-from chanmesh.search.spaces.region import Region
+
+if TYPE_CHECKING:
+    from chanmesh.search.spaces.region import Region
 
 
 class SpaceSupervisor:
@@ -19,8 +22,10 @@ class SpaceSupervisor:
         self._running_peers: dict[Peer, None] = {}
         """Those that have yet to be told to stop."""
 
-    def _get_region(self) -> Region:
+    def _get_region(self) -> "Region":
         if self._region is None:
+            from chanmesh.search.spaces.region import Region  # Most agents never reach a dead end.
+
             self._region = Region(self._scope)
         return self._region
 
