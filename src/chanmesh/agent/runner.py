@@ -123,6 +123,7 @@ class AgentRunner:
         if len(self.inbox) >= MAX_INBOX_MESSAGE_COUNT or self._inbox_bytes >= MAX_INBOX_BYTES:
             self._runtime.metrics["inbox_dropped_message_count"] += 1
             return
+        self._runtime.metrics["received_message_count"] += 1
         self.inbox.append((sender, payload))
         self._inbox_bytes += len(payload)
         is_full = self._inbox_bytes >= MAX_STEP_BYTES or len(self.inbox) >= URGENT_MESSAGE_COUNT
@@ -289,7 +290,7 @@ class AgentRunner:
             self._committing_waiters, self._sync_waiters = self._sync_waiters, []
             self._start_commit(output)
             return
-        self._send_messages(output.synced_peer_messages, output.synced_control_messages)
+        self._send_messages([], output.synced_control_messages)
         if self._sync_waiters:
             _resolve_waiters(self._sync_waiters)
             self._sync_waiters = []
@@ -332,7 +333,7 @@ class AgentRunner:
             _resolve_waiters(waiters)
             if self.core is not None:
                 self._failure_count = 0
-                self._send_messages(output.synced_peer_messages, output.synced_control_messages)
+                self._send_messages([], output.synced_control_messages)
         except Exception as error:
             self._sync_waiters += waiters
             self._handle_failure(error)
