@@ -97,7 +97,7 @@ async def measure_restart(cluster: HubCluster) -> Report:
         "handshake_count": metrics["peer_handshake_total"],
         "abandoned_handshake_count": metrics["peer_refused_connection_total"],
         "attempt_count": metrics.get("join_total", 0) + metrics.get("resume_total", 0),
-        "bypassed_neighbour_count": metrics.get("bypass_total", 0),
+        "peer_timeout_count": metrics.get("peer_timeout_total", 0),
     }
 
 

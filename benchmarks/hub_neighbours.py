@@ -1,7 +1,7 @@
 """A process of `benchmarks.hub`'s neighbours. Each is a whole host, with its own key and TLS connections.
 
 They are ordinary agents until SIGUSR1. After it, they never vote, which keeps the next attempt open, and
-they send the hub the traffic of the plan file through the protocol's own `Channel`, which coalesces values.
+they send the hub the traffic of the plan file through a `ReliableStream`, which coalesces values.
 """
 
 import asyncio
@@ -17,17 +17,17 @@ from pathlib import Path
 import msgspec
 import uvloop
 from aiohttp import web
-from chanmesh.core.agent.channel import Channel
-from chanmesh.core.agent.links import derive_literal_key
 
 from chanmesh.agent.api import create_application
 from chanmesh.agent.directory import find_operator_directories
 from chanmesh.agent.host import Host, HostSettings
+from chanmesh.core.agent.attempt.stream import ReliableStream
+from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.logs import configure_logging
 from chanmesh.net.connection import parse_address
 from chanmesh.net.descriptors import raise_open_file_limit
 from chanmesh.protocol.control import Progress, Sync
-from chanmesh.protocol.peer import Frame, Offer, get_attempt_tag
+from chanmesh.protocol.peer import Frame, LinkHandshake
 from chanmesh.search.messages import Backtrack, Nogood
 from chanmesh.search.sealing import LiteralCipher
 
@@ -73,11 +73,11 @@ class Neighbour(Host):
         self.name = settings.data_directory.name
         self.is_flooding = False
         self.attempt = None
-        self.channel = Channel()
+        self.stream = ReliableStream()
         self.unsent_probes = []
         self.sent_probes = deque()
         self._declarations = {}
-        self._priority = (int(int(self.name[1:]) % OUTRANKING_PERIOD == 0) * 100, 2, 0)
+        self._priority = (int(int(self.name[1:]) % OUTRANKING_PERIOD == 0) * 100, 2)
         self._nogoods = {}
         self._pace_timer = None
 
@@ -91,15 +91,13 @@ class Neighbour(Host):
             super().send_control(operator, message)
 
     def on_leader_message(self, operator, message):
-        if self.is_flooding and self.attempt is None and message.open_attempt is not None:
-            self.attempt, self._incarnation = message.open_attempt.attempt, message.incarnation
+        if self.is_flooding and self.attempt is None and message.attempts:
+            (self.attempt,), self._incarnation = message.attempts, message.session_id
             key = derive_literal_key(self._declarations[HUB], self._declarations[self.name])
-            self._cipher = LiteralCipher(key, get_attempt_tag(self.attempt), HUB)
-            self._tokens = LiteralCipher(key, get_attempt_tag(self.attempt), self.name)
-            self.channel.enqueue("offer", Offer(self._link_epoch, None))
+            self._cipher = LiteralCipher(key, self.attempt.tag, HUB)
+            self._tokens = LiteralCipher(key, self.attempt.tag, self.name)
+            self.stream.enqueue("handshake", LinkHandshake(self._declarations[self.name], is_full=True))
             self.offer_value(0)
-        elif self.attempt is None:
-            self._link_epoch = message.record.vote_epoch
         super().on_leader_message(operator, message)
 
     def on_peer_message(self, sender, receiver, payload):
@@ -108,8 +106,8 @@ class Neighbour(Host):
             super().on_peer_message(sender, receiver, payload)
         elif self.attempt is not None:
             frame, now = _decode_frame(payload), time.monotonic()
-            self.channel.observe_incarnation(frame.incarnation)
-            self.channel.accept(frame, self._incarnation, now)
+            self.stream.observe_incarnation(frame.incarnation)
+            self.stream.accept(frame, self._incarnation, now)
             while self.sent_probes and self.sent_probes[0][0] <= frame.ack:
                 _, offered_at, result = self.sent_probes.popleft()
                 result.staleness_s.append(now - offered_at)
@@ -118,14 +116,14 @@ class Neighbour(Host):
     def on_peer_reconnected(self, operator, peer):
         super().on_peer_reconnected(operator, peer)
         if self.attempt is not None:
-            self.channel.retransmit()
+            self.stream.retransmit()
             self.send_frame()
 
     def report_progress(self):
-        super().send_control(self.name, Progress(self.attempt.number, None))
+        super().send_control(self.name, Progress(self.attempt, True, False))
 
     def offer_value(self, channel):
-        self.channel.enqueue("values", (channel,))
+        self.stream.enqueue("values", {"c": channel})
         self.send_frame()
 
     def offer_nogood(self, channel, literal_index):
@@ -135,17 +133,17 @@ class Neighbour(Host):
             own_token = self._tokens.seal("c", (literal_index, literal_index + 1), literal_index)
             terms = (((HUB, hub_token),), ((self.name, own_token),))
             nogood = Nogood(random.randbytes(16), self.name, terms)
-            item = Backtrack(nogood, {}, b"\x02" if literal_index else b"")
+            item = Backtrack(nogood, {})
             self._nogoods[channel, literal_index] = item
-        self.channel.enqueue(item.nogood.id, item)
+        self.stream.enqueue(item.nogood.id, item)
         self.send_frame()
 
     def send_frame(self):
-        channel = self.channel
+        stream = self.stream
         now = time.monotonic()
-        taken = channel.take_frame(now)
-        paced_until = channel.paced_until
-        if channel.has_queued and paced_until > now and self._pace_timer is None:
+        taken = stream.take_frame(now)
+        paced_until = stream.paced_until
+        if stream.has_queued and paced_until > now and self._pace_timer is None:
             self._pace_timer = asyncio.get_running_loop().call_later(
                 paced_until - now + 0.002, self._end_pause
             )
@@ -155,15 +153,13 @@ class Neighbour(Host):
         frame = Frame(
             attempt=self.attempt,
             incarnation=self._incarnation,
-            peer_incarnation=channel.peer_incarnation,
+            peer_incarnation=stream.peer_incarnation,
             base=base,
             sequence=sequence,
-            ack=channel.received,
+            ack=stream.received,
             priority=self._priority,
-            cause=None,
-            offer=entries.get("offer"),
+            handshake=entries.get("handshake"),
             values=entries.get("values"),
-            needs_offer=False,
             items=[entry for key, entry in entries.items() if isinstance(key, bytes)],
         )
         payload = _encode(frame)
@@ -178,9 +174,9 @@ class Neighbour(Host):
         self.send_frame()
 
     def _record_declaration(self, sender, payload):
-        offer = _decode_frame(payload).offer
-        if offer is not None and offer.declaration is not None:
-            self._declarations[sender] = offer.declaration
+        handshake = _decode_frame(payload).handshake
+        if handshake is not None and handshake.declaration is not None:
+            self._declarations[sender] = handshake.declaration
 
 
 async def run_stage(neighbours: list[Neighbour], stage: Stage, nogood_fraction: float) -> StageResult:

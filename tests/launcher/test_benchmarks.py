@@ -1,3 +1,4 @@
+import importlib
 import json
 import subprocess
 import sys
@@ -11,6 +12,33 @@ from chanmesh.testing.workloads.central import flatten_documents, solve_centrall
 from chanmesh.testing.workloads.changes import apply_changes
 from chanmesh.testing.workloads.generate import generate_scenario
 from tests.launcher.commands import REPOSITORY
+
+
+@pytest.mark.parametrize("name", sorted(path.stem for path in (REPOSITORY / "benchmarks").glob("*.py")))
+def test_benchmark_imports_and_is_described(name):
+    assert importlib.import_module(f"benchmarks.{name}").__doc__
+
+
+def run_benchmark(command):
+    """Return the JSON lines that `python -m benchmarks.<command>` prints."""
+    output = subprocess.check_output([sys.executable, "-m", *f"benchmarks.{command}".split()], cwd=REPOSITORY)
+    return [json.loads(line) for line in output.splitlines()]
+
+
+def test_hub_accepts_the_generated_frames():
+    (report,) = run_benchmark("hub --neighbours 5 --processes 1 --load 200 1")
+    (stage,) = report["stages"]
+    assert stage["received_frame_rate"] > 0
+    assert stage["refused_message_count"] == 0
+
+
+def test_isolation_verifies_slow_changes_beside_additions():
+    long_change, busy_hub = run_benchmark(
+        "isolation long-change busy-hub --operators 30 --processes 1 --duration 1 --long-change 1 --rate 5"
+    )
+    assert long_change["alone_s"] > 0.04 * long_change["chain_length"]
+    assert busy_hub["hub_save_count"] == 2
+    assert min(long_change["checked_relation_count"], busy_hub["checked_relation_count"]) > 0
 
 
 def test_network_floor_counts_sequential_hops():
@@ -29,11 +57,7 @@ def test_suite_writes_figures_and_a_plot(tmp_path):
 
 
 def test_isolation_reports_verified_latencies_while_a_hub_is_down():
-    arguments = ["hub-killed", "--operators", "30", "--processes", "1", "--duration", "3"]
-    output = subprocess.check_output(
-        [sys.executable, "-m", "benchmarks.isolation", *arguments], cwd=REPOSITORY
-    )
-    report = json.loads(output)
+    (report,) = run_benchmark("isolation hub-killed --operators 30 --processes 1 --duration 3")
     assert report["faulty_operator_count"] == 1
     assert report["checked_relation_count"] > report["change_count"] > 0
     assert report["latency_s"]["max"] >= report["latency_s"]["p50"] > 0
