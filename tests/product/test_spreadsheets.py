@@ -224,3 +224,19 @@ def test_workbook_to_exported_megahertz_on_real_processes(shell):  # noqa: F811
     assert "outside the band plan" in shell.run_line(
         "chanmesh apply birch.json --data-dir birch # exit code 2"
     )
+
+
+def test_merged_range_gives_its_value_to_each_of_its_rows():
+    rows = [
+        ["cell", "channels", "current", "locked"],
+        [],
+        ["a", "1 2", 1, "yes"],
+        ["b", "1 2", 2],
+        ["c", "3 4", 3],
+    ]
+    workbook = write_workbook("merged.xlsx", cells=rows)
+    for merged_range in ("A1:A2", "D3:D4"):
+        workbook["cells"].merge_cells(merged_range)
+    workbook.save("merged.xlsx")
+    cells = read_document("merged.xlsx")["cells"]
+    assert {name: cell.get("locked") for name, cell in cells.items()} == {"a": 1, "b": 2, "c": None}

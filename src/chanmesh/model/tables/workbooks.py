@@ -1,9 +1,10 @@
 """Reads the sheets of an .xlsx workbook as rows of text. Import it on demand: openpyxl is slow to load."""
 
 import io
+import re
 import warnings
 import zipfile
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import closing
 from decimal import Decimal
 from functools import cache
@@ -11,6 +12,7 @@ from typing import Any
 
 import openpyxl
 from openpyxl.cell.read_only import EMPTY_CELL
+from openpyxl.utils import column_index_from_string
 
 from chanmesh import limits
 from chanmesh.errors import InputError
@@ -19,6 +21,7 @@ from chanmesh.model.tables.csv_files import Record, unescape_text
 
 UNCALCULATED = "#UNCALCULATED!"
 """Stands for a formula without a saved value, in the form of a spreadsheet's error values."""
+_MERGED_RANGE = re.compile(rb"""<(?:\w+:)?mergeCell\s+ref=["']([A-Z]+)(\d+):[A-Z]+(\d+)""")
 
 
 def _format_cell(cell: Any) -> str:
@@ -53,6 +56,31 @@ def _find_formulas(content: bytes, title: str) -> set[str]:
         }
 
 
+def _find_merged_ranges(sheet: Any) -> dict[int, list[tuple[int, int]]]:
+    """Return (column index, last row) by first row. In read-only mode, openpyxl does not report them."""
+    ranges: dict[int, list[tuple[int, int]]] = {}
+    with sheet._get_source() as source:
+        for column, first_row, last_row in _MERGED_RANGE.findall(source.read()):
+            index = column_index_from_string(column.decode()) - 1
+            ranges.setdefault(int(first_row), []).append((index, int(last_row)))
+    return ranges
+
+
+def _fill_merged_ranges(records: Iterable[Record], sheet: Any) -> Iterator[Record]:
+    """Repeat the value of each merged range in its later rows. A workbook stores it only in the first."""
+    ranges = _find_merged_ranges(sheet)
+    active: dict[int, tuple[int, str]] = {}
+    for number, fields in records:
+        active = {index: entry for index, entry in active.items() if number <= entry[0]}
+        for index, (_, value) in active.items():
+            fields += [""] * (index + 1 - len(fields))
+            fields[index] = value
+        for index, last_row in ranges.get(number, ()):
+            if index < min(len(fields), limits.MAX_COLUMN_COUNT):
+                active[index] = (last_row, fields[index])
+        yield number, fields
+
+
 def _read_sheet(content: bytes, sheet: Any) -> Iterator[Record]:
     get_formulas = cache(lambda: _find_formulas(content, sheet.title))
 
@@ -78,7 +106,10 @@ def _read_sheets(content: bytes, sheet_names: Collection[str]) -> dict[str, list
         for name in sheet_names:
             if name not in titles:
                 raise InputError(f"unknown sheet {format_value(name)}; the sheets are {format_value(titles)}")
-        sheets = {name: list(_read_sheet(content, workbook[name])) for name in sheet_names or titles}
+        sheets = {
+            name: list(_fill_merged_ranges(_read_sheet(content, workbook[name]), workbook[name]))
+            for name in sheet_names or titles
+        }
     return {name: records for name, records in sheets.items() if records}
 
 
