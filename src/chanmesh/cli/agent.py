@@ -1,6 +1,7 @@
 """`chanmesh agent`, `backup` and `restore`. Each imports only what it needs, to save memory."""
 
 import logging
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -49,7 +50,7 @@ logger = logging.getLogger(__name__)
 )
 @click.option("--search", type=click.Choice(list(SEARCH_PRESETS)), default="default", hidden=True)
 @add_logging_options
-@add_conditions_options
+@partial(add_conditions_options, is_hidden=True)
 def agent_command(
     data_directory: Path,
     listen: str,

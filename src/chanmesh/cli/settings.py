@@ -134,16 +134,17 @@ def add_logging_options(command: Command) -> Command:
     return run_command
 
 
-def add_conditions_options(command: Command) -> Command:
+def add_conditions_options(command: Command, is_hidden: bool = False) -> Command:
     """Add the flags for injected network conditions, passed to `command` as `conditions`.
 
     They have no environment variables, which could slow a production agent unnoticed.
     """
+    add_option = functools.partial(click.option, default=0.0, hidden=is_hidden)
 
-    @click.option("--rtt-ms", default=0.0, help="Injected round-trip time, for tests.")
-    @click.option("--jitter-ms", default=0.0, help="Injected extra delay of up to this much, each way.")
-    @click.option("--loss-percent", default=0.0, help="Injected loss. Each costs a TCP retransmission.")
-    @click.option("--reorder-percent", default=0.0, help="Injected reordering.")
+    @add_option("--rtt-ms", help="Injected round-trip time, for tests.")
+    @add_option("--jitter-ms", help="Injected extra delay of up to this much, each way.")
+    @add_option("--loss-percent", help="Injected loss. Each costs a TCP retransmission.")
+    @add_option("--reorder-percent", help="Injected reordering.")
     @functools.wraps(command)
     def run_command(
         rtt_ms: float, jitter_ms: float, loss_percent: float, reorder_percent: float, **arguments: Any

@@ -45,10 +45,6 @@ class Auditor:
         self._containment: dict[tuple[int, Revision], bool] = {}
         self._exclusions: tuple[object, dict[str, bytes]] | None = None
 
-    @property
-    def is_auditing(self) -> bool:
-        return bool(self._traces)
-
     def apply_notices(self, notices: Iterable[ProofNotice]) -> None:
         """Take the leader's list of this agent's proofs, after leaving the attempts that are over."""
         previous, self._notices = (

@@ -45,15 +45,15 @@ def _open_coded_term(term: SealedTerm) -> tuple[Hashable, int]:
 
 class ProofStepVerifier:
     def __init__(
-        self, sharing: DeclarationIndex, declarations: Mapping[str, Declaration], attempt_tag: bytes
+        self, index: DeclarationIndex, declarations: Mapping[str, Declaration], attempt_tag: bytes
     ) -> None:
         """`declarations` are the neighbours' ends of the links in the refuted attempt."""
         self.used = UsedEntries()
-        self._sharing = sharing
-        self._operator = sharing.document.operator
+        self._index = index
+        self._operator = index.document.operator
         self.declarations = declarations
         self._tag = attempt_tag
-        document = to_builtins(sharing.document)
+        document = to_builtins(index.document)
         self._checker = StepChecker(document)
         self._rules = [
             Entry(("rule", name), rule["cells"], rule) for name, rule in document.get("rules", {}).items()
@@ -70,7 +70,7 @@ class ProofStepVerifier:
         """The entries that the started step uses without the solver."""
 
     def _derive_key(self, peer: str) -> bytes:
-        return derive_literal_key(self._sharing.get_declaration(peer), self.declarations[peer])
+        return derive_literal_key(self._index.get_declaration(peer), self.declarations[peer])
 
     def _find_sealer(self, literal: SealedLiteral) -> str | None:
         """Return the neighbour that wrote `literal`, if it is about one of this operator's cells."""
@@ -80,7 +80,7 @@ class ProofStepVerifier:
     def _open_literal(self, literal: SealedLiteral) -> Atom:
         owner, token = literal
         if (sealer := self._find_sealer(literal)) is not None:
-            cells = self._sharing.get_declaration(sealer).cells
+            cells = self._index.get_declaration(sealer).cells
             opened = open_literal(literal, self._derive_key(sealer), self._tag, cells)
             return Membership(*opened) if opened else token
         if owner in self.declarations:
@@ -99,7 +99,7 @@ class ProofStepVerifier:
         names = {}
         for peer in peers:
             key = self._derive_key(peer)
-            for cell in self._sharing.get_declaration(peer).cells:
+            for cell in self._index.get_declaration(peer).cells:
                 names[derive_cell_alias(key, self._tag, self._operator, cell)] = cell
             for cell in self.declarations[peer].cells:
                 names[derive_cell_alias(key, self._tag, peer, cell)] = f"{peer}/{cell}"
@@ -112,7 +112,7 @@ class ProofStepVerifier:
         """Return the constraints with `peer`, each with its cells in the order of its declarer."""
         if peer not in self._constraints:
             entries = self._constraints[peer] = []
-            for bound in bind_constraints(self._sharing.get_declaration(peer), self.declarations[peer]):
+            for bound in bind_constraints(self._index.get_declaration(peer), self.declarations[peer]):
                 key = ("constraint", peer, bound.name, bound.is_own, bound.own_cell)
                 cells = [bound.own_cell, f"{peer}/{bound.peer_cell}"]
                 entries.append(
@@ -204,7 +204,7 @@ class ProofStepVerifier:
         match key:
             case ("rule", str(name)):
                 used.rules.add(name)
-                used.cells.update(self._sharing.document.rules[name].cells)
+                used.cells.update(self._index.document.rules[name].cells)
             case ("constraint", str(peer), str(name), bool(is_own), str(cell)):
                 used.constraints.add((peer, name, is_own))
                 used.cells.add(cell)
