@@ -23,7 +23,7 @@ pairs refutes the core. Its cliques were separated greedily, so "no" is evidence
 | 2-FullIns_4 | 19 | 2,400 | no |
 
 The unsatisfiable FCC problem has a clique of 16 on 15 channels. The first guess, from 13 disk-model towns that all had one, was that
-nearly every town has an overfull clique. Of the 23 generated towns that were run, counting refuted 12.
+nearly every town has an overfull clique. Of 23 generated towns, counting refutes 12.
 
 ## The protocol's shape
 
