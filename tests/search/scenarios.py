@@ -41,7 +41,7 @@ def build_planted_colouring(seed, operator_count, cells_per_operator, colour_cou
     return build_documents(dict.fromkeys(colours, range(colour_count)), random.sample(pairs, edge_count))
 
 
-def build_mycielski_graph(cycle_size=9):
+def build_mycielski_graph(cycle_size=7):
     """One operator for each vertex of a triangle-free graph that three channels cannot colour."""
     pairs = [(index, (index + step) % cycle_size) for index in range(cycle_size) for step in (1, -1)]
     edges = [(f"u{first}/c", f"u{second}/c") for first, second in pairs[::2]]

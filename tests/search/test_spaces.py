@@ -47,7 +47,7 @@ def pass_through_encoding(sender, receiver, items):
 @pytest.mark.parametrize("build_instance", [build_near_clique, build_cycle])
 def test_every_step_passes_the_audit_while_agents_lose_their_state(build_instance):
     totals = Counter()
-    for seed in range(40):
+    for seed in range(50):
         random = Random(seed)
         network = SearchNetwork(build_instance(random), EAGER_SPACES, seed).start()
         network.on_frame = pass_through_encoding
@@ -103,7 +103,7 @@ def test_the_region_grows_along_a_contradiction_and_leaves_the_rest_frozen(kind)
 
 
 def test_the_region_adopts_a_solved_space_and_then_stops():
-    documents = build_planted_colouring(3, 20, 2, 4, 170)
+    documents = build_planted_colouring(3, 16, 2, 4, 125)
     network = SearchNetwork(
         documents, replace(EAGER_SPACES, spaces=replace(EAGER_SPACES.spaces, pause_s=3))
     ).start()

@@ -119,9 +119,9 @@ class SpaceOptions:
 
     count: int = 256
     """At most 256, and 0 is off. 32 take over twice the time, and no fewer frames."""
-    min_dead_end_count: int = 4
+    min_dead_end_count: int = 8
     delay_s: float = 2.5
-    """A cell joins after that many dead ends over this long, so that easy searches start no spaces."""
+    """A cell joins after that many dead ends over this long, so easy searches start none. 4 is no faster."""
     pause_s: float = 1.0
     """The candidate's search rests this long after an adoption, and after a dead end of members alone."""
     ramp_heartbeat_count: int = 12
