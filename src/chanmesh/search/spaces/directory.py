@@ -103,7 +103,7 @@ class Directory:
                 item.rank < member.variable.rank for member in self._followers
             )
             variable.rank = item.rank
-        self._received[variable] = item
+        self._received[variable], variable.score = item, item.score
 
     def apply_values(self) -> None:
         """Evaluate the literals of the variables whose values have arrived since the last call."""
@@ -207,7 +207,13 @@ class Directory:
         assert codebook is not None
         values, dead_ends = list(map(encode_spaces, variable.values)), encode_spaces(variable.dead_ends)
         readable = SpaceValues(
-            variable.handle, variable.rank, values, dead_ends, codebook.cell, codebook.channels
+            variable.handle,
+            variable.rank,
+            values,
+            dead_ends,
+            codebook.cell,
+            codebook.channels,
+            variable.score,
         )
         for peer in receivers:
             if peer.is_offline:

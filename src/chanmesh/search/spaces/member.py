@@ -11,7 +11,7 @@ from random import Random
 
 from chanmesh.search.options import SpaceOptions
 from chanmesh.search.problem import Cell, iterate_bits
-from chanmesh.search.spaces.messages import MAX_SPACE_COUNT
+from chanmesh.search.spaces.messages import MAX_ACTIVITY, MAX_SPACE_COUNT
 from chanmesh.search.spaces.reasons import Reason, Relation, choose_reasons, resolve_reasons
 from chanmesh.search.spaces.variable import Literal, Variable
 from chanmesh.search.wire_types import MAX_CODE_COUNT, Codebook
@@ -64,13 +64,18 @@ class Member:
         self._unexplained = self._restarted = self._code_limit = 0
         self._masks: dict[int, int] = {}
         variable.codebook = Codebook(variable.owner, variable.handle, cell.name, ())
-        self._update_rank(
-            options.initial_activity * min(len(cell.arcs) + len(cell.rules), options.max_initial_degree)
-        )
+        # The random factor hides the size of the domain, by which the score is divided.
+        degree = min(len(cell.arcs) + len(cell.rules), options.max_initial_degree)
+        self._update_rank(options.initial_activity * degree * random.uniform(1, 2))
 
     def _update_rank(self, activity: float) -> None:
-        """The cells that many short nogoods name come first, and among those the ones with few channels."""
-        variable, score = self.variable, int(activity * _ACTIVITY_SCALE / sqrt(len(self.channels)))
+        """Rank an active cell among active neighbours first, so that one hot spot fills the top."""
+        variable = self.variable
+        variable.score = min(activity / sqrt(len(self.channels)), MAX_ACTIVITY)
+        weights = dict.fromkeys(self.siblings, len(self.channels)) | {variable: 1}
+        weights |= {other: relation.count_excluded_channels() for other, relation in self.relations.items()}
+        surrounding = sqrt(sum([weight * other.score**2 for other, weight in weights.items()]))
+        score = int(min(sqrt(variable.score * surrounding), MAX_ACTIVITY) * _ACTIVITY_SCALE)
         variable.rank = 1 + score << _TIE_BREAK_BITS | int.from_bytes(variable.handle) % 2**_TIE_BREAK_BITS
         variable.activity = activity * self._options.activity_decay_factor
 

@@ -18,7 +18,7 @@ SpaceSet = Annotated[bytes, Meta(max_length=SPACE_SET_BYTES)]
 
 
 class SpaceValues(Struct, frozen=True, array_like=True, tag=60, gc=False):
-    """The values of one member cell of the sender."""
+    """The values of one member cell of the sender. A non-neighbour is sent the first three fields."""
 
     handle: Handle
     rank: Counter
@@ -28,7 +28,8 @@ class SpaceValues(Struct, frozen=True, array_like=True, tag=60, gc=False):
     dead_ends: SpaceSet = b""
     cell: CellName = ""
     channels: Annotated[tuple[Channel, ...], Meta(max_length=MAX_CODE_COUNT)] = ()
-    """The channel of each code. Only a neighbour of the cell is sent the last three fields."""
+    """The channel of each code."""
+    score: Annotated[float, Meta(ge=0, le=MAX_ACTIVITY)] = 0.0
 
 
 class SpaceNogoods(Struct, frozen=True, array_like=True, tag=61, gc=False):

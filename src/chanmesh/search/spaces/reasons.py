@@ -37,6 +37,11 @@ class Relation:
             )
             self._codes = {}
 
+    def count_excluded_channels(self) -> int:
+        """Return the most channels that one value of `variable` excludes."""
+        self.add_new_codes()
+        return max([reason.mask.bit_count() for reason in self.reasons], default=0)
+
     def find_excluding_codes(self, mask: int) -> int:
         """Return the codes of `variable` that each exclude all of `mask`."""
         if mask not in self._codes:

@@ -37,6 +37,7 @@ class Variable:
         "nogood_count",
         "owner",
         "rank",
+        "score",
         "values",
     )
 
@@ -46,6 +47,8 @@ class Variable:
         self.bit = 1 << index
         self.rank = 0
         """Its place in the order, the highest first. 0 is unknown."""
+        self.score = 0.0
+        """Its activity at the last heartbeat, relative to the size of its domain."""
         self.codebook: Codebook | None = None
         self.values: list[int] = []
         """For each code, the spaces in which it has that value."""
