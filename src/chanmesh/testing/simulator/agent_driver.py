@@ -226,11 +226,11 @@ class AgentDriver(Process):
                 self.scheduler.call_later(_LAZY_COMMIT_DELAY_S, self._restart_if_disk_full, self.generation)
         saves, self._saves = self._saves, []
         if cluster.timing.charges_cpu:
-            self.scheduler.call_later(cpu_s, self._carry_out, self.generation, output, saves)
+            self.scheduler.call_later(cpu_s, self._apply_output, self.generation, output, saves)
         else:
-            self._carry_out(self.generation, output, saves)
+            self._apply_output(self.generation, output, saves)
 
-    def _carry_out(self, generation: int, output: AgentOutput, saves: list[Callable[[], None]]) -> None:
+    def _apply_output(self, generation: int, output: AgentOutput, saves: list[Callable[[], None]]) -> None:
         if generation != self.generation:
             return
         self._send(output.peer_messages, output.control_messages)
@@ -260,7 +260,7 @@ class AgentDriver(Process):
         self._run_step(generation)
 
     def _finish_step(self, output: AgentOutput, saves: list[Callable[[], None]]) -> None:
-        self._send(output.synced_peer_messages, output.synced_control_messages)
+        self._send([], output.synced_control_messages)
         for on_saved in saves:
             on_saved()
 

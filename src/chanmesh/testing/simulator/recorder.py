@@ -85,7 +85,9 @@ class Recorder(Observer):
     def record_registry_loss(self, rows: Mapping[str, bytes]) -> None:
         """The registry went back to `rows`."""
         self._loss_count += 1
-        self._last_epoch = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader).epoch if rows else 0
+        header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader) if rows else None
+        self._last_epoch = header.epoch if header else 0
+        self.history.has_lost_first_solve = header is not None and (header.hold, header.epoch) == ("first", 0)
 
     # Events
 

@@ -135,9 +135,6 @@ class ScenarioRun:
         self._waiting_count += 1
         self._submit_change(change)
 
-    def wait_for_changes(self) -> bool:
-        return self._run_until_answered(self.options.timeout_s)
-
     def read_results(self) -> bool:
         self.phase = "reading"
         drivers = self.cluster.agents.values()
