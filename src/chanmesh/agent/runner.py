@@ -26,7 +26,7 @@ from chanmesh.core.io import AgentOutput
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError
 from chanmesh.limits import MAX_INBOX_BYTES, MAX_INBOX_MESSAGE_COUNT
-from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
+from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence, Sync
 from chanmesh.protocol.peer import PeerMessage
 
 logger = logging.getLogger(__name__)
@@ -42,6 +42,7 @@ MAX_LAZY_COMMIT_DELAY_S = 30.0
 """During an attempt they wait this long, because the agent cannot apply the decision while it commits."""
 UNFOLLOW_DELAY_S = 0.25
 """A client that polls again within this time saves two exchanges with the leader."""
+COMMIT_TIMEOUT_S = 5.0
 MAX_STAGED_BYTES = 4 << 20
 RESTART_BACKOFF = Backoff(0.05, 5.0)
 
@@ -82,6 +83,8 @@ class AgentRunner:
         self._lazy_commit_job = Job(self._commit_lazy_writes, is_background=True)
         self._vote_job = Job(self._step_with_vote, is_background=True)
         self._unfollow_job = Job(self._update_following, is_background=True)
+        self._commit_timeout_job = Job(self._report_stuck_commit)
+        self._last_sync: Sync | None = None
         self._is_committing = self._is_vote_granted = False
         self._has_missed_step = self._is_closed = self._is_control_connected = False
         self._sync_waiters: list[asyncio.Future[None]] = []
@@ -249,6 +252,11 @@ class AgentRunner:
             runtime.scheduler.enqueue(self._step_job, is_urgent=bool(self.inbox))
         else:
             runtime.scheduler.set_timer(self._step_job, output.wake_at)
+        if not self._is_committing:
+            self._publish_progress(core)
+
+    def _publish_progress(self, core: Agent) -> None:
+        """Wake the waiting clients. A result that the core wants durable has been committed by now."""
         progress = (
             core.applied_epoch,
             core.completed_read,
@@ -304,6 +312,8 @@ class AgentRunner:
             transport.send_peer(self.operator, receiver, _encoder.encode(peer_message))
         for control_message in control:
             transport.send_control(self.operator, control_message)
+            if isinstance(control_message, Sync):
+                self._last_sync = control_message
 
     def _schedule_lazy_commit(self, now: float) -> None:
         delay_s = LAZY_COMMIT_DELAY_S * (1 + random.random())
@@ -322,10 +332,20 @@ class AgentRunner:
         runtime = self._runtime
         runtime.scheduler.set_timer(self._lazy_commit_job, None)
         self._is_committing, self._lazy_commit_deadline = True, 0.0
+        runtime.scheduler.set_timer(self._commit_timeout_job, time.monotonic() + COMMIT_TIMEOUT_S)
         runtime.commit_pool.submit(self._store.commit, partial(self._finish_commit, output))
+
+    def _report_stuck_commit(self) -> None:
+        """The core cannot step, so the runner tells the leader that the agent is unavailable."""
+        if self.core is not None and self._last_sync is not None and self._is_committing:
+            self._send_messages([], [msgspec.structs.replace(self._last_sync, is_available=False)])
+            self.core.request_read()  # Its next step then reports the true state.
+            self._has_missed_step = True
+            self._runtime.scheduler.set_timer(self._commit_timeout_job, time.monotonic() + COMMIT_TIMEOUT_S)
 
     def _finish_commit(self, output: AgentOutput, commit_error: Exception | None) -> None:
         self._is_committing = False
+        self._runtime.scheduler.set_timer(self._commit_timeout_job, None)
         waiters, self._committing_waiters = self._committing_waiters, []
         try:
             if commit_error is not None:
@@ -334,6 +354,7 @@ class AgentRunner:
             if self.core is not None:
                 self._failure_count = 0
                 self._send_messages([], output.synced_control_messages)
+                self._publish_progress(self.core)
         except Exception as error:
             self._sync_waiters += waiters
             self._handle_failure(error)

@@ -127,6 +127,8 @@ class SkipReason(IntEnum):
     """The other end has no revision in force."""
     KEPT = 2
     """The rejoining voter keeps the channels that the offline other end holds."""
+    REMEMBERED = 3
+    """Like `ABSENT`, but the voter honours the other end as it was before the registry was lost."""
 
 
 class LinkVote(Struct, frozen=True, array_like=True, gc=False):

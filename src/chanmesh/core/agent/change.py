@@ -20,6 +20,7 @@ from chanmesh.protocol.peer import AttemptKind
 
 _RETRY_BACKOFF = Backoff(0.1, 10.0)
 _BLOCKED_BACKOFF = Backoff(2.0, 60.0)
+_BASE_TRY_COUNT = 2
 _PRESENCE_DELAY_S = 0.2
 """Lets the other participants hear that a peer is back, before a retry needs them to know."""
 
@@ -128,7 +129,7 @@ class ChangeScheduler:
 
     def schedule_attempts(self, now: float) -> float:
         """Start and withdraw the own attempts. Return when to call again."""
-        return min(self._schedule_change(now), self._schedule_repair(now))
+        return min(self._schedule_repair(now), self._schedule_change(now))
 
     def _schedule_change(self, now: float) -> float:
         options, own = self._context.options, self._withdraw_outdated()
@@ -140,6 +141,8 @@ class ChangeScheduler:
         if self.state is not _QUEUED:
             return self._retry_at if self.state is _BLOCKED else inf
         start_at = max(self._retry_at, own[-1].started_at + options.overtake_delay_s if own else -inf)
+        if self._is_restoring_base():
+            return inf
         if now < start_at:
             return start_at
         if len(own) >= options.max_own_attempt_count:
@@ -182,6 +185,15 @@ class ChangeScheduler:
         self._repair_count += 1
         self._repair_at = now + _BLOCKED_BACKOFF.get_delay_s(self._repair_count)
         return inf
+
+    def _is_restoring_base(self) -> bool:
+        """Return whether the channels on the air still get their first tries at an epoch, before a change."""
+        is_lost = not self._context.committed.is_in_force and self._needs_repair()
+        return (
+            is_lost
+            and self._repair_at < inf
+            and self._repair_count - (self._repair is not None) < _BASE_TRY_COUNT
+        )
 
     def _needs_repair(self) -> bool:
         committed, peers = self._context.committed, self._context.peers

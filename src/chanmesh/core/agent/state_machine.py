@@ -348,7 +348,11 @@ class Agent:
 
     def _apply_update(self, update: Update, now: float, output: AgentOutput) -> None:
         attempts, committed = self._attempts, self._committed
+        state_epoch = committed.header.state_epoch
         self._replayer.apply_update(update)
+        if state_epoch and state_epoch != committed.header.state_epoch:
+            # Otherwise a crash after a lost registry would bring back channels that the operator has left.
+            self._context.transaction.require_sync()
         for vote_id in self._session.accept_update(update):
             committed.remove_candidate(vote_id)
         if not attempts.incarnation:

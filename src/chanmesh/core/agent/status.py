@@ -61,13 +61,12 @@ class OperatorView:
         result = self._history.find_result(header.applied_epoch)
         if result is not None and result.revision >= saved.number:
             return result
-        is_refuted = header.refuted == saved and saved.number > 0
         return Result(
             self._context.operator,
             header.applied_epoch,
             header.covered_number,
-            "unsatisfiable" if is_refuted else "pending",
-            saved_revision=None if is_refuted else saved.number,
+            "pending",
+            saved_revision=saved.number,
             in_force=self.get_in_force(),
             refuted_count=self._history.get_refuted_count(header.applied_epoch),
         )

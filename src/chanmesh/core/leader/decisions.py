@@ -14,7 +14,7 @@ from chanmesh.core.leader.reservations import ReservationTable
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import LeaderOptions
-from chanmesh.protocol.control import Abort, Closure, Outcome, Progress, ProofReport, Sync, Vote
+from chanmesh.protocol.control import Abort, Closure, Outcome, Progress, ProofReport, SkipReason, Sync, Vote
 from chanmesh.protocol.peer import FIRST_AUDIT_ROUND, AttemptId, AttemptKind
 
 
@@ -186,8 +186,23 @@ class AttemptDecider:
         return all(
             vote.revision.number <= sessions[operator].sync.saved.number
             and self._rule.is_admissible(operator, vote)
+            and not self._ignores_remembered_channels(operator, vote)
             for operator, vote in votes.items()
         )
+
+    def _ignores_remembered_channels(self, operator: str, vote: Vote) -> bool:
+        """Return whether `vote` skips a connected member that is still on the channels of a lost history.
+
+        A voter that only restores such channels itself is exempt, or two of them would wait for each other.
+        """
+        sessions = self._sessions.sessions
+        if vote.revision.number == sessions[operator].sync.in_force:
+            return False
+        skipped = (peer for peer, link in vote.links.items() if link.skip_reason is SkipReason.ABSENT)
+        syncs = (
+            sessions[peer].sync for peer in skipped if peer in sessions and peer not in self._registry.refuted
+        )
+        return any(sync.in_force for sync in syncs)
 
     def _commit_attempt(self, attempt: OpenAttempt, votes: Mapping[str, Vote], now: float) -> None:
         locking = [operator for operator, vote in votes.items() if vote.is_locking]

@@ -142,7 +142,9 @@ class VoteBuilder:
             )
         if change.is_kept:
             return LinkVote(skip_reason=SkipReason.KEPT)
-        return LinkVote(digest, sealed, SkipReason.ABSENT if peer in self._absent_peers else SkipReason.NONE)
+        if peer in self._absent_peers:
+            return LinkVote(skip_reason=SkipReason.ABSENT if link.base is None else SkipReason.REMEMBERED)
+        return LinkVote(digest, sealed)
 
     def cast_vote(self, revision: Revision, number: int) -> Vote:
         """Store the checked candidate and return its vote, which waits for the write to be durable."""

@@ -206,7 +206,8 @@ class LogReplayer:
                 epoch, header.in_force.number, header.values, *lists, header.refuted.number, moves, time
             )
         else:
-            entry = Entry(epoch, refuted_revision=0 if header.is_rejoining else header.refuted.number)
+            # The disk that was just found lost may have given this epoch a fuller answer.
+            entry = Entry(epoch, refuted_revision=0 if self._is_base_lost else header.refuted.number)
         self._history.append(entry)
 
     def _record_implied_consent(self) -> None:
