@@ -318,9 +318,11 @@ def add_candidate_without_sync(add_candidate, self, *arguments):
 )
 def voter_loses_power(_):
     cooperative = create_star()
+    updates = cooperative.hold_messages(LEADER, "h")
     cooperative.set_channels("a", [2])
     cooperative.run_for(0.5)
     cooperative.stop_agent("h")
+    updates.discard()
     check_no_rejoin(cooperative)
 
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 from chanmesh.checkers.problem import JsonObject
-from chanmesh.errors import ConflictError, EpochUnavailableError, UndecidedError
+from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.result import Result
@@ -63,9 +63,7 @@ class Clients:
             self._recorder.log(f"read from {started_at}: {result}")
             revision = acknowledged.number if acknowledged else 0
             self._recorder.history.reads.append(Read(started_at, scheduler.now, result, revision))
-            # A refuted member that has lost its state has a verdict, but no answer for the epoch by number.
-            is_recovering = result.status == "unsatisfiable" and not _has_result(driver, result.epoch)
-            if result.status != "pending" and not is_recovering:
+            if result.status != "pending":
                 self._recorder.record_result(result)
             if on_result is not None:
                 on_result(result)
@@ -143,14 +141,6 @@ class Clients:
                 list(self._unacknowledged[operator]),
             )
             self._recorder.history.restarts.append(restart)
-
-
-def _has_result(driver: AgentDriver, epoch: int) -> bool:
-    try:
-        driver.agent.get_result(epoch)
-    except EpochUnavailableError:
-        return False
-    return True
 
 
 def get_saved_revision(driver: AgentDriver) -> SavedRevision:

@@ -82,6 +82,12 @@ class LogReplayer:
             header.applied_epoch, header.refuted = update.epoch, update.refuted
             header.fingerprint = update.fingerprint if header.is_rejoining else b""
             header.recorded = update.in_force
+            if (
+                update.refuted.number
+                and not update.state_epoch
+                and not self._history.find_result(update.epoch)
+            ):
+                self._history.append(Entry(update.epoch, refuted_revision=update.refuted.number))
             committed.save_header()
         if header.has_implied_consent:
             self._record_implied_consent()

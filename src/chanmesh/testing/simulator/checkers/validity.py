@@ -16,6 +16,10 @@ def check_validity(history: History) -> Iterator[str]:
             operator: answers[0]
             for operator in epoch.in_force
             if (answers := history.results.get((operator, epoch.number)))
+            # A refuted member that has lost its disk does not know its channels.
+            and not (
+                answers[0].channels is None and operator in history.lost_disks and operator in epoch.refuted
+            )
         }
         for violation in _check_epoch(epoch, results, rejoined):
             yield f"epoch {epoch.number}: {violation}"
