@@ -67,3 +67,14 @@ def test_log_of_a_member_is_bounded_and_only_a_member_that_missed_an_entry_rejoi
     assert hub.counters.get("rejoin_count", 0) == is_offline
     assert hub.links["a"].peer.values == (39,)
     assert cooperative.read_latest("h").assignment == {"a": 2, "b": 2, "c": 2}
+
+
+def test_refuted_declaration_that_exceeds_the_log_is_reported_without_its_names():
+    cooperative = create_star()
+    cooperative.cluster.leader_options = replace(cooperative.cluster.leader_options, max_log_bytes=2_000)
+    cooperative.replace_leader()
+    constraints = {f"k{index}": create_separation("x", "h/a", 5 + index) for index in range(60)}
+    cooperative.patch_document("a", {"constraints": constraints})
+    cooperative.run_for(30)
+    assert cooperative.read_latest("h").excluded == ("a/*",)
+    assert not cooperative.sum_counters()["rejoin_count"]

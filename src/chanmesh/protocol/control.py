@@ -213,7 +213,7 @@ class LogEntry(Struct, array_like=True, gc=False):
     link_updates: dict[str, bytes] = {}
     """Neighbour to its sealed new end. Empty: the neighbour rejoined and kept its channels."""
     exclusions: dict[str, bytes | None] = {}
-    """Neighbour to its sealed refuted declaration. Empty: it could not be sealed. None: no longer refuted."""
+    """Neighbour to its sealed refuted declaration. Empty: no key, or too large. None: no longer refuted."""
     refuted: Revision | None = None
     """The member's refuted revision from now on, which is `NO_REVISION` when the refutation ends."""
     is_migrated: bool = False

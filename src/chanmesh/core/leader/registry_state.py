@@ -218,6 +218,10 @@ class RegistryState:
             return None
         for operator, entry in epoch.entries.items():
             log, row = self._logs[operator], encode(entry)
+            if 2 * len(row) > self._options.max_log_bytes:
+                # Each rejoin brings the exclusions again, so they must not be what makes it necessary.
+                entry.exclusions = {owner: sealed and b"" for owner, sealed in entry.exclusions.items()}
+                row = encode(entry)
             log.append_entry(entry, len(row))
             self.writes[format_log_key(operator, entry.epoch)] = row
             self._delete_oldest_entries(operator, log.count_excess_entries(self._options.max_log_bytes))
