@@ -147,7 +147,7 @@ class ChangeScheduler:
             return start_at
         if len(own) >= options.max_own_attempt_count:
             # The ages stay geometrically spaced, so that continual saves starve no search of any length.
-            ages = [now - each.started_at for each in own]
+            ages = [max(now - each.started_at, 1e-3) for each in own]
             index = max(range(1, len(own)), key=lambda index: ages[index] / ages[index - 1], default=0)
             self._attempts.leave_attempt(own[index].id.number)
         self._attempts.start_attempt(

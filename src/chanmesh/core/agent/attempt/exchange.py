@@ -16,6 +16,7 @@ from chanmesh.search.messages import SearchItem
 # Stream keys of the link state. They cannot equal a key that the search chooses.
 _HANDSHAKE, _VALUES = _LINK_KEYS = object(), object()
 _NO_VALUES: dict[str, int] = {}
+_LONG_TIMER_AGE_S = 15.0
 
 
 class PeerSession(Struct, eq=False, gc=False):
@@ -31,7 +32,7 @@ class PeerSession(Struct, eq=False, gc=False):
 
 class Exchange:
     def __init__(
-        self, context: AgentContext, attempt: AttemptId, incarnation: int, overlay: LinkOverlay
+        self, context: AgentContext, attempt: AttemptId, incarnation: int, overlay: LinkOverlay, now: float
     ) -> None:
         self.sessions: dict[str, PeerSession] = {}
         self.wake_at = inf
@@ -43,10 +44,16 @@ class Exchange:
         self._outgoing: dict[str, None] = {}
         self._is_quiet = attempt.initiators == (context.operator,)
         """While a change fits the committed links, their other ends hear of it only through the registry."""
-        options = context.options
-        factor = options.get_timer_factor(attempt.is_global)
-        self.ack_delay_s = options.ack_delay_s * factor
-        self._backoff = Backoff(options.retransmit_timeout_s * factor, options.max_retry_interval_s)
+        self._started_at = now
+
+    def get_ack_delay_s(self, now: float) -> float:
+        return self._context.options.ack_delay_s * self._get_timer_factor(now, _LONG_TIMER_AGE_S)
+
+    def _get_timer_factor(self, now: float, max_age_s: float) -> float:
+        """Return the factor of a global attempt while it is young. Later, only hard regions send frames."""
+        return self._context.options.get_timer_factor(
+            self._attempt.is_global and now < self._started_at + max_age_s
+        )
 
     @property
     def has_outgoing(self) -> bool:
@@ -120,18 +127,21 @@ class Exchange:
 
     def check_timers(self, now: float) -> float:
         """Queue overdue acknowledgements and retransmissions. Return the earliest remaining deadline."""
-        deadline = inf
+        deadline, options, ack_delay_s = inf, self._context.options, self.get_ack_delay_s(now)
+        # A peer may have joined later, and may still delay its acknowledgements.
+        timeout_s = options.retransmit_timeout_s * self._get_timer_factor(now, 2 * _LONG_TIMER_AGE_S)
+        backoff = Backoff(timeout_s, options.max_retry_interval_s)
         for peer, session in self.sessions.items():
             stream = session.stream
             if stream.awaits_ack:
-                due_at = stream.sent_at + self._backoff.get_delay_s(stream.retransmit_count + 1)
+                due_at = stream.sent_at + backoff.get_delay_s(stream.retransmit_count + 1)
                 deadline = min(deadline, due_at)
                 if now >= due_at:
                     self._context.counters["retransmit_count"] += 1
                     stream.retransmit_count += 1
                     self.retransmit_frames(peer)
             if stream.owes_ack:
-                due_at = stream.received_at + self.ack_delay_s
+                due_at = stream.received_at + ack_delay_s
                 if now >= due_at:
                     stream.is_frame_due = True
                     self._outgoing[peer] = None

@@ -58,7 +58,7 @@ class AttemptState:
         self._is_initiator = attempt.is_global or context.operator in attempt.initiators
         self._is_unsaved = unsaved_index is not None
         self._overlay = LinkOverlay(context, attempt, unsaved_index or context.committed.get_index(revision))
-        self._exchange = Exchange(context, attempt, incarnation, self._overlay)
+        self._exchange = Exchange(context, attempt, incarnation, self._overlay, now)
         self._builder = VoteBuilder(context, attempt, self._overlay)
         self._run: SearchRun | None = None
         self._needs_search = self._is_initiator or attempt.number in context.rows.stored
@@ -307,7 +307,7 @@ class AttemptState:
 
     def _start_timer(self, now: float) -> None:
         """Check the timers no later than any deadline that starts at `now`."""
-        self._timer_at = min(self._timer_at, now + self._exchange.ack_delay_s)
+        self._timer_at = min(self._timer_at, now + self._exchange.get_ack_delay_s(now))
 
     def _check_timers(self, now: float) -> None:
         deadline = self._exchange.check_timers(now)
