@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 from msgspec import msgpack, structs
 
-from chanmesh.protocol.control import Presence, Progress, Vote
+from chanmesh.protocol.control import Presence, Progress, Sync, Vote
 from chanmesh.protocol.peer import Frame, TraceReply
 from tests.core.cooperative import (
     CONTRADICTION,
@@ -216,3 +216,19 @@ def test_searching_bystander_does_not_keep_a_stalled_audit_open():
     replies.discard()
     cooperative.check_promises()
     assert cooperative.list_refuted() == "a"
+
+
+def test_change_is_not_refuted_by_a_saved_revision_that_restores_a_lifted_contradiction():
+    cooperative = create_pair()
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(0.015)
+    syncs = cooperative.hold_messages("a", LEADER, Sync)
+    cooperative.run_for(0.5)
+    cooperative.set_channels("b", [3])
+    assert cooperative.wait_for_commit("b", 1)
+    cooperative.patch_document("b", CONTRADICTION)
+    cooperative.set_channels("b", [2])
+    cooperative.run_for(0.5)
+    syncs.release()
+    cooperative.check_promises()
+    assert cooperative.list_refuted() == "b"

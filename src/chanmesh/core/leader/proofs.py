@@ -78,6 +78,8 @@ class ProofTable:
                 ProofRole.VOID,
                 NO_REVISION,
             )  # It has just joined at an older revision, which may have the entries.
+        if role is not ProofRole.OWNER and not in_force.number:
+            return ProofRole.VOID, NO_REVISION  # It has not applied its own removal.
         if role is ProofRole.NEUTRAL and sync.saved.number < in_force.number:
             return ProofRole.VOID, NO_REVISION  # An old disk.
         return role, sync.saved if role is ProofRole.OWNER else NO_REVISION
@@ -164,4 +166,7 @@ class ProofTable:
 
 
 def _is_void(proof: ProofRecord) -> bool:
-    return bool(_list_members(proof, ProofRole.VOID)) or not _list_members(proof, ProofRole.OWNER)
+    """A change is not refuted by another's saved revision that its attempt did not include."""
+    owners, initiators = set(_list_members(proof, ProofRole.OWNER)), proof.attempt.initiators
+    has_other_owner = bool(initiators) and not owners.issubset(initiators)
+    return bool(_list_members(proof, ProofRole.VOID)) or not owners or has_other_owner

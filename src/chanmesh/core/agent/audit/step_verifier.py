@@ -80,10 +80,12 @@ class ProofStepVerifier:
     def _open_literal(self, literal: SealedLiteral) -> Atom:
         owner, token = literal
         if (sealer := self._find_sealer(literal)) is not None:
+            self.used.links.add(sealer)
             cells = self._index.get_declaration(sealer).cells
             opened = open_literal(literal, self._derive_key(sealer), self._tag, cells)
             return Membership(*opened) if opened else token
         if owner in self.declarations:
+            self.used.links.add(owner)
             opened = open_literal(literal, self._derive_key(owner), self._tag, self.declarations[owner].cells)
             return Membership(f"{owner}/{opened[0]}", opened[1]) if opened else token
         return token

@@ -22,6 +22,7 @@ from chanmesh.protocol.control import AuditResult
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.protocol.peer import (
     DIGEST_MODULUS,
+    FIRST_AUDIT_ROUND,
     AttemptId,
     PeerMessage,
     TraceReply,
@@ -219,11 +220,14 @@ class Trace:
 
     def _register_used_entries(self) -> None:
         """Add what the checked steps needed to `core`, and tell the other end of each new constraint."""
-        if self._verifier is None:
+        # A later round may pick a redundant constraint that its other end has deleted since.
+        if self._verifier is None or self.round != FIRST_AUDIT_ROUND:
             return
         entries, core, index = self._verifier.used, self.core, self._index
         core.cells.update((name, index.document.cells[name]) for name in sorted(entries.cells))
         core.rules.update((name, index.document.rules[name]) for name in sorted(entries.rules))
+        for peer in sorted(entries.links):
+            core.declarations.setdefault(peer, self._declarations[peer])
         for peer in sorted({peer for peer, _, _ in entries.constraints}):
             usable = list_usable_constraints(index.get_declaration(peer), self._declarations[peer])
             used = [each for each in usable if (peer, each.name, each.is_own) in entries.constraints]

@@ -20,6 +20,8 @@ class UsedEntries(Struct):
     rules: set[str] = set()
     constraints: set[tuple[str, str, bool]] = set()
     """(neighbour, name, whether this operator declares it)."""
+    links: set[str] = set()
+    """The neighbours whose link keys opened a literal."""
 
 
 def list_usable_constraints(own: Declaration, peer: Declaration) -> list[UsedConstraint]:

@@ -125,12 +125,15 @@ def _find_fixed_channels(
 ) -> list[tuple[Cell, int]] | None:
     """Return the committed channels of the offline operators of `nogood`, or None if they are not on record.
 
-    They are not after a lost link or registry, when an agent assumes whatever it remembers.
+    After a lost link or registry, an agent assumes whatever it remembers. If the operator took part after
+    all, a premise can name its tentative channel.
     """
     earlier = [epoch for epoch in history.epochs if epoch.number <= attempt.last_epoch]
     fixed = []
     for operator in nogood.offline:
         if any(epoch.resets or epoch.history_id != earlier[0].history_id for epoch in earlier):
+            return None
+        if operator in attempt.documents or attempt.documents.keys() & history.lost_disks:
             return None
         if not epochs or epochs[-1].number != attempt.last_epoch:
             return None
