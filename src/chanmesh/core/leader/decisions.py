@@ -154,6 +154,9 @@ class AttemptDecider:
             votes = attempt.find_closed_set()
             if not votes or not self._rule.is_balanced(votes) or not self._is_current(attempt, votes, now):
                 continue
+            if ignored := [peer for name, vote in votes.items() for peer in self._list_ignored(name, vote)]:
+                self.close_attempt(attempt, Outcome.ABORTED, tuple(dict.fromkeys(ignored)))
+                continue
             if attempt.id.kind is AttemptKind.WHAT_IF:
                 others = [vote for name, vote in votes.items() if name not in attempt.id.initiators]
                 self.close_attempt(attempt, Outcome.SOLVED, (), sum(vote.is_locking for vote in others))
@@ -186,23 +189,23 @@ class AttemptDecider:
         return all(
             vote.revision.number <= sessions[operator].sync.saved.number
             and self._rule.is_admissible(operator, vote)
-            and not self._ignores_remembered_channels(operator, vote)
             for operator, vote in votes.items()
         )
 
-    def _ignores_remembered_channels(self, operator: str, vote: Vote) -> bool:
-        """Return whether `vote` skips a connected member that is still on the channels of a lost history.
+    def _list_ignored(self, operator: str, vote: Vote) -> list[str]:
+        """Return the connected members that `vote` skips, although they use the channels of a lost history.
 
-        A voter that only restores such channels itself is exempt, or two of them would wait for each other.
+        A voter that only restores such channels itself is exempt.
         """
-        sessions = self._sessions.sessions
+        sessions, refuted = self._sessions.sessions, self._registry.refuted
         if vote.revision.number == sessions[operator].sync.in_force:
-            return False
+            return []
         skipped = (peer for peer, link in vote.links.items() if link.skip_reason is SkipReason.ABSENT)
-        syncs = (
-            sessions[peer].sync for peer in skipped if peer in sessions and peer not in self._registry.refuted
-        )
-        return any(sync.in_force for sync in syncs)
+        return [
+            peer
+            for peer in skipped
+            if peer in sessions and sessions[peer].sync.in_force and peer not in refuted
+        ]
 
     def _commit_attempt(self, attempt: OpenAttempt, votes: Mapping[str, Vote], now: float) -> None:
         locking = [operator for operator, vote in votes.items() if vote.is_locking]

@@ -139,6 +139,11 @@ class SolveScheduler:
                 dependencies.pop(operator, None)
             elif sync.state is ChangeState.BLOCKED:
                 dependencies.setdefault(operator, []).extend(sync.waiting_for)
+        for operator in self._registry.refuted:
+            sync = self._sessions.find_sync(operator)
+            if sync is not None and sync.is_available and sync.is_rejoining and sync.in_force:
+                # It can rejoin at its revision in force, perhaps only together with those that wait for it.
+                dependencies[operator] = [name for name, needed in dependencies.items() if operator in needed]
         for initiators, blockers in list(self._joint_blockers.items()):
             if dependencies.keys().isdisjoint(initiators):
                 del self._joint_blockers[initiators]

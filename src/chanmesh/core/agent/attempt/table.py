@@ -96,7 +96,9 @@ class AttemptTable:
             revision = self.dormant[attempt.number][1]
             is_usable = revision.number >= in_force.number and context.revisions.find_document(revision)
             return revision if is_usable else None
-        return saved if len(attempt.initiators) > 1 else None
+        if len(attempt.initiators) == 1:
+            return None
+        return committed.base_revision if committed.header.refuted == saved else saved
 
     def _add_attempt(
         self, attempt: AttemptId, revision: Revision, now: float, index: DeclarationIndex | None = None
