@@ -37,13 +37,12 @@ class AgentOutput(Struct, gc=False):
     writes: dict[str, bytes | None] = {}
     """One atomic transaction, ordered after all earlier ones. None deletes the key."""
     needs_sync: bool = False
-    """Whether this and all earlier transactions must be durable before the `synced_` messages leave.
+    """Whether this and all earlier transactions must be durable before `synced_control_messages` leave.
 
     Otherwise the driver may delay the transaction briefly and merge it with later ones.
     """
     peer_messages: list[tuple[str, PeerMessage]] = []
     control_messages: list[AgentMessage] = []
-    synced_peer_messages: list[tuple[str, PeerMessage]] = []
     synced_control_messages: list[AgentMessage] = []
     watched: list[str] = []
     """New neighbours: the driver resolves them and reports their presence from now on."""
