@@ -1,6 +1,6 @@
 # The search's backbone: priorities and value choice
 
-Nogood derivation is in `search-nogoods.md`, and local search in `search-breakout.md`.
+Nogood derivation is in `search-nogoods.md`, and the concurrent spaces that replaced most of it in `search-spaces.md`.
 
 Unless marked, figures are simulated seconds from `tests/search/network.py`: real engines, 50 ± 10 ms a hop, 1% of frames
 five hops late, no epoch protocol and no CPU time, one seed. Run to run, a figure varies about twofold, so only larger
