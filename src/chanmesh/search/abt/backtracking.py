@@ -5,7 +5,8 @@ Sound: every nogood is a resolvent of links and earlier nogoods on this agent's 
 Complete, from the first step and whatever runs beside it. test_completeness.py removes each rule:
 
 1. Unforced changes are finite. `max_level` bounds promotions and `max_restorations` restorations, an arc
-   causes at most one voluntary move, and the other searches make finitely many suggestions.
+   causes at most one voluntary move, and the other searches make finitely many suggestions. Their pauses
+   are finite too, and each follows a suggestion or a decision.
 2. Every other move is forced: the values violate a constraint or nogood whose other agents are all higher.
 3. A nogood that forced a move stays stored while it binds (`StoredNogood.is_pinned`).
 
