@@ -5,7 +5,7 @@
 One ABT search derives about 12 nogoods a second, at 0.14% of a core. A full town with one cell too many was undecided after 600 s, and most
 such `sectors` towns have no overfull clique, so counting does not refute them.
 
-Figures marked *model* are from a scratch, synchronous C++ model of the algorithm at 50 ms a round, which is not in the repository. The others
+Figures marked *model* are from a scratch, synchronous C++ model of the algorithm at 50 ms a step, which is not in the repository. The others
 are simulated seconds from `tests/search/network.py`, unless they say real processes. Most are one seed, and a figure varies about twofold.
 `s3` to `s5` are `excess-sectors` towns alone.
 
@@ -57,7 +57,7 @@ Model, 128 spaces: seconds, with thousands of nogoods in brackets. ">" is a CPU 
 | Second baseline | 7 (14) | 29 (70) | | 17 (22) |
 | Reasons by rank alone, not by fewest cells | 7 (15) | 39 (102) | | 17 (22) |
 | 32 spaces | 12 (8) | 78 (54) | | 28 (9) |
-| At most one nogood a cell and round | 27 (23) | > 180 | | 96 (17) |
+| At most one nogood a cell and step | 27 (23) | > 180 | | 96 (17) |
 
 Updating inactive cells up to 8 times less often cut the frames of s4 from 457,000 to 211,000, and of 2-FullIns_4 from 404,000 to 112,000, in
 the same time.
@@ -80,8 +80,8 @@ dropping long nogoods, lowest or extreme channels first, and only the 30 most ac
   named in a nogood now counts, and a cell chooses anew when its limit has grown.
 - **Stale ranks** of cells that were no longer followed made nogoods circulate: 9,500 batches for 1,500 nogoods.
 - **Growing only from a solved space** added one cell a second: private-graph-12 took 16 s, against 6 s when members with dead ends invite at
-  every heartbeat. Joining by the share of neighbours that are members then added nothing, and went.
-- **Pausing the candidate's search at once** took tight-3000 from 3.3 to 8.0 s. It now pauses only after 12 heartbeats.
+  every round. Joining by the share of neighbours that are members then added nothing, and went.
+- **Pausing the candidate's search at once** took tight-3000 from 3.3 to 8.0 s. It now pauses only after 12 rounds.
 - **Spaces do not solve additions.** With conservative value choice they solved crowded-town additions with a minimum of 2 or 3 retunings in 4
   to 10 s. Of four with 5 to 10, each variant solved at most one in 14 CPU seconds. Those are left to local search.
 - **CPU for each nogood is not the limit.** On real processes, in a town, the spaces' own code is 18% of an agent's CPU. Local search is 19%, and

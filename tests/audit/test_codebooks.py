@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.audit.trace import Trace
 from chanmesh.core.options import AgentOptions
-from chanmesh.search.spaces.directory import Directory
+from chanmesh.search.spaces.variable_table import VariableTable
 from chanmesh.testing.simulator.scenario import ScenarioOptions, ScenarioRun
 from tests.search.network import EAGER_SPACES
 from tests.search.scenarios import build_mycielski_graph
@@ -14,15 +14,15 @@ from tests.search.scenarios import build_mycielski_graph
 @pytest.mark.parametrize(("is_misread", "is_compared"), [(False, True), (True, False), (True, True)])
 def test_a_proof_fails_if_a_neighbour_misreads_codes(is_misread, is_compared, monkeypatch):
     """Each step is valid on its own when the apex reads all channels in reverse."""
-    receive_values = Directory.receive_values
+    receive_values = VariableTable.receive_values
 
-    def reverse_channels(directory, sender, item):
-        if "apex" in (directory._scope.operator, sender.name):
+    def reverse_channels(table, sender, item):
+        if "apex" in (table._scope.operator, sender.name):
             item = replace(item, channels=tuple(2 - channel for channel in item.channels))
-        receive_values(directory, sender, item)
+        receive_values(table, sender, item)
 
     if is_misread:
-        monkeypatch.setattr(Directory, "receive_values", reverse_channels)
+        monkeypatch.setattr(VariableTable, "receive_values", reverse_channels)
     if not is_compared:
         monkeypatch.setattr(Trace, "_register_codebooks", lambda *arguments: None)
     options = ScenarioOptions(seed=1, agent_options=AgentOptions(search=EAGER_SPACES), timeout_s=10)

@@ -75,14 +75,14 @@ class Observer:
             scope = self._network.engines[owner.name]._attempt._scope
             for token in [token for token, literal in literals.items() if literal.is_true]:
                 if (mask := scope.keyring.open_token(token)).bit_count() == 1:
-                    cell = scope.get_layout().find_cell(mask.bit_length() - 1)
+                    cell = scope.get_bit_index().find_cell(mask.bit_length() - 1)
                     if (owner.name, cell.name) not in readable:
                         value = (token, cell.get_channel(mask >> cell.offset))
                         self._exclude_channels((operator, (owner.name, cell.name), value), readable, 1)
 
     def _observe_spaces(self, operator, engine):
         region = engine._attempt._spaces._region
-        variables = list(region._directory._variables.values()) if region else []
+        variables = list(region._table._variables.values()) if region else []
         readable = {
             (each.owner, each.codebook.cell): list(zip(each.codebook.channels, each.values, strict=False))
             for each in variables
@@ -90,7 +90,7 @@ class Observer:
         }
         for variable in variables:
             if variable.values and not variable.codebook:
-                members = self._network.engines[variable.owner]._attempt._spaces._region._directory._members
+                members = self._network.engines[variable.owner]._attempt._spaces._region._table._members
                 codebook = members[variable.handle].variable.codebook
                 for channel, spaces in zip(codebook.channels, variable.values, strict=False):
                     key = (operator, (variable.owner, codebook.cell), (variable.handle, channel))

@@ -21,9 +21,7 @@ BACKTRACKING_ONLY = SearchOptions(
 )
 EAGER_SPACES = replace(
     BACKTRACKING_ONLY,
-    spaces=SpaceOptions(
-        count=64, delay_s=0, min_dead_end_count=1, fallback_delay_s=0, ramp_heartbeat_count=1
-    ),
+    spaces=SpaceOptions(count=64, delay_s=0, min_dead_end_count=1, fallback_delay_s=0, ramp_round_count=1),
 )
 
 

@@ -52,10 +52,10 @@ def test_hard_local_problem_is_refuted_in_slices():
 
 def test_truths_for_an_earlier_start_are_ignored():
     owner = Peer("a")
-    generations = []
+    versions = []
     for seed in (1, 2):
         subscriber = Subscriber(seed)
         subscriber.follow_literal(Literal(("a", b"token"), owner, True))
-        generations += [item.generation for _, item in subscriber.take_items()]
-    assert subscriber.find_flipped_literals(owner, LiteralValues(generations[0], 1, b"")) == []
-    assert len(subscriber.find_flipped_literals(owner, LiteralValues(generations[1], 1, b""))) == 1
+        versions += [item.version for _, item in subscriber.take_items()]
+    assert subscriber.find_flipped_literals(owner, LiteralValues(versions[0], 1, b"")) == []
+    assert len(subscriber.find_flipped_literals(owner, LiteralValues(versions[1], 1, b""))) == 1

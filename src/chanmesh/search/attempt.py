@@ -31,7 +31,7 @@ class AttemptSearch:
         self._portfolio = Portfolio(scope)
         self._spaces = SpaceSupervisor(scope)
         self._resume_at = 0.0
-        """Backtracking rests until then, in favour of the spaces."""
+        """Backtracking pauses until then, in favour of the spaces."""
 
     @property
     def priority(self) -> Priority:

@@ -27,12 +27,12 @@ class DisclosureBudget:
         """Add `count` dead ends that the own `cell` had or caused."""
         self._cell_dead_end_counts[cell] += count
 
-    def get_value_limit(self, cell: Cell, heartbeat_count: int) -> int:
-        """Return how many distinct channels `cell` may take by choice after `heartbeat_count` in the spaces.
+    def get_value_limit(self, cell: Cell, round_count: int) -> int:
+        """Return how many distinct channels `cell` may take by choice after `round_count` in the spaces.
 
-        They have dead ends far faster than one search, so a heartbeat earns one channel at most.
+        They have dead ends far faster than one search, so a round earns one channel at most.
         """
-        return 1 + min(heartbeat_count, self._cell_dead_end_counts[cell] // self._dead_ends_per_channel)
+        return 1 + min(round_count, self._cell_dead_end_counts[cell] // self._dead_ends_per_channel)
 
     def has_dead_ends(self, cell: Cell) -> bool:
         """Return whether the own `cell` has had or caused dead ends repeatedly."""

@@ -120,39 +120,45 @@ class SpaceOptions:
     count: int = 256
     """At most 256, and 0 is off. 32 take over twice the time, and no fewer frames."""
     min_dead_end_count: int = 8
+    """The dead ends of a cell that start a region. 4 starts more in easy searches, and is no faster."""
     delay_s: float = 2.5
-    """A cell joins after that many dead ends over this long, so easy searches start none. 4 is no faster."""
+    """The least time over which those dead ends recur. Backtracking settles a tight network in about 3 s."""
     pause_s: float = 1.0
-    """The candidate's search rests this long after an adoption, and after a dead end of members alone."""
-    ramp_heartbeat_count: int = 12
-    """Until then no dead end pauses it, and the full-speed size ramps up: most regions end sooner."""
+    """The pause of the candidate's search after an adoption, and after a dead end of members alone."""
+    ramp_round_count: int = 12
+    """The rounds, about 10 s, before dead ends pause it and before `full_speed_region_size` is reached."""
     tick_s: float = 0.04
     """Just under a one-way delay. Half of it saves a tenth of the time, for 1.8 times the frames."""
-    full_speed_region_size: int = 300
-    max_region_size: int = 2_000
-    """Beyond a town's size a region ticks less often and invites nobody. Only local search suits 2,000."""
-    oversized_backoff_s: float = 20.0
-    """It starts anew after this long, by when local search has usually settled all but the hard parts."""
     lateness_factor: float = 2.0
     """A tick that runs late postpones the next by this multiple, so that the spaces yield a busy CPU."""
-    max_update_period: int = 8
+    full_speed_region_size: int = 300
+    """A town with the cells around it. A larger region ticks less often, and invites nobody."""
+    max_region_size: int = 2_000
+    """More than ten towns. A larger region stops, because only local search suits it."""
+    oversized_backoff_s: float = 20.0
+    """The length of that stop, in which local search usually settles all but the hard parts."""
     period_rank_ratio: int = 3
-    """A cell with 1/(this * n) of the top activity is updated every n ticks. It saves 3/4 of the frames."""
-    heartbeat_s: float = 0.5
-    heartbeat_increment_s: float = 0.05
-    max_heartbeat_s: float = 8.0
-    """The order changes at each heartbeat: often at first, and then about every 3% of the time spent."""
+    """A cell with 1/(this * n) of the top rank is updated every n ticks. It saves 1/2 to 3/4 of frames."""
+    max_update_period: int = 8
+    """The most ticks between two updates. 20 saves no more."""
+    round_s: float = 0.5
+    """The length of the first round. The order changes, and the region grows, once in each."""
+    round_increment_s: float = 0.05
+    """Each round is this much longer than the last, since a new order displaces nogoods."""
+    max_round_s: float = 8.0
+    """Below the 10 s without an item after which an attempt counts as stalled."""
     activity_decay_factor: float = 0.7
-    """At each heartbeat. 0.4 to 0.9 differ by less than two seeds do."""
+    """At each round. 0.4 to 0.9 differ by less than two seeds do."""
     author_activity_factor: float = 2.0
     """A nogood of n literals adds 2^-n to the activity of its cells, and this multiple to its author's."""
     initial_activity: float = 0.05
+    """For each constraint of a new member: about one nogood of four literals."""
     max_initial_degree: int = 40
-    """A new member starts with that activity for each of this many constraints, so a hub is not first."""
+    """The constraints that count for `initial_activity`, so that a hub's cell is not ranked first."""
     fallback_delay_s: float = 30.0
     """The head start of the other searches. An adoption can show a non-neighbour a channel in use."""
     conservative_fraction: float = 0.25
-    """After that delay: the spaces that prefer the fewest retunings. They come first in the selection."""
+    """The spaces that prefer the fewest retunings after `fallback_delay_s`. They are selected first."""
     region_radius: int = 8
     """The hops within which agents agree on a space. It is more than a town's diameter."""
     max_adoption_count: int = 16
@@ -160,10 +166,11 @@ class SpaceOptions:
     max_solver_call_count: int = 8
     """The spaces that one tick checks against private rules, which bounds the step's time."""
     max_nogood_age: int = 2
+    """The unused rounds after which a nogood is evicted. Keeping all saves no time."""
     short_nogood_length: int = 4
-    """A longer nogood goes after that many unused heartbeats. Keeping all saves no time."""
+    """A nogood with at most this many literals is exempt from `max_nogood_age`."""
     max_nogood_count: int = 3_000
-    """For each member: about 3 MiB, and 2 ms for each update."""
+    """For each member. It bounds memory and the time of an update, and was not tuned."""
 
 
 @dataclass(frozen=True, slots=True)

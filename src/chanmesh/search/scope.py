@@ -14,7 +14,7 @@ from chanmesh.search.derivation import (
 from chanmesh.search.disclosure import DisclosureBudget
 from chanmesh.search.interface import AttemptContext, Priority, Refutation
 from chanmesh.search.keyring import Keyring
-from chanmesh.search.local_solver.restrictions import Layout
+from chanmesh.search.local_solver.restrictions import BitIndex
 from chanmesh.search.local_solver.sat import LocalSolver
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.outbox import Outbox
@@ -58,7 +58,7 @@ class AttemptScope:
         self._known_peers: dict[Peer, None] = {}
         self.promoted_peers: dict[Peer, None] = {}
         """The peers whose rank rose since backtracking last took them."""
-        self._layout: Layout | None = None
+        self._bit_index: BitIndex | None = None
         self.solver: LocalSolver | None = None
         for name in sorted(context.offline):
             self.learn_priority(name, ())
@@ -87,7 +87,7 @@ class AttemptScope:
 
     def update_cells(self) -> None:
         """The cells, domains or rules changed."""
-        self._layout = self.solver = None
+        self._bit_index = self.solver = None
         self.keyring.update_cells()
 
     def log_nogood(
@@ -118,15 +118,15 @@ class AttemptScope:
             self.outbox.output.refutation = Refutation(nogood_id, nogood.offline)
         return nogood
 
-    def get_layout(self) -> Layout:
-        if self._layout is None:
-            self._layout = Layout(self.problem)
-        return self._layout
+    def get_bit_index(self) -> BitIndex:
+        if self._bit_index is None:
+            self._bit_index = BitIndex(self.problem)
+        return self._bit_index
 
     def get_solver(self) -> LocalSolver:
         if self.solver is None:
             self.counters["solver_count"] += 1
-            self.solver = LocalSolver(self.problem, self.get_layout(), self.options)
+            self.solver = LocalSolver(self.problem, self.get_bit_index(), self.options)
         return self.solver
 
     def close(self) -> None:

@@ -118,7 +118,7 @@ class Backtracking:
 
     def receive_item(self, peer: Peer, item: BacktrackingItem) -> None:
         if isinstance(item, LiteralValues):
-            self._get_exchange().receive_truths(peer, item)
+            self._get_exchange().receive_literal_values(peer, item)
         elif isinstance(item, Backtrack):
             self._scope.disclosure.record_dead_end([peer])
             self._get_exchange().receive_nogood(peer, item)
@@ -215,7 +215,7 @@ class Backtracking:
     def _build_restrictions(self, relaxed: set[Reason]) -> Restrictions:
         live = self._exchange.store.live if self._exchange else ()
         return Restrictions(
-            self._scope.get_layout(), live, self._scope.rank, relaxed, self._problem.initial_masks
+            self._scope.get_bit_index(), live, self._scope.rank, relaxed, self._problem.initial_masks
         )
 
     def _list_volunteers(self) -> list[Cell]:
@@ -262,7 +262,7 @@ class Backtracking:
             for stored in violated:
                 if stored.is_binding and stored not in relaxed:
                     self._exchange.store.mark_used(stored)
-                    conflicts[self._scope.get_layout().list_cells(stored.clause)] = None
+                    conflicts[self._scope.get_bit_index().list_cells(stored.clause)] = None
         return list(conflicts)
 
     def _decide(self, now: float) -> None:

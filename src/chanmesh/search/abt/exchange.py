@@ -47,7 +47,7 @@ class NogoodExchange:
         self._subscriber = Subscriber(scope.seed)
         self._publisher = Publisher(scope.keyring)
         self.store = NogoodStore(self._subscriber.follow_literal)
-        self._contacts: dict[Peer, None] = {}
+        self._nogood_peers: dict[Peer, None] = {}
         """The agents that sent a nogood or subscribed. They are told of a restart and of an eviction."""
         self.has_stale_masks = False
         """Whether cells or links have changed since the tokens about this agent were opened."""
@@ -60,12 +60,12 @@ class NogoodExchange:
         self._rows = NogoodRows(scope.outbox)
         for item in self._rows.load_nogoods(context.saved):
             self._store_nogood(item, None)
-        for contact in self._load_contacts(context.saved):
+        for contact in self._load_nogood_peers(context.saved):
             # The frame shows the restart, so the contact subscribes again. Its eviction may be lost too.
-            self._contacts[contact] = None
+            self._nogood_peers[contact] = None
             self._send_eviction(contact)
 
-    def _load_contacts(self, rows: Mapping[str, bytes]) -> list[Peer]:
+    def _load_nogood_peers(self, rows: Mapping[str, bytes]) -> list[Peer]:
         keys = sorted(key for key in rows if key.startswith(CONTACT_PREFIX))
         return [self._scope.learn_priority(key.removeprefix(CONTACT_PREFIX), ()) for key in keys]
 
@@ -76,9 +76,9 @@ class NogoodExchange:
                     _build_backtrack(stored.nogood, [each.owner for each in stored.literals])
                 )
 
-    def _add_contact(self, peer: Peer) -> None:
-        if peer not in self._contacts:
-            self._contacts[peer] = None
+    def _add_nogood_peer(self, peer: Peer) -> None:
+        if peer not in self._nogood_peers:
+            self._nogood_peers[peer] = None
             self._outbox.output.writes[CONTACT_PREFIX + peer.name] = b""
 
     def _send_eviction(self, contact: Peer) -> None:
@@ -86,15 +86,15 @@ class NogoodExchange:
             self._outbox.send_item(contact, "eviction", Eviction())
 
     def receive_nogood(self, sender: Peer, item: Backtrack) -> None:
-        self._add_contact(sender)
+        self._add_nogood_peer(sender)
         if self._store_nogood(item, sender):
             self._rows.add_nogood(item)
 
     def receive_subscription(self, sender: Peer, item: Subscribe) -> None:
-        self._add_contact(sender)
+        self._add_nogood_peer(sender)
         self._publisher.add_subscription(sender, item)
 
-    def receive_truths(self, sender: Peer, item: LiteralValues) -> None:
+    def receive_literal_values(self, sender: Peer, item: LiteralValues) -> None:
         for literal in self._subscriber.find_flipped_literals(sender, item):
             self.store.set_truth(literal, not literal.is_true)
 
@@ -186,7 +186,7 @@ class NogoodExchange:
         """An eviction costs a frame for each contact, so an agent with many contacts evicts less often."""
         store = self.store
         quota = self._scope.options.max_unpinned_nogoods * (
-            1 + len(self._contacts) // CONTACTS_PER_NOGOOD_QUOTA
+            1 + len(self._nogood_peers) // CONTACTS_PER_NOGOOD_QUOTA
         )
         if len(store.nogoods) <= self._pinned_count + quota:
             return
@@ -194,7 +194,7 @@ class NogoodExchange:
         self._pinned_count = max(0, len(store.nogoods) - quota // 2)
         self._scope.counters["evicted_nogood_count"] += len(evicted_ids)
         self._remove_rows(evicted_ids)
-        for contact in self._contacts if evicted_ids else ():
+        for contact in self._nogood_peers if evicted_ids else ():
             self._send_eviction(contact)
         for owner, literals in store.literals.items():
             if 2 * len(literals) < self._subscriber.get_count(owner):

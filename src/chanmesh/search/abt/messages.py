@@ -28,10 +28,10 @@ class Backtrack(Struct, frozen=True, array_like=True, tag=1, gc=False):
 class Subscribe(Struct, frozen=True, array_like=True, tag=2, gc=False):
     """Appends the receiver's `tokens` at index `start` of the list that the sender follows.
 
-    Another `generation` starts a new list, which ends every earlier subscription.
+    Another `version` starts a new list, which ends every earlier subscription.
     """
 
-    generation: Counter
+    version: Counter
     start: Counter
     tokens: Annotated[tuple[Token, ...], Meta(max_length=limits.MAX_SUBSCRIPTION_COUNT)]
     truths: Bitmap
@@ -41,7 +41,7 @@ class Subscribe(Struct, frozen=True, array_like=True, tag=2, gc=False):
 class LiteralValues(Struct, frozen=True, array_like=True, tag=3, gc=False):
     """The truth of the first `count` tokens of the receiver's list."""
 
-    generation: Counter
+    version: Counter
     count: Counter
     truths: Bitmap
 

@@ -20,10 +20,10 @@ _START_ID_LIMIT = 2**40
 
 
 class _FollowedList:
-    __slots__ = ("generation", "literals", "sent_count", "truths")
+    __slots__ = ("literals", "sent_count", "truths", "version")
 
-    def __init__(self, generation: int) -> None:
-        self.generation = generation
+    def __init__(self, version: int) -> None:
+        self.version = version
         self.literals: list[Literal] = []
         self.sent_count = 0
         self.truths = 0
@@ -34,7 +34,7 @@ class Subscriber:
 
     def __init__(self, seed: int) -> None:
         """`seed` is random for each start. A stored counter would repeat after a restart on an old disk."""
-        self._generation = seed % _START_ID_LIMIT << _SEQUENCE_BITS
+        self._version = seed % _START_ID_LIMIT << _SEQUENCE_BITS
         self._lists: dict[Peer, _FollowedList] = {}
         self._unsent: dict[Peer, _FollowedList] = {}
 
@@ -44,7 +44,7 @@ class Subscriber:
             return  # An offline owner's literal keeps its assumed truth.
         followed = self._lists.get(owner)
         if followed is None:
-            followed = self._lists[owner] = _FollowedList(self._generation)
+            followed = self._lists[owner] = _FollowedList(self._version)
         followed.truths |= literal.is_true << len(followed.literals)
         followed.literals.append(literal)
         self._unsent[owner] = followed
@@ -54,14 +54,14 @@ class Subscriber:
 
     def replace_list(self, owner: Peer, literals: Iterable[Literal]) -> None:
         if owner in self._lists:
-            self._unsent[owner] = self._lists[owner] = _FollowedList(self._lists[owner].generation + 1)
+            self._unsent[owner] = self._lists[owner] = _FollowedList(self._lists[owner].version + 1)
             for literal in literals:
                 self.follow_literal(literal)
 
     def find_flipped_literals(self, owner: Peer, item: LiteralValues) -> list[Literal]:
         """Record `item`, and return the literals whose truth it inverts."""
         followed = self._lists.get(owner)
-        if followed is None or followed.generation != item.generation:
+        if followed is None or followed.version != item.version:
             return []
         if item.count > followed.sent_count:
             raise PeerProtocolError(
@@ -77,16 +77,16 @@ class Subscriber:
             tokens = tuple(literal.sealed[1] for literal in followed.literals[start:])
             yield (
                 owner,
-                Subscribe(followed.generation, start, tokens, encode_bitmap(followed.truths >> start)),
+                Subscribe(followed.version, start, tokens, encode_bitmap(followed.truths >> start)),
             )
         self._unsent = {}
 
 
 class _Subscription:
-    __slots__ = ("believed", "generation", "masks", "tokens", "watched_mask")
+    __slots__ = ("believed", "masks", "tokens", "version", "watched_mask")
 
-    def __init__(self, generation: int) -> None:
-        self.generation = generation
+    def __init__(self, version: int) -> None:
+        self.version = version
         self.masks: list[int] = []
         self.tokens: list[bytes] = []
         self.watched_mask = 0
@@ -104,10 +104,10 @@ class Publisher:
 
     def add_subscription(self, subscriber: Peer, item: Subscribe) -> None:
         subscription = self._subscriptions.get(subscriber)
-        if item.start == 0 and (subscription is None or item.generation != subscription.generation):
-            subscription = self._subscriptions[subscriber] = _Subscription(item.generation)
-        if subscription is None or (item.generation, item.start) != (
-            subscription.generation,
+        if item.start == 0 and (subscription is None or item.version != subscription.version):
+            subscription = self._subscriptions[subscriber] = _Subscription(item.version)
+        if subscription is None or (item.version, item.start) != (
+            subscription.version,
             len(subscription.masks),
         ):
             return  # A duplicate, or the tail of a list that a restart lost and the subscriber will replace.
@@ -141,6 +141,6 @@ class Publisher:
                 subscription.believed = truths
                 yield (
                     subscriber,
-                    LiteralValues(subscription.generation, len(subscription.masks), encode_bitmap(truths)),
+                    LiteralValues(subscription.version, len(subscription.masks), encode_bitmap(truths)),
                 )
         self._changed = {}

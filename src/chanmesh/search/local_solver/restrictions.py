@@ -41,7 +41,7 @@ class JointClause(NamedTuple):
     reason: StoredNogood
 
 
-class Layout:
+class BitIndex:
     """Maps wide masks back to cells."""
 
     def __init__(self, problem: LocalProblem) -> None:
@@ -82,7 +82,7 @@ def _project_clause(clause: Clause, cell: Cell) -> int:
 class Restrictions:
     def __init__(
         self,
-        layout: Layout,
+        bit_index: BitIndex,
         nogoods: Iterable[StoredNogood],
         own_rank: int,
         relaxed: Set[Reason],
@@ -98,8 +98,8 @@ class Restrictions:
         self._cells: dict[Cell, CellRestrictions] = {}
         for stored in nogoods:
             if stored.is_binding and stored not in relaxed:
-                self._add_hard_nogood(stored, layout.list_cells(stored.clause))
-            elif len(cells := layout.list_cells(stored.clause)) == 1:
+                self._add_hard_nogood(stored, bit_index.list_cells(stored.clause))
+            elif len(cells := bit_index.list_cells(stored.clause)) == 1:
                 mask = _project_clause(stored.clause, cells[0])
                 self._soft_masks.setdefault(cells[0], []).append(mask)
         for joint in self.joint_clauses.values():

@@ -12,7 +12,7 @@ from chanmesh.search.abt.store import Clause
 from chanmesh.search.derivation import Certificate
 from chanmesh.search.learning.local_counting import LocalCounting
 from chanmesh.search.local_solver.ejection_chain import get_move_cost
-from chanmesh.search.local_solver.restrictions import JointClause, Layout, Restrictions
+from chanmesh.search.local_solver.restrictions import BitIndex, JointClause, Restrictions
 from chanmesh.search.options import (
     KEEP_VALUES_CONFLICT_COUNT,
     MAX_CACHE_SIZE,
@@ -51,11 +51,11 @@ def _read_mask(model: Sequence[int], cell: Cell) -> int:
 
 
 class LocalSolver:
-    def __init__(self, problem: LocalProblem, layout: Layout, options: SearchOptions) -> None:
+    def __init__(self, problem: LocalProblem, bit_index: BitIndex, options: SearchOptions) -> None:
         self._options = options
         self._counting: LocalCounting | None = None
         self._problem = problem
-        self._layout = layout
+        self._bit_index = bit_index
         self._timeout_count = self._step_conflict_count = 0
         self._solver_name = "minisat22"
         self._load_rules()
@@ -198,7 +198,7 @@ class LocalSolver:
             if literal in joint_clauses:
                 core.clauses.append(joint_clauses[literal])
             elif literal < 0:
-                cell = self._layout.find_cell(-literal - 1)
+                cell = self._bit_index.find_cell(-literal - 1)
                 core.masks[cell] = core.masks.get(cell, 0) | 1 << (-literal - 1 - cell.offset)
         return core
 

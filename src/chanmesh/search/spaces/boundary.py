@@ -4,20 +4,20 @@ from collections.abc import Mapping
 
 from chanmesh.search.problem import Arc, Cell, iterate_bits
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.directory import Directory
 from chanmesh.search.spaces.member import Member
 from chanmesh.search.spaces.messages import SpaceInvitation
 from chanmesh.search.spaces.reasons import Reason
+from chanmesh.search.spaces.variable_table import VariableTable
 
 
 class Boundary:
-    def __init__(self, scope: AttemptScope, directory: Directory) -> None:
+    def __init__(self, scope: AttemptScope, table: VariableTable) -> None:
         self._scope = scope
-        self._directory = directory
+        self._table = table
         self._invited: set[Arc] = set()
 
     def _list_frozen_arcs(self, cell: Cell) -> list[Arc]:
-        return [arc for arc in cell.arcs if (arc.peer.name, arc.peer_cell) not in self._directory.neighbours]
+        return [arc for arc in cell.arcs if (arc.peer.name, arc.peer_cell) not in self._table.neighbours]
 
     def update_costs(self, members: Mapping[Cell, Member]) -> None:
         """Order each member's channels by the retunings that they cause, and allow new invitations."""

@@ -46,7 +46,7 @@ class Member:
         """Those that prefer the initial channel, and then the cheapest. No other depends on the candidate."""
         self.is_tight = False
         """Whether higher cells have ever left it fewer than three channels in most spaces."""
-        self.heartbeat_count = 0
+        self.round_count = 0
         self.period = 1
         """The least number of ticks between two updates."""
         self.next_tick = 0
@@ -79,16 +79,16 @@ class Member:
         variable.rank = 1 + score << _TIE_BREAK_BITS | int.from_bytes(variable.handle) % 2**_TIE_BREAK_BITS
         variable.activity = activity * self._options.activity_decay_factor
 
-    def begin_heartbeat(self, heartbeat: int, promising_space: int) -> None:
+    def begin_round(self, round_number: int, promising_space: int) -> None:
         """Take a new rank, evict unused reasons, and derive again the nogoods that a holder may have lost."""
         options = self._options
-        self.heartbeat_count += 1
+        self.round_count += 1
         self._update_rank(self.variable.activity)
         self._outstanding, self._derived, self._masks = [], set(), {}
         self.reasons = [
             reason
             for reason in self.reasons
-            if reason.last_used >= heartbeat - options.max_nogood_age
+            if reason.last_used >= round_number - options.max_nogood_age
             or len(reason.literals) < options.short_nogood_length
         ]
         if len(self.reasons) > options.max_nogood_count:
@@ -133,7 +133,7 @@ class Member:
                 return 1 << index
         return 0
 
-    def update_values(self, code_limit: int, heartbeat: int) -> int:
+    def update_values(self, code_limit: int, round_number: int) -> int:
         """Replace the values that higher cells exclude, and return the spaces that changed.
 
         Only a space without another choice takes a new channel once the cell has `code_limit` codes.
@@ -158,7 +158,7 @@ class Member:
                 if not (spaces := spaces & literal.spaces):
                     break
             else:
-                reason.last_used = heartbeat
+                reason.last_used = round_number
                 if not reason.rank:
                     reason.update_rank()
                 active.append((spaces, reason))

@@ -10,7 +10,7 @@ from chanmesh.search.wire_types import MAX_CODE_COUNT, CellName, Channel, Counte
 MAX_SPACE_COUNT = 256
 SPACE_SET_BYTES = MAX_SPACE_COUNT // 8
 SAMPLE_SIZE = 16
-MAX_HEARTBEAT = 2**32
+MAX_ROUND_NUMBER = 2**32
 MAX_ACTIVITY = 1e9
 
 SpaceSet = Annotated[bytes, Meta(max_length=SPACE_SET_BYTES)]
@@ -62,7 +62,7 @@ class SpaceInvitation(Struct, frozen=True, array_like=True, tag=63, gc=False):
 
 
 class SpaceProgress(Struct, frozen=True, array_like=True, tag=64, gc=False):
-    heartbeat: Annotated[int, Meta(ge=0, le=MAX_HEARTBEAT)]
+    round_number: Annotated[int, Meta(ge=0, le=MAX_ROUND_NUMBER)]
     """It advances while the candidate of any member has a conflict."""
     stable: Annotated[list[SpaceSet], Meta(max_length=64)]
     """Entry i has the spaces in which all members within i hops have kept their values."""

@@ -4,23 +4,23 @@ from collections.abc import Collection, Iterable, Sequence
 
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.directory import Directory
 from chanmesh.search.spaces.member import Member
 from chanmesh.search.spaces.messages import SpaceNogoods
 from chanmesh.search.spaces.reasons import Reason
 from chanmesh.search.spaces.variable import Literal
+from chanmesh.search.spaces.variable_table import VariableTable
 from chanmesh.search.wire_types import Nogood
 
 
 class NogoodRouter:
-    def __init__(self, scope: AttemptScope, directory: Directory) -> None:
+    def __init__(self, scope: AttemptScope, table: VariableTable) -> None:
         self._scope = scope
-        self._directory = directory
+        self._table = table
         self._pending: list[tuple[Nogood, Sequence[Literal]]] = []
 
     def receive_nogoods(self, nogoods: Iterable[Nogood]) -> None:
         for nogood in nogoods:
-            literals = list(map(self._directory.get_literal, nogood.terms))
+            literals = list(map(self._table.get_literal, nogood.terms))
             if not literals or len({literal.variable for literal in literals}) < len(literals):
                 raise PeerProtocolError(f"nogood {nogood.id.hex()} has no literal, or two about one cell")
             if len(self._pending) < self._scope.options.spaces.max_nogood_count:
@@ -51,9 +51,9 @@ class NogoodRouter:
 
     def route_nogoods(self, members: Collection[Member], clock: int) -> bool:
         """Store or send the new nogoods, and those that a new order moves. Return whether any was stored."""
-        scope, directory = self._scope, self._directory
-        if directory.has_new_ranks:
-            directory.has_new_ranks = False
+        scope, table = self._scope, self._table
+        if table.has_new_ranks:
+            table.has_new_ranks = False
             for member in members:
                 self._release_reasons(member)
         holders = {member.variable: member for member in members}
@@ -63,7 +63,7 @@ class NogoodRouter:
             # A cell of unknown rank counts as high, until its owner answers the subscription.
             ranks = [literal.variable.rank or 2**64 for literal in literals]
             lowest = literals[ranks.index(min(ranks))]
-            if directory.removed and any(literal.variable in directory.removed for literal in literals):
+            if table.removed and any(literal.variable in table.removed for literal in literals):
                 continue
             if (holder := holders.get(lowest.variable)) is None:
                 outgoing.setdefault(lowest.variable.owner, []).append(nogood)
@@ -73,7 +73,7 @@ class NogoodRouter:
             reason.last_used, has_stored = clock, True
             holder.reasons.append(reason)
             for literal in others:
-                directory.follow_variable(literal.variable, holder.variable.rank, literal.codes)
+                table.follow_variable(literal.variable, holder.variable.rank, literal.codes)
         self._pending = []
         for owner, nogoods in outgoing.items():
             if not (peer := scope.learn_priority(owner, ())).is_offline:
@@ -82,13 +82,13 @@ class NogoodRouter:
 
     def _release_reasons(self, member: Member) -> None:
         """Remove the reasons of which `member` is no longer the lowest cell, and route their nogoods anew."""
-        directory, kept = self._directory, []
-        for variable in directory.removed:
+        table, kept = self._table, []
+        for variable in table.removed:
             variable.rank = 1
         for reason in member.reasons:
             reason.update_rank()
             if not 0 < reason.rank < member.variable.rank:
                 kept.append(reason)
             elif reason.nogood is not None:
-                self._pending.append((reason.nogood, list(map(directory.get_literal, reason.nogood.terms))))
+                self._pending.append((reason.nogood, list(map(table.get_literal, reason.nogood.terms))))
         member.reasons = kept

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.messages import MAX_HEARTBEAT, SAMPLE_SIZE, SpaceProgress, encode_spaces
+from chanmesh.search.spaces.messages import MAX_ROUND_NUMBER, SAMPLE_SIZE, SpaceProgress, encode_spaces
 from chanmesh.search.wire_types import HANDLE_BYTES
 
 _NO_PROGRESS = SpaceProgress(0, [], b"", 0)
@@ -15,20 +15,20 @@ _NO_PROGRESS = SpaceProgress(0, [], b"", 0)
 
 class Selection:
     def __init__(self, scope: AttemptScope) -> None:
-        self.heartbeat = 0
+        self.round_number = 0
         self.has_unsent_item = False
         self.neighbours: dict[Peer, None] = {}
         """The operators with a member that is adjacent to one of this agent's."""
         self._outbox = scope.outbox
         self._options = scope.options.spaces
         self._received: dict[Peer, SpaceProgress] = {}
-        self._received_heartbeat = 0
+        self._received_round_number = 0
         self._lowest_handles: list[bytes] = []
         self._size = 0.0
         """The estimated number of members in the region."""
         self._stable: list[int] = []
         self._sent = _NO_PROGRESS
-        self._send_at = self._next_heartbeat_at = self._deadline = -inf
+        self._send_at = self._next_round_at = self._deadline = -inf
 
     @property
     def promising_space(self) -> int:
@@ -40,7 +40,7 @@ class Selection:
 
     def receive_item(self, sender: Peer, item: SpaceProgress) -> None:
         self._received[sender] = item
-        self._received_heartbeat = max(self._received_heartbeat, item.heartbeat)
+        self._received_round_number = max(self._received_round_number, item.round_number)
         if item.lowest_handles != self._lowest_handles:
             self._add_handles(item.lowest_handles)
 
@@ -61,31 +61,29 @@ class Selection:
         """Return the factor on the tick: 1 unless the region is large for its age."""
         options = self._options
         full_speed_size = options.full_speed_region_size * min(
-            1.0, (2 + self.heartbeat) / options.ramp_heartbeat_count
+            1.0, (2 + self.round_number) / options.ramp_round_count
         )
         return max(1.0, self._size / full_speed_size) ** 2
 
     def _compute_period_s(self) -> float:
         options = self._options
-        return min(
-            options.heartbeat_s + self.heartbeat * options.heartbeat_increment_s, options.max_heartbeat_s
-        )
+        return min(options.round_s + self.round_number * options.round_increment_s, options.max_round_s)
 
     def _extend_deadline(self, now: float) -> None:
-        """Search for two more periods, even without a heartbeat."""
+        """Search for two more periods, even without a round."""
         if now >= self._deadline:
-            self._next_heartbeat_at = now + self._compute_period_s()
+            self._next_round_at = now + self._compute_period_s()
         self._deadline = now + 2 * self._compute_period_s()
 
     def advance_clock(self, has_conflict: bool, now: float) -> bool:
         """Return whether to search. `has_conflict` says that the candidate of an own member has one."""
-        is_due = has_conflict and now >= self._next_heartbeat_at
-        if is_due or self._received_heartbeat > self.heartbeat:
-            self.heartbeat = min(max(self.heartbeat + 1, self._received_heartbeat), MAX_HEARTBEAT)
+        is_due = has_conflict and now >= self._next_round_at
+        if is_due or self._received_round_number > self.round_number:
+            self.round_number = min(max(self.round_number + 1, self._received_round_number), MAX_ROUND_NUMBER)
             self._deadline = now
             self._extend_deadline(now)
         if has_conflict:
-            self._outbox.request_step(self._next_heartbeat_at)
+            self._outbox.request_step(self._next_round_at)
         return now < self._deadline
 
     def find_solved_space(self, stable: int) -> int:
@@ -109,7 +107,11 @@ class Selection:
             radius = min(radius, 1 + other.agreement_radius * (other.selected == selected))
         item, sent = (
             SpaceProgress(
-                self.heartbeat, list(map(encode_spaces, self._stable)), selected, radius, self._lowest_handles
+                self.round_number,
+                list(map(encode_spaces, self._stable)),
+                selected,
+                radius,
+                self._lowest_handles,
             ),
             self._sent,
         )
@@ -119,7 +121,7 @@ class Selection:
             or replace(item, stable=sent.stable, lowest_handles=sent.lowest_handles) != sent
         )
         if item != sent and (is_urgent or now >= self._send_at):
-            self._sent, self._send_at = item, now + self._options.heartbeat_s / max(1, len(item.stable))
+            self._sent, self._send_at = item, now + self._options.round_s / max(1, len(item.stable))
             for peer in self.neighbours:
                 self._outbox.send_item(peer, "space-progress", item)
         self.has_unsent_item = item != self._sent

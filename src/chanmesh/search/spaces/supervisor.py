@@ -30,7 +30,7 @@ class SpaceSupervisor:
         return self._region
 
     def record_dead_end(self, cells: Iterable[Cell], now: float) -> bool:
-        """The candidate's search found no values for `cells`. Return whether it should rest."""
+        """The candidate's search found no values for `cells`. Return whether it should pause."""
         return self._resume_at is None and self._get_region().record_dead_end(cells, now)
 
     def update_link(self, peer: Peer) -> None:

@@ -46,9 +46,9 @@ class Variable:
         self.handle = handle
         self.bit = 1 << index
         self.rank = 0
-        """Its place in the order, the highest first. 0 is unknown."""
+        """Its position in the order, the highest first. 0 is unknown."""
         self.score = 0.0
-        """Its activity at the last heartbeat, relative to the size of its domain."""
+        """Its activity at the last round, relative to the size of its domain."""
         self.codebook: Codebook | None = None
         self.values: list[int] = []
         """For each code, the spaces in which it has that value."""

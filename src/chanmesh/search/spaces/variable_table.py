@@ -1,6 +1,6 @@
 """ABT's add-link for the spaces: the variables that this agent follows, and the followers of its own.
 
-A subscription is soft state. It is sent whole at every heartbeat, and an owner answers a handle that it does
+A subscription is soft state. It is sent whole at every round, and an owner answers a handle that it does
 not know, so the two ends agree again soon after either has lost its state.
 """
 
@@ -22,7 +22,7 @@ from chanmesh.search.spaces.variable import Literal, Variable
 from chanmesh.search.wire_types import Codebook, SealedTerm, decode_bitmap, decode_coded_token, encode_bitmap
 
 
-class Directory:
+class VariableTable:
     def __init__(self, scope: AttemptScope) -> None:
         self.neighbours: dict[tuple[str, str], Variable] = {}
         """The other operators' member cells that are shared with this one, by (owner, cell)."""
