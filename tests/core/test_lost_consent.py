@@ -99,3 +99,14 @@ def test_consent_that_makes_the_rejoin_contradictory_can_be_withdrawn():
     assert cooperative.list_refuted() == "a"
     save_document(cooperative, document, is_replacement=False)
     assert_bound(cooperative, False)
+
+
+@for_both_documents
+def test_consent_that_only_an_old_disk_has_does_not_bind_again(document):
+    cooperative = create_cooperative(document)
+    backup = dict(cooperative.agents["a"].store.rows)
+    save_document(cooperative, document)
+    cooperative.stop_agent("a", backup)
+    cooperative.start_agent("a")
+    save_document(cooperative, document | {"accepted": ACCEPTED}, keeps_consent=True)
+    assert_bound(cooperative, False)

@@ -88,9 +88,14 @@ def keep_consent(document: Document, saved: Document, sections: Collection[str])
     return replace(document, accepted=accepted, declined=declined)
 
 
-def restore_accepted(document: Document, lost: Mapping[str, Constraint]) -> Document:
-    """Return `document` with the `lost` entries of `accepted` that `keep_consent` keeps and that it lacks."""
-    saved = replace(document, accepted={**lost, **document.accepted})
+def restore_accepted(document: Document, held: Mapping[str, Iterable[tuple[str, Constraint]]]) -> Document:
+    """Return `document` with the (name, entry) pairs in `held` as all that it accepts from those peers.
+
+    Entries are dropped as in `keep_consent`.
+    """
+    accepted = {key: entry for key, entry in document.accepted.items() if split_reference(key)[0] not in held}
+    accepted |= {f"{peer}/{name}": entry for peer, entries in held.items() for name, entry in entries}
+    saved = replace(document, accepted=accepted)
     restored = keep_consent(document, saved, ("accepted",))
     return document if restored.accepted == document.accepted else _validate_edit(document, restored)
 

@@ -146,7 +146,8 @@ class LinkOverlay:
         is_first, link.has_received_frame = not link.has_received_frame, True
         if handshake is not None:
             validate_handshake(handshake, peer, self._context.operator)
-            if handshake.held_consent or (handshake.held_end and handshake.held_end.declaration.accepted):
+            held_end = handshake.held_end
+            if handshake.held_consent or (held_end and (held_end.declaration.accepted or link.own.accepted)):
                 self._consent_handshakes[peer] = handshake
             link.handshake, link.received_values = handshake, None
         if values is not None:

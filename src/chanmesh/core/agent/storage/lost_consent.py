@@ -2,6 +2,7 @@
 
 A neighbour that the replacement document names returns them in its `HeldEnd`, before the rejoin commits. Any
 other neighbour stores them when the reset drops its link, and returns them when it creates the link again.
+They replace the entries from an old disk, which may have been withdrawn since.
 """
 
 from collections.abc import Mapping
@@ -65,8 +66,8 @@ class ConsentRecovery:
         self._transaction.put(_EPOCH_KEY, epoch)
 
     def restore_consent(self, document: Document, handshakes: Mapping[str, LinkHandshake]) -> Document:
-        """Return `document` with the lost entries in `handshakes`, or `document` itself if there are none."""
-        lost = {}
+        """Return `document` with the consent in `handshakes`, or the same object if nothing changes."""
+        held = {}
         for peer, handshake in handshakes.items():
             if self._rejoin_epoch == 0 and handshake.held_end is not None:
                 accepted = handshake.held_end.declaration.accepted
@@ -76,7 +77,7 @@ class ConsentRecovery:
                 continue
             if not self._transaction.load(_RESTORED_PREFIX + peer, bool):
                 self._transaction.put(_RESTORED_PREFIX + peer, True)
-                lost.update({f"{peer}/{name}": entry for name, entry in accepted})
+                held[peer] = accepted
         with suppress(InputError):  # The constraints then wait for consent, and their declarers report that.
-            return restore_accepted(document, lost)
+            return restore_accepted(document, held) if held else document
         return document
