@@ -147,6 +147,8 @@ class SpaceOptions:
     """Each round is this much longer than the last, since a new order displaces nogoods."""
     max_round_s: float = 8.0
     """Below the 10 s without an item after which an attempt counts as stalled."""
+    restart_round_count: int = 60
+    """Activities are reset at 120 s, 420 s and so on: a hard satisfiable part can hold the top."""
     activity_decay_factor: float = 0.7
     """At each round. 0.4 to 0.9 differ by less than two seeds do."""
     author_activity_factor: float = 2.0

@@ -64,9 +64,13 @@ class Member:
         self._unexplained = self._restarted = self._code_limit = 0
         self._masks: dict[int, int] = {}
         variable.codebook = Codebook(variable.owner, variable.handle, cell.name, ())
-        # The random factor hides the size of the domain, by which the score is divided.
-        degree = min(len(cell.arcs) + len(cell.rules), options.max_initial_degree)
-        self._update_rank(options.initial_activity * degree * random.uniform(1, 2))
+        self._restart_count = 0
+        self._update_rank(self._draw_initial_activity())
+
+    def _draw_initial_activity(self) -> float:
+        """The random factor also hides the size of the domain, by which the score is divided."""
+        degree = min(len(self.cell.arcs) + len(self.cell.rules), self._options.max_initial_degree)
+        return self._options.initial_activity * degree * self._random.uniform(1, 2)
 
     def _update_rank(self, activity: float) -> None:
         """Rank an active cell among active neighbours first, so that one hot spot fills the top."""
@@ -83,6 +87,11 @@ class Member:
         """Take a new rank, evict unused reasons, and derive again the nogoods that a holder may have lost."""
         options = self._options
         self.round_count += 1
+        if (restart_count := round_number // options.restart_round_count) > self._restart_count:
+            self._restart_count, self._code_limit = restart_count, 0
+            self.variable.activity = self._draw_initial_activity()
+            for other in self.relations:
+                other.score = self.variable.activity
         self._update_rank(self.variable.activity)
         self._outstanding, self._derived, self._masks = [], set(), {}
         self.reasons = [
