@@ -31,7 +31,7 @@ TIMEOUT_S = 20.0
 
 
 def create_options(**fields):
-    return replace(BACKTRACKING_ONLY, local_search=LocalSearchOptions(**{"max_lane_count": 64} | fields))
+    return replace(BACKTRACKING_ONLY, local_search=LocalSearchOptions(**fields))
 
 
 def build_queen_graph():
