@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.heuristics.census import Census
 from chanmesh.search.heuristics.lanes import Lanes, MoveRules
-from chanmesh.search.heuristics.messages import Echo, LaneValues, Probe, Status
+from chanmesh.search.heuristics.messages import Echo, LaneValues, Probe, Sketch, Status
 from chanmesh.search.heuristics.selection import decode_integers, encode_integers, merge_echoes, select_lanes
 from chanmesh.search.options import LocalSearchOptions
 from tests.search.network import SearchNetwork
@@ -90,6 +90,13 @@ def test_widespread_conflict_ends_after_a_round_without_it():
         census.advance_round(index * OPTIONS.census_round_s)
         verdicts.append(census.is_widespread)
     assert verdicts == [True, True, False]
+
+
+def test_an_agent_with_an_outdated_sketch_does_not_end_widespread_conflict():
+    census = Census(OPTIONS)
+    census.merge_sketch(Sketch(1, 2**40 - 1))
+    census.merge_sketch(Sketch(2, 0, was_full=False))
+    assert census.is_widespread
 
 
 def start_receiver(seed=0, **cell_fields):

@@ -44,41 +44,51 @@ class LocalSearchOptions:
 
     start_activity: float = 4.0
     min_weight: int = 10
-    """An agent starts once backtracking has disturbed that multiple of its weight plus this. `inf` is off.
-    1% of the cells of a tight network then join."""
+    """An agent starts once backtracking has disturbed `start_activity` * (its weight + `min_weight`)
+    constraints. `inf` is off. 1% of the cells of a tight network then join."""
     tick_s: float = 0.1
     """A round trip. Half of it saves a quarter of the time, for twice the frames."""
     full_rate_s: float = 600.0
     """After the customer's ten minutes, the tick grows with the age of the search."""
+    lateness_ticks: int = 4
+    tick_lateness_factor: float = 2.0
+    pause_lateness_factor: float = 12.0
+    """On an overloaded machine, the mean lateness of `lateness_ticks` ticks times these factors lengthens
+    the tick and pauses backtracking, which would otherwise take all the CPU. Not tuned."""
     move_probability: float = 0.9
     """Below 1, so that two cells that moved at once do not keep doing so."""
     temperature: float = 0.2
     relative_temperature: float = 0.042
-    """A population's noise is that, plus this fraction of a channel's mean cost, which grows with weights."""
+    """A population's noise is `temperature` + `relative_temperature` * the mean cost of the channels."""
     weight_increment: float = 0.2
     weight_decay: float = 0.02
-    """For each choice in a lane."""
+    """Of an edge's weight in a lane, for each choice there."""
     tuple_weight_increment: float = 8.0
     tuple_weight_exponent: float = 0.7
     tuple_weight_decay: float = 0.0003
     """In a tick, a weight w that a fraction f of the lanes violate grows by f * increment * w^exponent."""
     replaced_fraction: float = 0.4
-    """Of the lanes, in each wave. This and the seven above are from a random search on full towns."""
+    """Of the lanes, in each wave. The values from `temperature` on are from a random search on full towns."""
     max_tuple_weight_rate: float = 0.08
     """The cap on f * increment: lanes that are copies of one lane are no more evidence than it is."""
+    max_tuple_weight: float = 1e5
+    """It keeps the sums of an echo within 32 bits."""
     cells_per_wave: int = 150
-    """Tuple weights start after a wave for this many cells. Earlier, 4,000 cells stayed at 130 conflicts."""
+    """Tuple weights start after a wave for this many cells. Earlier, 5,000 cells stayed at 130 conflicts."""
+    first_lane_count: int = 64
     max_lane_count: int = 512
-    """A cell's item is then about the size of the rest of its frame."""
+    max_population_values: int = 2**19
+    """A population has `first_lane_count` lanes until it is counted. With `max_lane_count`, lanes take about
+    as much CPU as their items. Lanes * cells is at most `max_population_values`, which fits 1,000 cells."""
     single_lane_temperature: float = 0.1
     single_lane_weight_increment: float = 0.8
     """Without selection. An increment of 0.2 leaves a very tight network seven times the conflicts."""
     retuning_cost: float = 0.3
     retuning_selection_cost: float = 2.0
-    """Of a retuned cell, in a choice and in a wave: about a third of a new conflict in each."""
+    """Of a retuned cell, in a choice and in a wave: less than a new conflict in each. Not tuned."""
     population_ticks: int = 10
     conflict_memory_s: float = 5.0
-    """A cell starts a population after that many ticks in conflict, which it forgets over this long."""
+    """A cell starts a population after `population_ticks` in conflict within about `conflict_memory_s`."""
     population_neighbour_count: int = 3
     """It joins with this many neighbours in one. That covers a town, and stops in a sparse network."""
     boundary_decay: float = 0.85
@@ -86,29 +96,31 @@ class LocalSearchOptions:
     winner_weight: float = 4.0
     """Of a constraint on a cell that has a population's solution, so that the other cell yields at once."""
     wave_s: float = 0.4
-    """From a cell's probe to its echo. A town's wave then takes a second, in which lanes move 3 times."""
+    """From a cell's probe to its echo. A town's wave then takes about a second."""
     wave_timeout_s: float = 3.0
-    """Beyond twice the previous wave. It covers several retransmissions."""
+    """Beyond three times the previous wave. It covers several retransmissions."""
     first_adoption_delay_s: float = 2.5
     """The head start of backtracking. Without it, a tight network took over 18 s instead of 5 s."""
     adoption_delay_s: float = 0.6
     adoption_backoff_factor: float = 1.4
-    """A cell starts an adoption that long after its last conflict, and this much later after each one."""
+    """A cell starts an adoption `adoption_delay_s` after its last conflict, and `adoption_delay_s` *
+    `adoption_backoff_factor`^n after its nth adoption."""
     adoption_pause_s: float = 0.4
-    """Backtracking rests while the neighbours adopt: a round trip and a retransmission."""
+    """Backtracking pauses while the neighbours adopt: a round trip and a retransmission."""
     max_adoption_count: int = 64
     """For each cell. Any bound keeps backtracking complete."""
     widespread_cell_count: int = 16_000
     """The cells in conflict. Ten cities stay below it, and a diverging network exceeds it within 2 s."""
-    census_round_s: float = 5.0
-    census_recovery_rounds: int = 60
-    """Widespread conflict ends in round r once it involves less than r/this of that many cells."""
+    census_round_s: float = 10.0
+    census_recovery_rounds: int = 40
+    """In round r > 0, the threshold is `widespread_cell_count` * r / `census_recovery_rounds`."""
     pause_s: float = 10.0
-    """From then on, backtracking moves all of an agent's cells at most this often, outside populations."""
+    """The longest pause after a move of backtracking, and the one while conflict is widespread."""
     max_step_work: int = 2**24
     min_cell_work: int = 2**17
+    edge_work: int = 8
     joint_rule_work: int = 512
-    """In array elements: one step (about 50 ms), the overhead of a cell, and a lane of a rule of 3+ cells."""
+    """In array elements: a step, a cell's overhead, and in a lane that of an edge and a rule of 3+ cells."""
     max_table_size: int = 2**19
     """The tuple weights of a cell, 2 MiB. Only domains of hundreds of channels reach it."""
 

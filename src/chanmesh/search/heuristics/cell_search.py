@@ -16,7 +16,7 @@ from chanmesh.search.heuristics.lanes import FREE_ROW, Costs, Lanes, MoveRules, 
 from chanmesh.search.heuristics.messages import Echo, LaneValues, Status
 from chanmesh.search.heuristics.neighbours import CellId, Neighbours, list_edges
 from chanmesh.search.heuristics.pairs import find_pair
-from chanmesh.search.heuristics.population import Membership
+from chanmesh.search.heuristics.population import PopulationMember
 from chanmesh.search.heuristics.row_cache import RowCache
 from chanmesh.search.heuristics.selection import decode_integers, encode_integers
 from chanmesh.search.heuristics.shown_channels import ShownChannels
@@ -24,7 +24,7 @@ from chanmesh.search.problem import Cell, iterate_bits
 from chanmesh.search.scope import AttemptScope
 
 
-class AgentState(NamedTuple):
+class SharedState(NamedTuple):
     """What the searches of one agent's cells share."""
 
     scope: AttemptScope
@@ -34,7 +34,7 @@ class AgentState(NamedTuple):
 
 
 class CellSearch:
-    def __init__(self, agent: AgentState, cell: Cell, value: int, now: float) -> None:
+    def __init__(self, agent: SharedState, cell: Cell, value: int, now: float) -> None:
         """Start from the initial channel of `cell`, or without one from its candidate value `value`."""
         scope = agent.scope
         self._agent = agent
@@ -47,7 +47,7 @@ class CellSearch:
             for neighbour in edge.neighbours:
                 self._edge_indices.setdefault(neighbour, []).append(index)
         self.operators = dict.fromkeys(operator for operator, _ in self._edge_indices)
-        self.lane_work = len(self._edges) * (len(cell.channels) + 8)
+        self.lane_work = len(self._edges) * (len(cell.channels) + options.edge_work)
         """The array elements that a step handles for each lane, at most."""
         self.lane_work += options.joint_rule_work * sum(len(edge.neighbours) > 1 for edge in self._edges)
         self._initial = cell.initial_value.bit_length() - 1 if cell.initial_value else None
@@ -62,7 +62,7 @@ class CellSearch:
         self._rules: MoveRules | None = None
         self.pair = find_pair(cell)
         self._partner: tuple[CellSearch, Partner] | None = None
-        self.membership: Membership | None = None
+        self.membership: PopulationMember | None = None
         self._population_neighbours: set[CellId] = set()
         """In the single lane: the neighbours in a population that this cell has not left."""
         self._ended_generation = 0
@@ -136,7 +136,7 @@ class CellSearch:
             if has_advanced and membership.probe.sources:
                 self.lanes.resample(decode_integers(membership.probe.sources)[:max_lane_count])
             elif has_advanced and len(self.lanes) == 1:
-                self.lanes.resample(np.zeros(max_lane_count, np.intp))
+                self.lanes.resample(np.zeros(min(max_lane_count, self._options.first_lane_count), np.intp))
             if has_advanced:
                 must_send, self._rules = True, None
             if membership.probe.status is not Status.RUNNING:
@@ -235,13 +235,13 @@ class CellSearch:
         probes = [neighbours.probes[each] for each in self._edge_indices if each in neighbours.probes]
         ended = [probe.generation for probe in probes if probe.status is not Status.RUNNING]
         generation = max([self._ended_generation, *ended]) + 1
-        self.membership = Membership(self.cell, generation, neighbours, self._options, random, now)
+        self.membership = PopulationMember(self.cell, generation, neighbours, self._options, random, now)
         self._rules = None
         self.lanes.costs += 1  # No lane wins before an echo that covers the start of its wave.
         scope.counters["population_join_count"] += 1
         self.send_state()
 
-    def _leave_population(self, membership: Membership, now: float) -> None:
+    def _leave_population(self, membership: PopulationMember, now: float) -> None:
         status = membership.probe.status
         membership.send_probe(self.operators)
         self.membership, self._ended_generation = None, membership.probe.generation

@@ -20,7 +20,6 @@ Costs = NDArray[np.float32]
 
 FREE_ROW = 0
 """The row of an edge that no channel violates."""
-_MAX_TUPLE_WEIGHT = 1e5
 _MIN_NOISE = np.float32(1e-30)
 
 
@@ -205,4 +204,4 @@ class Lanes:
             + np.minimum(rates, options.max_tuple_weight_rate) * weights**options.tuple_weight_exponent
         )
         table += (np.sign(table) - table) * options.tuple_weight_decay
-        np.minimum(table, _MAX_TUPLE_WEIGHT, out=table)
+        np.minimum(table, options.max_tuple_weight, out=table)

@@ -12,19 +12,17 @@ from random import Random
 
 import numpy as np
 
-from chanmesh.search.heuristics.cell_search import AgentState, CellSearch
+from chanmesh.search.heuristics.cell_search import CellSearch, SharedState
 from chanmesh.search.heuristics.messages import Adoption
 from chanmesh.search.heuristics.neighbours import Neighbours
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 
-_LATENESS_TICK_COUNT = 4
-
 
 class LocalSearch:
     def __init__(self, scope: AttemptScope, neighbours: Neighbours, now: float) -> None:
         random = Random(f"{scope.seed}/{scope.operator}/{scope.context.tag.hex()}")
-        self._agent = AgentState(scope, neighbours, random, np.random.default_rng(random.getrandbits(64)))
+        self._agent = SharedState(scope, neighbours, random, np.random.default_rng(random.getrandbits(64)))
         self._options = scope.options.local_search
         self.searches: dict[Cell, CellSearch] = {}
         self._wake_times: dict[Cell, float] = {}
@@ -34,7 +32,8 @@ class LocalSearch:
         self._tick_at = inf
         """When the next tick was requested."""
         self._unpaired_searches: list[CellSearch] = []
-        self._lateness_s = 0.0
+        self.lateness_s = 0.0
+        """How late the recent ticks ran, on average."""
         self._started_at = now
         self._population_work = 0
         """The sum of `lane_work` over the cells in populations."""
@@ -123,9 +122,9 @@ class LocalSearch:
     def _schedule_tick(self, now: float) -> None:
         """Lengthen the interval on an overloaded machine, where frames are late too, and in an old search."""
         options = self._options
-        self._lateness_s += (max(0.0, now - self._tick_at) - self._lateness_s) / _LATENESS_TICK_COUNT
+        self.lateness_s += (max(0.0, now - self._tick_at) - self.lateness_s) / options.lateness_ticks
         interval_s = options.tick_s * max(1.0, (now - self._started_at) / options.full_rate_s)
-        interval_s += 2 * min(self._lateness_s, options.wave_timeout_s / 4)
+        interval_s += min(options.tick_lateness_factor * self.lateness_s, options.wave_timeout_s / 2)
         self._next_tick_at = now + interval_s * self._agent.random.uniform(0.8, 1.2)
 
     def _step_cells(self, cells: list[Cell], is_tick: bool, now: float) -> None:

@@ -16,6 +16,7 @@ MAX_LANE_CHANNEL_COUNT = 256
 """The distinct channels of one cell in one item, so that an index is one byte."""
 MAX_GENERATION = MAX_POPULATION_SIZE = 2**31
 SKETCH_BIT_COUNT = 63
+MAX_WAVE_TIMEOUT_S = 300
 _BYTE_VALUES = bytes(range(256))
 
 
@@ -67,6 +68,8 @@ class Probe(Struct, frozen=True, array_like=True, tag=21, gc=False):
     """The receiver's cell that will get the echo, if any."""
     cell_count: Annotated[int, Meta(ge=1, le=MAX_POPULATION_SIZE)] = MAX_POPULATION_SIZE
     """The size of the population, or the limit until a wave has counted it."""
+    timeout_s: Annotated[int, Meta(ge=0, le=MAX_WAVE_TIMEOUT_S)] = 0
+    """How long the wave may take beyond `wave_timeout_s`."""
 
     def validate(self) -> None:
         if len(self.sources) % 4:

@@ -13,7 +13,7 @@ CellId = tuple[str, str]
 """(operator, cell name)."""
 
 
-class Edge(NamedTuple):
+class LaneEdge(NamedTuple):
     """A rule or constraint, seen from its cell at `position`."""
 
     rule: BaseRule
@@ -28,14 +28,16 @@ class Edge(NamedTuple):
         return cell.compute_mask(self.rule.get_conflicts(self.position, arguments))
 
 
-def list_edges(operator: str, cell: Cell) -> list[Edge]:
+def list_edges(operator: str, cell: Cell) -> list[LaneEdge]:
     edges = [
-        Edge(arc.constraint, arc.index, ((arc.peer.name, arc.peer_cell),), arc.peer.is_offline)
+        LaneEdge(arc.constraint, arc.index, ((arc.peer.name, arc.peer_cell),), arc.peer.is_offline)
         for arc in cell.arcs
     ]
     edges.sort(key=lambda edge: edge.neighbours)
     for rule, index, cells in cell.rules:
-        edges.append(Edge(rule, index, tuple([(operator, each.name) for each in cells if each is not cell])))
+        edges.append(
+            LaneEdge(rule, index, tuple([(operator, each.name) for each in cells if each is not cell]))
+        )
     return edges
 
 

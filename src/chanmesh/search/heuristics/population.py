@@ -11,14 +11,14 @@ from random import Random
 
 from msgspec.structs import replace
 
-from chanmesh.search.heuristics.messages import MAX_GENERATION, Echo, Probe, Status
+from chanmesh.search.heuristics.messages import MAX_GENERATION, MAX_WAVE_TIMEOUT_S, Echo, Probe, Status
 from chanmesh.search.heuristics.neighbours import CellId, Neighbours
 from chanmesh.search.heuristics.selection import merge_echoes, select_lanes
 from chanmesh.search.options import LocalSearchOptions
 from chanmesh.search.problem import Cell
 
 
-class Membership:
+class PopulationMember:
     def __init__(
         self,
         cell: Cell,
@@ -84,13 +84,15 @@ class Membership:
 
     def _start_wave(self, status: Status, sources: bytes, cell_count: int, now: float) -> None:
         generation, wave = min(self.probe.generation + 1, MAX_GENERATION), self._random.randrange(1, 2**63)
-        self._enter_wave(
-            Probe(self._cell.name, generation, wave, sources, status, None, cell_count), None, now
+        timeout_s = min(
+            MAX_WAVE_TIMEOUT_S, max(self.probe.timeout_s // 2, round(3 * (now - self._entered_at)))
         )
+        probe = Probe(self._cell.name, generation, wave, sources, status, None, cell_count, timeout_s)
+        self._enter_wave(probe, None, now)
 
     def _enter_wave(self, probe: Probe, parent: CellId | None, now: float) -> None:
         self.probe, self._parent = replace(probe, cell=self._cell.name, parent=None), parent
-        timeout_s = self._options.wave_timeout_s + 2 * (now - self._entered_at)
+        timeout_s = self._options.wave_timeout_s + probe.timeout_s
         self._entered_at, self._timeout_at = now, now + timeout_s * self._random.uniform(1, 1.5)
         self._has_echoed = False
 

@@ -75,13 +75,19 @@ class Portfolio:
             neighbours.adoption_requests.clear()
         if not neighbours.adoption_requests:
             return {}
+        resume_at = now + self._options.adoption_pause_s + self._get_overload_pause()
         if not self._has_population(now):
-            self.resume_at = max(self.resume_at, now + self._options.adoption_pause_s)
+            self.resume_at = max(self.resume_at, resume_at)
         values = {} if self._search is None else self._search.adopt_values(now)
         if values:
-            self.resume_at = now + self._options.adoption_pause_s
+            self.resume_at = resume_at
         neighbours.adoption_requests.clear()
         return values
+
+    def _get_overload_pause(self) -> float:
+        """Return for how many seconds backtracking yields the CPU because the ticks run late."""
+        options, lateness_s = self._options, self._search.lateness_s if self._search else 0.0
+        return min(max(0.0, options.pause_lateness_factor * lateness_s - options.tick_s), options.pause_s)
 
     def _has_population(self, now: float) -> bool:
         return self._search is not None and now < self._search.population_at + self._options.wave_s
@@ -129,6 +135,7 @@ class Portfolio:
                     self.resume_at = now + min(activity, 1) * options.pause_s
             if search is not None:
                 search.record_activity(cells, now)
+                self.resume_at = max(self.resume_at, now + self._get_overload_pause())
             for cell in moved_cells if self._neighbours.values else ():
                 if search is None or cell not in search.searches:
                     self._neighbours.record_move(cell)

@@ -7,13 +7,13 @@ import numpy as np
 
 from chanmesh.search.heuristics.lanes import Indices, Lanes
 from chanmesh.search.heuristics.messages import LaneValues
-from chanmesh.search.heuristics.neighbours import Edge
+from chanmesh.search.heuristics.neighbours import LaneEdge
 from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.problem import Cell
 
 
 class RowCache:
-    def __init__(self, cell: Cell, edges: Sequence[Edge], lanes: Lanes, max_table_size: int) -> None:
+    def __init__(self, cell: Cell, edges: Sequence[LaneEdge], lanes: Lanes, max_table_size: int) -> None:
         self._max_table_size = max_table_size
         self._cell = cell
         self._edges = edges

@@ -52,4 +52,5 @@ def select_lanes(total: Echo, options: LocalSearchOptions) -> tuple[Status, byte
         return Status.SOLVED, encode_integers(np.lexsort((retunings, costs))[:1])
     order = np.argsort(costs + options.retuning_selection_cost * retunings, kind="stable")
     survivors = order[: len(order) - int(len(order) * options.replaced_fraction)]
-    return Status.RUNNING, encode_integers(np.resize(survivors, total.max_lane_count))
+    lane_count = min(total.max_lane_count, max(2, options.max_population_values // total.cell_count))
+    return Status.RUNNING, encode_integers(np.resize(survivors, lane_count))
