@@ -85,6 +85,7 @@ class Backtracking:
         problem.reset_values(scope.preferred | progress.values)
         problem.initial_masks = {} if scope.preferred and scope.options.max_restorations else None
         self._start_at: float | None = None
+        self._is_first_decision = True
         self._may_delay_start = self._has_notified_neighbours and len(scope.preferred) < len(problem.cells)
         if has_exchange_rows(context):
             self._get_exchange()
@@ -179,6 +180,9 @@ class Backtracking:
 
     def _run_backtracking(self, now: float) -> None:
         scope = self._scope
+        if self._is_first_decision and not scope.context.is_cold:
+            self._absorb_own_change()
+        self._is_first_decision = False
         self._decide(now)
         self._raise_priority()
         while scope.rank != self._decided_rank and not scope.is_refuted:
@@ -217,6 +221,18 @@ class Backtracking:
         return Restrictions(
             self._scope.get_bit_index(), live, self._scope.rank, relaxed, self._problem.initial_masks
         )
+
+    def _absorb_own_change(self) -> None:
+        """Move only own cells, if that ends every conflict of an own change, as a local what-if promises."""
+        problem = self._problem
+        if any(arc.peer.priority != UNKNOWN_PRIORITY for arc in problem.changed_arcs):
+            return
+        conflicts = self._list_conflicts(set()) + [(arc.cell,) for arc in problem.changed_arcs]
+        repair = (
+            Repair(problem, Restrictions(self._scope.get_bit_index(), (), -1, set())) if conflicts else None
+        )
+        if repair is not None and repair.repair_conflicts(conflicts):
+            self._assign_values(repair.values)
 
     def _list_volunteers(self) -> list[Cell]:
         """Return the cells that may end a new conflict with a lower agent, if that is cheaper for both.
