@@ -90,3 +90,88 @@ second finding above, and the fix that holds is to wait for the sealers' links (
 | `search/phases.py` has some twenty tuned constants | They are policy, kept apart from the action in `local_search.py`. |
 | The duplicate finder's 58 pairs of six lines or more | One is an import list. The others match in shape only: 38 are marked boilerplate, and the locations of the rest are field lists, constructors, option decorators and one pair of tests. None of the real duplicates above is among them. Searching for repeated definitions found those. |
 | vulture's other reports | Framework callbacks, serialised fields, names looked up by `getattr`, and `key_exchange_group`, which a test needs to show that the key exchange is post-quantum. |
+
+# Design review before 0.3.0
+
+A model that had written none of the code read `core`, `protocol`, `agent`, `coordinator`, `net` and `search`. It looked for what the
+simulator cannot see: the simulator has no frame limit, no buggy member and no stale files, and its runs are short.
+
+## Faults
+
+Each has a regression test that failed before its fix, except where noted.
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| One `Sync` with `applied_epoch` = 2^63 - 1 started a new history above it. No member's later `Sync` was decodable, and the registry kept the number. | Reading, then mutation | The leader ignores an epoch that is over 2^42 ahead. A fixed bound on the field would only move the edge. |
+| A new leader that accepted a second proof of one attempt, with other participants, failed with `KeyError`. | Reading | The second proof replaces the first. |
+| A sealed link update could put the channel -1 or 2^63 into a neighbour's store. | Reading; mutation cannot reach sealed content | Its values are `Channel`s. |
+| `Abort.waiting_for` had no bound, and the leader keeps it and sends it to other members. | Reading | Bounded at decoding, like the names in votes and exclusions. |
+| A member's log had no bound. Past 16 MiB its `Update` exceeds the frame limit, which closes the connection at every return. (The test needs the new option.) | Known | See below. |
+| The large updates of co-hosted members shared one frame, with the same effect. | Reading | Large batches are split. |
+| One frame could make a replica verify about 200,000 invalid signatures on its event loop. | Reading | It stops after 100. |
+| After a lost disk, a file from before an `accept` unbound that constraint. (The tests need the new argument.) | Known | See below. |
+| After a restore of an old backup, a file without `accepted` brought back consent that had been withdrawn. | Reading the previous fix | The same. |
+| `locked` or `current`, merged over several rows of a workbook, applied only to the first. The docs stated it, and no message did. | Rereading caveats | The value applies to each row. |
+
+## The bound on a log
+
+| Option | Verdict |
+| --- | --- |
+| Send the log in pages | It bounds no storage, and an `Update` would no longer be a read index. |
+| Keep each neighbour's last update | An update is a sealed difference, so the leader cannot merge two. Results of the epochs between them would be wrong. |
+| Delete the oldest entries above 8 MiB | Chosen. A member that missed one rejoins as from an old store, which the simulator already exercises. It keeps its channels. |
+
+The first version livelocked: 2 of 345 fault seeds, run with a bound of 900 bytes, had no verdict. In the one that was traced, the entry of
+a rejoin holds all exclusions again, exceeded the bound and caused the next rejoin. An entry above half the bound now has empty exclusions,
+which read as `operator/*`.
+
+## Lost consent
+
+Taking `accepted` from each `HeldEnd` is not enough. If the accepted constraint was the only mention of that neighbour, the replacement
+document does not name it, and the rejoin never contacts it. The leader cannot list it, because global votes hide their links. So a neighbour
+keeps the entries when a reset drops the link, and returns them when it creates the link again. Its constraint is unbound in between, and it reports that.
+
+- The first version failed for an idle neighbour: no update tells it of a reset. It now syncs when a peer whose link holds consent comes back.
+- It failed again when the document was replaced before the first contact, because the rejoin committed before any neighbour saw the agent as
+  offline. That start now waits for a second. A neighbour that still misses it returns the entries after its next read or nightly run.
+- Restoring consent into every replacement was rejected. A document that lists `accepted` may withdraw an entry on purpose.
+- Each neighbour's entries are taken once, so that an operator can withdraw one that makes its rejoin contradictory.
+- The agent trusts the neighbour's copy. A member that lies could forge consent during a recovery.
+
+About 700 fault seeds, patched to drop `accepted` from each replacement, restored consent 28 times. The only violations were the durability
+checker's, which expects every revision to be a submitted document. The regular seeds therefore do not exercise this path.
+
+## Mutated messages
+
+`tests/core/mutation.py` replaces fields by extremes and by values from other messages, and keeps what still decodes.
+
+| Receiver | Runs | Mutations | Exceptions after the fixes |
+| --- | --- | --- | --- |
+| Leader | 2,082 seeds | 45,000 | None in the leader. 11 runs had an undecodable message; the one that was opened is under "Left" |
+| Agents | 1,726 seeds | 84,000 | None |
+| Search items in hard colourings, 16 kinds | 122 solves | 140,000 | None |
+
+A third of those solves ended at a CPU limit of 4 s, so they cover mostly the early phases: only 62 `Adoption` items were candidates.
+
+## Libraries
+
+No misuse was found. Checked against documentation or installed source: openpyxl (defusedxml is active), pyOpenSSL (default verification,
+memory BIOs), aiohttp (it repeats a `PUT` on a stale connection, which the client's idempotency key covers), NumPy (`resize`, the key order
+of `lexsort`), SQLite (upsert) and etcd (the lease comparison). AES-SIV raises `InvalidTag` for short input, by experiment.
+Merged ranges need openpyxl's private `_get_source`, because read-only mode does not report them.
+
+## Structure
+
+vulture and a search for repeated lines found little: an output field that nothing filled, an unused property and three re-exports, all now
+deleted. The repeated runs among the 25 largest are constructor arguments, signatures, imports and page headers, and were kept. The agent's
+flags for injected network conditions are hidden from `--help`.
+
+## Left
+
+- The registry keeps every reset, and sends a new member all of them: one name for each removal or rejoin.
+- A member that reports the revision 2^63 - 1 makes its own next revision undecodable. Nobody else is affected.
+- If the logs of one host's members together exceed its 32 MiB send buffer, its connection closes. That takes five full logs, and separate processes avoid it.
+- A signed request covers neither its query nor its body, and a local user on a stopped agent's port receives the body of a write.
+- An agent runs 48 searches. A 49th waits, so that many hard changes at one hub delay an easy one that needs the hub to move.
+- `net/pki.py` holds the authority, the credentials and the test-only `provision_operator`.
+- `search` reuses names that mean something else in other packages, such as `Member`, `Directory`, `Probe` and `generation`.

@@ -33,7 +33,14 @@ ALLOWED_IMPORTS = {
     "testing.workloads": FOUNDATION | {"checkers"},
     "coordinator": CORE | {"core.leader", "net"},
     "agent": CORE
-    | {"core.agent", "net", "coordinator.band_plan_file", "coordinator.client", "coordinator.wire"},
+    | {
+        "core.agent",
+        "net",
+        "coordinator.band_plan_file",
+        "coordinator.client",
+        "coordinator.policy",
+        "coordinator.wire",
+    },
     "testing.simulator": CORE | {"core", "search", "checkers", "testing.workloads", "net.conditions"},
     "testing.launcher": FOUNDATION
     | {

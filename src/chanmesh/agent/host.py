@@ -21,7 +21,8 @@ from chanmesh.agent.scheduler import Scheduler
 from chanmesh.agent.service import AgentService
 from chanmesh.agent.store import Store
 from chanmesh.coordinator.client import ControlClient
-from chanmesh.coordinator.wire import DirectoryEntry, Policy
+from chanmesh.coordinator.policy import Policy
+from chanmesh.coordinator.wire import DirectoryEntry
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.connectivity import Connectivity

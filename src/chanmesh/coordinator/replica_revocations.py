@@ -13,6 +13,9 @@ from chanmesh.net.revocations import Revocation, RevocationList, encode_statemen
 
 logger = logging.getLogger(__name__)
 
+_MAX_INVALID_SIGNATURE_COUNT = 100
+"""The rest of a member's list is then ignored, because each verification blocks the event loop."""
+
 
 class ReplicaRevocations(RevocationList):
     def __init__(self, path: Path, authority: Authority) -> None:
@@ -42,12 +45,15 @@ class ReplicaRevocations(RevocationList):
 
     def verify_new_entries(self, entries: Mapping[str, Revocation]) -> dict[str, int]:
         """Return the generations in a member's `entries` that this copy lacks and the authority signed."""
-        return {
-            name: entry.generation
-            for name, entry in entries.items()
-            if entry.generation > self.get_generation(name)
-            and self._authority.is_signature_valid(encode_statement(name, entry.generation), entry.signature)
-        }
+        generations, invalid_count = {}, 0
+        for name, entry in entries.items():
+            if entry.generation <= self.get_generation(name):
+                continue
+            if self._authority.is_signature_valid(encode_statement(name, entry.generation), entry.signature):
+                generations[name] = entry.generation
+            elif (invalid_count := invalid_count + 1) == _MAX_INVALID_SIGNATURE_COUNT:
+                break
+        return generations
 
     def update_signatures(self) -> dict[str, Revocation]:
         """Return the entries that changed because the authority has a new key."""

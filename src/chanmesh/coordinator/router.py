@@ -345,6 +345,6 @@ class Router:
                 batches[host].append(item)
         for host, batch in batches.items():
             for start in range(0, len(batch), _MESSAGES_PER_FRAME):
-                host.send(wire.Deliver(batch[start : start + _MESSAGES_PER_FRAME]))
+                wire.send_deliveries(host.connection, batch[start : start + _MESSAGES_PER_FRAME])
             host.connection.flush()
         self._counters["delivered_messages"] += len(messages)

@@ -13,7 +13,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from chanmesh import limits
-from chanmesh.coordinator.policy import Policy as Policy
+from chanmesh.coordinator.policy import Policy
 from chanmesh.errors import InputError
 from chanmesh.model.connectivity import RefusalKind
 from chanmesh.net.connection import Connection, parse_address
@@ -28,6 +28,7 @@ PublicKey = Annotated[bytes, Meta(min_length=32, max_length=32)]
 MAX_CLAIMS_PER_FRAME = 64
 MAX_ITEMS_PER_FRAME = 2_000
 
+_MAX_DELIVERY_BYTES = 1 << 20
 _MAX_ADDRESS_COUNT = 256
 _HOST = re.compile(r"[\w:%-]{1,63}(\.[\w:%-]{1,63})*\.?", re.ASCII)
 
@@ -202,8 +203,22 @@ def validate_addresses(addresses: Sequence[str]) -> None:
 
 def send_frame(connection: Connection, frame: object) -> None:
     """Send `frame` or close the connection, because the receiver learns of a loss only by reconnecting."""
+    _send_encoded(connection, encode_frame(frame))
+
+
+def send_deliveries(connection: Connection, messages: list[tuple[str, LeaderMessage]]) -> None:
+    """Send `messages` in one `Deliver`, or in several if they are large. Each can hold a whole log."""
+    data = encode_frame(Deliver(messages))
+    if len(data) <= _MAX_DELIVERY_BYTES or len(messages) == 1:
+        _send_encoded(connection, data)
+    else:
+        send_deliveries(connection, messages[: len(messages) // 2])
+        send_deliveries(connection, messages[len(messages) // 2 :])
+
+
+def _send_encoded(connection: Connection, data: bytes) -> None:
     try:
-        if not connection.send(encode_frame(frame)):
+        if not connection.send(data):
             connection.close("the send buffer is full")
     except ValueError as error:
         connection.close(str(error))

@@ -29,8 +29,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from chanmesh.errors import ChanmeshError, InputError
-from chanmesh.files import sync_path as sync_path
-from chanmesh.files import write_private_file as write_private_file
+from chanmesh.files import sync_path, write_private_file
 from chanmesh.net.tls import TlsContext
 
 AUTHORITY_FILE = "ca.pem"

@@ -11,9 +11,10 @@ import msgspec
 
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.errors import InputError
+from chanmesh.files import write_private_file
 from chanmesh.model.document import Document
 from chanmesh.net.connection import format_address, parse_address
-from chanmesh.net.pki import AUTHORITY_FILE, write_private_file
+from chanmesh.net.pki import AUTHORITY_FILE
 from chanmesh.testing.launcher.etcd import EtcdMember, write_etcd_certificates
 from chanmesh.testing.launcher.keys import Enrolment, enrol_operators
 from chanmesh.testing.launcher.layout import ClusterOptions, ProcessSpec, plan_processes
