@@ -1,0 +1,156 @@
+"""Indexes a history by operator and epoch, and says which of its losses can excuse a result."""
+
+import math
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from functools import cached_property
+from itertools import accumulate
+
+from chanmesh.checkers.problem import JsonObject
+from chanmesh.checkers.refuted import check_fields, get_in_force
+from chanmesh.errors import InputError
+from chanmesh.testing.history.documents import DocumentLog
+from chanmesh.testing.history.epochs import Report, list_possible_documents
+from chanmesh.testing.history.format import (
+    AssignmentRead,
+    Event,
+    Fault,
+    Initial,
+    Request,
+    Violation,
+    Write,
+)
+
+
+def _are_consistent(first: JsonObject, second: JsonObject) -> bool:
+    """Return whether one agent may give both results for one epoch."""
+    if "pending" not in (first["status"], second["status"]):
+        return first == second
+    are_counts_equal = first.get("refuted_count", 0) == second.get("refuted_count", 0)
+    return bool(are_counts_equal) and get_in_force(first) == get_in_force(second)
+
+
+class HistoryIndex:
+    def __init__(self, events: list[Event]) -> None:
+        self.counts: Counter[str] = Counter()
+        self.convergence_s: float | None = None
+        self.events = events
+        self.reads: list[tuple[AssignmentRead, JsonObject]] = []
+        self.by_epoch: dict[int, dict[str, Report]] = defaultdict(dict)
+        self.by_operator: dict[str, dict[int, Report]] = defaultdict(dict)
+        documents = {event.document["operator"]: event for event in events if isinstance(event, Initial)}
+        if not documents:
+            raise InputError("the history has no initial documents")
+        writes: dict[str, list[Write]] = defaultdict(list)
+        loss_times: dict[str, list[float]] = defaultdict(list)
+        for event in events:
+            if isinstance(event, Request):
+                if event.operator not in documents:
+                    raise InputError(f"operator {event.operator!r} has no initial document in the history")
+                self.counts[f"{event.__struct_config__.tag}_{event.outcome}_count"] += 1
+            if isinstance(event, Write):
+                writes[event.operator].append(event)
+            elif isinstance(event, AssignmentRead) and event.result is not None:
+                self.reads.append((event, event.result))
+            elif isinstance(event, Fault):
+                self.counts[f"fault_{event.action}_count"] += 1
+                for operator in event.lost_disks:
+                    loss_times[operator].append(event.at)
+        self._registry_loss_times = [
+            event.at for event in events if isinstance(event, Fault) and event.is_registry_lost
+        ]
+        self.reads.sort(key=lambda entry: entry[0].completed_at)
+        self.logs = {
+            operator: DocumentLog(document, writes[operator], loss_times[operator])
+            for operator, document in documents.items()
+        }
+
+    def collect_reports(self) -> Iterator[Violation]:
+        """Index the results. An agent's result for an epoch never changes, and names a written revision."""
+        for read, result in self.reads:
+            operator, epoch = read.operator, result["epoch"]
+            prefix = f"{operator}: the read at {read.invoked_at:.3f} s"
+            if result["operator"] != operator or read.epoch not in (None, epoch):
+                yield Violation("P2", f"{prefix} for epoch {read.epoch} returned {result}")
+            elif messages := list(check_fields(result)):
+                yield Violation("P2", f"{prefix} {messages[0]}")
+            else:
+                self.counts["pending_count"] += result["status"] == "pending"
+                if result["status"] != "pending" or get_in_force(result):
+                    yield from self._add_report(read, result, prefix)
+
+    def _add_report(self, read: AssignmentRead, result: JsonObject, prefix: str) -> Iterator[Violation]:
+        operator, epoch, in_force = read.operator, result["epoch"], get_in_force(result)
+        if first := self.by_operator[operator].get(epoch):
+            self.counts["repeated_result_count"] += 1
+            if not _are_consistent(first.result, result):
+                yield Violation("P2", f"{prefix} returned {result}, and an earlier one {first.result}")
+            if first.saved or result["status"] == "pending":
+                return
+        versions = []
+        refuted_revision = result["revision"] if result["status"] == "unsatisfiable" else None
+        for revision in (in_force["revision"] if in_force else None, refuted_revision):
+            version = (
+                None if revision is None else self.logs[operator].find_version(revision, read.completed_at)
+            )
+            if revision is not None and version is None:
+                yield Violation("P1", f"{prefix} covers revision {revision}, which was not written")
+                return
+            versions.append(version)
+        report = Report(result, versions[0], versions[1], read.completed_at)
+        self.by_operator[operator][epoch] = self.by_epoch[epoch][operator] = report
+
+    def find_last_solved(self, operator: str, epoch: int, until: float) -> Report | None:
+        """Return the last report before `epoch`, or for it by `until`, whose epoch has its channels."""
+        reports = self.by_operator[operator]
+        epochs = [
+            number
+            for number, report in reports.items()
+            if report.in_force and report.is_covered and (number, report.completed_at) <= (epoch, until)
+        ]
+        return reports[max(epochs)] if epochs else None
+
+    def is_recovering(self, operator: str, epoch: int, until: float) -> bool:
+        """Return whether `operator` lost its disk, and had no later write in force before `epoch`."""
+        solved = self.find_last_solved(operator, epoch, until)
+        since = solved.in_force.invoked_at if solved and solved.in_force else -math.inf
+        return self.logs[operator].has_lost_disk(since, until)
+
+    @cached_property
+    def _latest_reads(self) -> tuple[list[int], list[float]]:
+        """The ascending epochs that were read as the latest, and the last start of a read up to each."""
+        reads = sorted(
+            (result["epoch"], read.invoked_at) for read, result in self.reads if read.epoch is None
+        )
+        return [epoch for epoch, _ in reads], list(accumulate((at for _, at in reads), max))
+
+    def get_earliest_decision(self, epoch: int) -> float:
+        """Return a time at which `epoch` had not been decided."""
+        epochs, times = self._latest_reads
+        return times[index - 1] if (index := bisect_left(epochs, epoch)) else -math.inf
+
+    def has_lost_registry(self, since: float, until: float) -> bool:
+        return any(since <= at <= until for at in self._registry_loss_times)
+
+    def has_lost_both(self, operator: str, since: float, until: float) -> bool:
+        """Only the operator's store and the registry know which revision was covered."""
+        return self.logs[operator].has_lost_disk(since, until) and self.has_lost_registry(since, until)
+
+    def list_possible_documents(
+        self, operator: str, epoch: int, decided_by: float, may_be_refuted: bool
+    ) -> list[JsonObject]:
+        log = self.logs[operator]
+        if len(log.versions) == 1 or log.versions[1].invoked_at > decided_by:
+            return [log.versions[0].document]
+        revisions = {
+            number: report.in_force.revision
+            for number, report in self.by_operator[operator].items()
+            if report.in_force
+            and not (
+                self.has_lost_both(operator, report.in_force.invoked_at, decided_by)
+                if number < epoch
+                else self.has_lost_both(operator, -math.inf, report.completed_at)
+            )
+        }
+        return list_possible_documents(log, revisions, epoch, decided_by, may_be_refuted)

@@ -1,0 +1,138 @@
+"""Checks what each reply owes to earlier writes and replies (P2, P4, P8), and the answers to what-ifs."""
+
+import math
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
+from functools import cache
+from itertools import accumulate, groupby, pairwise
+
+from chanmesh.checkers.refuted import get_in_force
+from chanmesh.testing.history.format import (
+    AssignmentRead,
+    DocumentRead,
+    Violation,
+    WhatIf,
+)
+from chanmesh.testing.history.index import HistoryIndex
+
+
+def check_durability(history: HistoryIndex) -> Iterator[Violation]:
+    for log in history.logs.values():
+        yield from log.violations
+    for event in history.events:
+        if isinstance(event, DocumentRead) and event.outcome == "ok":
+            yield from history.logs[event.operator].check_document_read(event)
+    for read, result in history.reads:
+        if read.epoch is None:
+            yield from history.logs[read.operator].check_latest_read(read, result)
+
+
+def check_real_time_order(history: HistoryIndex) -> Iterator[Violation]:
+    """A read of the latest epoch returns at least every epoch that any agent reported before it began."""
+    completion_times = [read.completed_at for read, _ in history.reads]
+    highest = list(accumulate(((result["epoch"], read.operator) for read, result in history.reads), max))
+    for read, result in history.reads:
+        index = bisect_left(completion_times, read.invoked_at)
+        if read.epoch is None and index and result["epoch"] < highest[index - 1][0]:
+            epoch, operator = highest[index - 1]
+            yield Violation(
+                "P2",
+                f"{read.operator}: the read at {read.invoked_at:.3f} s has epoch {result['epoch']} as "
+                f"the latest, but {operator} had already reported epoch {epoch}",
+            )
+
+
+def check_covered_revisions(history: HistoryIndex) -> Iterator[Violation]:
+    """The revision in force never decreases, whichever one disk was lost."""
+    for operator, reports in history.by_operator.items():
+        versions = {epoch: report.in_force for epoch, report in reports.items() if report.in_force}
+        for (epoch, earlier), (later_epoch, later) in pairwise(sorted(versions.items())):
+            if later.revision >= earlier.revision:
+                continue
+            if history.has_lost_both(operator, earlier.invoked_at, reports[later_epoch].completed_at):
+                history.counts["forgotten_revision_count"] += 1
+            else:
+                yield Violation(
+                    "P4",
+                    f"{operator}: epoch {later_epoch} covers revision {later.revision}, but epoch "
+                    f"{epoch} covered revision {earlier.revision}",
+                )
+
+
+def check_retained_channels(history: HistoryIndex) -> Iterator[Violation]:
+    """Only a lost disk excuses missing channels, and a lost registry uncovered ones, until recovery."""
+    for read, result in history.reads:
+        operator, epoch, until = read.operator, result["epoch"], read.completed_at
+        prefix = f"{operator}: the read at {read.invoked_at:.3f} s"
+        in_force = get_in_force(result)
+        if (
+            (in_force is None or result["revision"] < in_force["revision"])
+            and (solved := history.find_last_solved(operator, epoch, until))
+            and not history.is_recovering(operator, epoch, until)
+            and not (
+                in_force
+                and history.has_lost_registry(history.get_earliest_decision(solved.result["epoch"]), until)
+            )
+        ):
+            defect = "an in_force that its epoch lacks" if in_force else "no in_force"
+            yield Violation("P8", f"{prefix} has {defect}, but epoch {solved.result['epoch']} was solved")
+        for neighbour in result.get("unverified", ()):
+            logs = [history.logs[name] for name in (operator, neighbour) if name in history.logs]
+            if not any(log.has_lost_disk(-math.inf, until) for log in logs):
+                yield Violation("P1", f"{prefix} has {neighbour!r} unverified, but neither lost its disk")
+
+
+def check_retained_results(history: HistoryIndex) -> Iterator[Violation]:
+    """An agent keeps answering for an epoch that it has reported, unless it loses its disk."""
+    for read in history.events:
+        if not isinstance(read, AssignmentRead) or read.outcome != "refused":
+            continue
+        report = history.by_operator[read.operator].get(read.epoch or 0)
+        if (
+            report
+            and report.saved
+            and report.completed_at < read.invoked_at
+            and not history.logs[read.operator].has_lost_disk(report.saved.invoked_at, read.completed_at)
+        ):
+            yield Violation(
+                "P2",
+                f"{read.operator}: the read at {read.invoked_at:.3f} s was refused ({read.error}), but "
+                f"epoch {read.epoch} was reported at {report.completed_at:.3f} s",
+            )
+
+
+def check_feeds(history: HistoryIndex) -> Iterator[Violation]:
+    """Between the epoch that a client has seen and the feed's reply, the channels change at most once."""
+    list_epochs = cache(lambda operator: sorted(history.by_operator[operator]))
+    for read, result in history.reads:
+        if not read.after or history.is_recovering(read.operator, read.after, read.completed_at):
+            continue
+        history.counts["checked_feed_count"] += 1
+        epochs = list_epochs(read.operator)
+        epochs = epochs[bisect_left(epochs, read.after) : bisect_right(epochs, result["epoch"])]
+        answers = (get_in_force(history.by_operator[read.operator][epoch].result) for epoch in epochs)
+        states = [channels for channels, _ in groupby(each["assignment"] for each in answers if each)]
+        if len(states) > 2:
+            yield Violation(
+                "P2",
+                f"{read.operator}: the feed after epoch {read.after} continued with epoch "
+                f"{result['epoch']}, and skipped the channels {states[1]}",
+            )
+
+
+def check_what_ifs(history: HistoryIndex) -> Iterator[Violation]:
+    """A what-if applies to the saved document, so a refutation that omits the new cell may be of that."""
+    for event in history.events:
+        if not isinstance(event, WhatIf) or event.result is None:
+            continue
+        ((name, cell),), status = event.patch["cells"].items(), event.result["status"]
+        history.counts[f"what_if_{status}_count"] += 1
+        prefix = f"{event.operator}: the what-if at {event.invoked_at:.3f} s is {status!r}"
+        if status == "unsatisfiable":
+            if event.is_satisfiable and name in event.result["explanation"]["cells"]:
+                yield Violation("P3", f"{prefix}, but {event.patch} has a solution")
+        elif status != "undecided":
+            if event.result["assignment"].get(name) not in cell["channels"]:
+                yield Violation("P1", f"{prefix}, but {name!r} has no channel of {cell['channels']}")
+            if not event.is_satisfiable and name not in event.result.get("unbound", ()):
+                yield Violation("P1", f"{prefix}, but {event.patch} has no solution")
