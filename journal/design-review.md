@@ -91,12 +91,12 @@ second finding above, and the fix that holds is to wait for the sealers' links (
 | The duplicate finder's 58 pairs of six lines or more | One is an import list. The others match in shape only: 38 are marked boilerplate, and the locations of the rest are field lists, constructors, option decorators and one pair of tests. None of the real duplicates above is among them. Searching for repeated definitions found those. |
 | vulture's other reports | Framework callbacks, serialised fields, names looked up by `getattr`, and `key_exchange_group`, which a test needs to show that the key exchange is post-quantum. |
 
-# Design review before 0.3.0
+## Third review, before 0.3.0
 
 A model that had written none of the code read `core`, `protocol`, `agent`, `coordinator`, `net` and `search`. It looked for what the
 simulator cannot see: the simulator has no frame limit, no buggy member and no stale files, and its runs are short.
 
-## Faults
+### Faults
 
 Each has a regression test that failed before its fix, except where noted.
 
@@ -113,7 +113,7 @@ Each has a regression test that failed before its fix, except where noted.
 | After a restore of an old backup, a file without `accepted` brought back consent that had been withdrawn. | Reading the previous fix | The same. |
 | `locked` or `current`, merged over several rows of a workbook, applied only to the first. The docs stated it, and no message did. | Rereading caveats | The value applies to each row. |
 
-## The bound on a log
+### The bound on a log
 
 | Option | Verdict |
 | --- | --- |
@@ -125,7 +125,7 @@ The first version livelocked: 2 of 345 fault seeds, run with a bound of 900 byte
 a rejoin holds all exclusions again, exceeded the bound and caused the next rejoin. An entry above half the bound now has empty exclusions,
 which read as `operator/*`.
 
-## Lost consent
+### Lost consent
 
 Taking `accepted` from each `HeldEnd` is not enough. If the accepted constraint was the only mention of that neighbour, the replacement
 document does not name it, and the rejoin never contacts it. The leader cannot list it, because global votes hide their links. So a neighbour
@@ -141,7 +141,7 @@ keeps the entries when a reset drops the link, and returns them when it creates 
 About 700 fault seeds, patched to drop `accepted` from each replacement, restored consent 28 times. The only violations were the durability
 checker's, which expects every revision to be a submitted document. The regular seeds therefore do not exercise this path.
 
-## Mutated messages
+### Mutated messages
 
 `tests/core/mutation.py` replaces fields by extremes and by values from other messages, and keeps what still decodes.
 
@@ -153,20 +153,20 @@ checker's, which expects every revision to be a submitted document. The regular 
 
 A third of those solves ended at a CPU limit of 4 s, so they cover mostly the early phases: only 62 `Adoption` items were candidates.
 
-## Libraries
+### Libraries
 
 No misuse was found. Checked against documentation or installed source: openpyxl (defusedxml is active), pyOpenSSL (default verification,
 memory BIOs), aiohttp (it repeats a `PUT` on a stale connection, which the client's idempotency key covers), NumPy (`resize`, the key order
 of `lexsort`), SQLite (upsert) and etcd (the lease comparison). AES-SIV raises `InvalidTag` for short input, by experiment.
 Merged ranges need openpyxl's private `_get_source`, because read-only mode does not report them.
 
-## Structure
+### Structure
 
 vulture and a search for repeated lines found little: an output field that nothing filled, an unused property and three re-exports, all now
 deleted. The repeated runs among the 25 largest are constructor arguments, signatures, imports and page headers, and were kept. The agent's
 flags for injected network conditions are hidden from `--help`.
 
-## Left
+### Left
 
 - The registry keeps every reset, and sends a new member all of them: one name for each removal or rejoin.
 - A member that reports the revision 2^63 - 1 makes its own next revision undecodable. Nobody else is affected.
