@@ -153,7 +153,8 @@ def test_a_malformed_item_is_a_protocol_error(item):
 def test_items_that_disagree_on_waves_and_lane_counts_leave_the_candidate_intact():
     random, network = Random(0), start_receiver(channels=(3,))
     engine = network.engines["receiver"]
-    for index in range(600):
+    answer_lane_value(network, 3)
+    for index in range(30, 600):
         wave, lane_count = random.randint(0, 2), random.randint(1, 9)
         row, status = random.randbytes(4 * lane_count), random.choice([Status.RUNNING] * 20 + list(Status))
         items = [

@@ -7,6 +7,7 @@ from dataclasses import replace
 from itertools import combinations
 from pathlib import Path
 from random import Random
+from statistics import median
 
 import pytest
 from msgspec.structs import replace as replace_fields
@@ -212,6 +213,16 @@ def test_waves_complete_when_they_take_longer_than_their_first_timeout():
     records = record_items(network)
     network.start().run(15.0)
     assert any(isinstance(item, Probe) and item.sources for *_, item in records)
+
+
+def test_the_tick_follows_the_delay_that_the_waves_measure(monkeypatch):
+    monkeypatch.setattr(sys.modules[SearchNetwork.__module__], "HOP_S", 0.3)
+    network = SearchNetwork(build_clique([f"op{index}" for index in range(8)], 7), create_options())
+    records = record_items(network)
+    network.start().run(60.0)
+    items = [item for now, *link, item in records if now > 40.0 and link == ["op0", "op1"]]
+    assert median(item.delay_s for item in items if isinstance(item, Probe)) == pytest.approx(0.3, rel=0.2)
+    assert 20 < sum(isinstance(item, LaneValues) for item in items) < 60
 
 
 def test_an_easy_search_does_not_import_numpy():

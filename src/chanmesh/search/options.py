@@ -47,11 +47,13 @@ class LocalSearchOptions:
     """An agent starts once backtracking has disturbed `start_activity` * (its weight + `min_weight`)
     constraints. `inf` is off. 1% of the cells of a tight network then join."""
     tick_s: float = 0.1
-    """A round trip. Half of it saves a quarter of the time, for twice the frames."""
+    """The shortest tick. Half of it saves a quarter of the time, for twice the frames."""
+    tick_delay_factor: float = 2.0
+    """A tick is at least this many one-way delays. At 1.4 towns take 1.6 times as long; at 0.9 none ends."""
     full_rate_s: float = 600.0
     """After the customer's ten minutes, the tick grows with the age of the search."""
     lateness_ticks: int = 4
-    tick_lateness_factor: float = 2.0
+    tick_lateness_factor: float = 3.0
     pause_lateness_factor: float = 12.0
     """On an overloaded machine, the mean lateness of `lateness_ticks` ticks times these factors lengthens
     the tick and pauses backtracking, which would otherwise take all the CPU. Not tuned."""
@@ -95,8 +97,8 @@ class LocalSearchOptions:
     """A constraint that leaves the population costs 1 at first, and shrinks by this factor each wave."""
     winner_weight: float = 4.0
     """Of a constraint on a cell that has a population's solution, so that the other cell yields at once."""
-    wave_s: float = 0.4
-    """From a cell's probe to its echo. A town's wave then takes about a second."""
+    wave_s: float = 0.2
+    """From a cell's probe to its echo. A town's wave then takes under a second."""
     wave_timeout_s: float = 3.0
     """Beyond three times the previous wave. It covers several retransmissions."""
     first_adoption_delay_s: float = 2.5

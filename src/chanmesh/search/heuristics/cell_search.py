@@ -66,9 +66,11 @@ class CellSearch:
         self._population_neighbours: set[CellId] = set()
         """In the single lane: the neighbours in a population that this cell has not left."""
         self._ended_generation = 0
+        self._first_wave_delay_s = options.wave_s
         self._has_won = False
         """Whether its value comes from a population's winning lane."""
         self._conflict_ticks = 0.0
+        self._had_conflict = False
         self.conflict_at = now
         """When the cell last had a conflict in a lane."""
         self._counted_round = -1
@@ -177,6 +179,7 @@ class CellSearch:
         if self.lanes.has_work:
             self._conflict_ticks, self.conflict_at = self._get_conflict_ticks(now) + 1, now
             self._count_conflict()
+        self._had_conflict = self.lanes.has_work
         return self.lanes.values.tobytes() != previous
 
     def _count_conflict(self) -> None:
@@ -211,6 +214,9 @@ class CellSearch:
         return np.array(costs, np.float32)
 
     def _get_conflict_ticks(self, now: float) -> float:
+        """Return the recent ticks in conflict. They do not decay during a conflict, for slow ticks."""
+        if self._had_conflict:
+            return self._conflict_ticks
         return self._conflict_ticks * exp((self.conflict_at - now) / self._options.conflict_memory_s)
 
     def _should_join(self, changes: dict[CellId, None], now: float) -> bool:
@@ -235,7 +241,18 @@ class CellSearch:
         probes = [neighbours.probes[each] for each in self._edge_indices if each in neighbours.probes]
         ended = [probe.generation for probe in probes if probe.status is not Status.RUNNING]
         generation = max([self._ended_generation, *ended]) + 1
-        self.membership = PopulationMember(self.cell, generation, neighbours, self._options, random, now)
+        self.membership = PopulationMember(
+            scope.operator,
+            self.cell,
+            generation,
+            neighbours,
+            self._options,
+            random,
+            now,
+            self._first_wave_delay_s,
+        )
+        # Over slow links, a population can end before its neighbours hear of it.
+        self._first_wave_delay_s = min(2 * self._first_wave_delay_s, self._options.wave_timeout_s)
         self._rules = None
         self.lanes.costs += 1  # No lane wins before an echo that covers the start of its wave.
         scope.counters["population_join_count"] += 1

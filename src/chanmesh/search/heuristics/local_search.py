@@ -34,6 +34,8 @@ class LocalSearch:
         self._unpaired_searches: list[CellSearch] = []
         self.lateness_s = 0.0
         """How late the recent ticks ran, on average."""
+        self.delay_s = 0.0
+        """The one-way delay that a population last measured."""
         self._started_at = now
         self._population_work = 0
         """The sum of `lane_work` over the cells in populations."""
@@ -47,6 +49,11 @@ class LocalSearch:
         self._adoption_at = inf
         self.population_at = -inf
         """When a cell was last in a population."""
+        self.population_size = 0
+
+    @property
+    def has_population(self) -> bool:
+        return self._population_work > 0
 
     def add_cell(self, cell: Cell, now: float, previous_value: int = 0) -> None:
         """Start the search of `cell`, from `previous_value` if the candidate has just left that."""
@@ -120,11 +127,13 @@ class LocalSearch:
             self._step_cells([cell for cell in wave_cells if cell in self.searches], False, now)
 
     def _schedule_tick(self, now: float) -> None:
-        """Lengthen the interval on an overloaded machine, where frames are late too, and in an old search."""
+        """Lengthen the interval where frames are slow, on an overloaded machine, and in an old search."""
         options = self._options
         self.lateness_s += (max(0.0, now - self._tick_at) - self.lateness_s) / options.lateness_ticks
         interval_s = options.tick_s * max(1.0, (now - self._started_at) / options.full_rate_s)
-        interval_s += min(options.tick_lateness_factor * self.lateness_s, options.wave_timeout_s / 2)
+        late_interval_s = options.tick_s + options.tick_lateness_factor * self.lateness_s
+        slow_interval_s = max(late_interval_s, options.tick_delay_factor * self.delay_s)
+        interval_s = max(interval_s, min(slow_interval_s, options.wave_timeout_s))
         self._next_tick_at = now + interval_s * self._agent.random.uniform(0.8, 1.2)
 
     def _step_cells(self, cells: list[Cell], is_tick: bool, now: float) -> None:
@@ -145,7 +154,9 @@ class LocalSearch:
                 self._wake_times[cell] = wake_at
             self._population_work += search.lane_work * ((search.membership is not None) - was_member)
             if search.membership is not None:
-                self.population_at = now
+                self.population_at, self.delay_s = now, search.membership.probe.delay_s
+                if search.membership.probe.sources:
+                    self.population_size = search.membership.probe.cell_count
             elif search.conflict_at == now:
                 self._add_conflicting_cells(search, now)
             remaining_work -= max(search.lane_work * len(search.lanes), options.min_cell_work)

@@ -19,6 +19,8 @@ SKETCH_BIT_COUNT = 63
 MAX_WAVE_TIMEOUT_S = 300
 _BYTE_VALUES = bytes(range(256))
 
+Delay = Annotated[float, Meta(ge=0, le=MAX_WAVE_TIMEOUT_S)]
+
 
 class Sketch(Struct, frozen=True, array_like=True, gc=False):
     """A sample of the cells in conflict anywhere in the attempt. See `census`."""
@@ -70,6 +72,8 @@ class Probe(Struct, frozen=True, array_like=True, tag=21, gc=False):
     """The size of the population, or the limit until a wave has counted it."""
     timeout_s: Annotated[int, Meta(ge=0, le=MAX_WAVE_TIMEOUT_S)] = 0
     """How long the wave may take beyond `wave_timeout_s`."""
+    delay_s: Delay = 0.0
+    """The mean one-way delay in the previous wave."""
 
     def validate(self) -> None:
         if len(self.sources) % 4:
@@ -89,6 +93,9 @@ class Echo(Struct, frozen=True, array_like=True, tag=22, gc=False):
     is_contested: bool
     """Whether backtracking is still working on any of the cells."""
     cell_count: Annotated[int, Meta(ge=1, le=MAX_POPULATION_SIZE)] = 1
+    probe_count: Annotated[int, Meta(ge=0, le=MAX_POPULATION_SIZE)] = 0
+    delay_s: Delay = 0.0
+    """The mean time from a cell's entering the wave to each of `probe_count` probes of other agents."""
 
     def validate(self) -> None:
         if len(self.costs) % 4 or len(self.retunings) != len(self.costs):

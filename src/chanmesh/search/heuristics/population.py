@@ -5,6 +5,9 @@ resample the lanes. Its echoes sum each lane's conflicts up the tree, and the ro
 echo covers the time since the cell's previous one, so all of them cover the start of the wave, and a lane
 whose sum is 0 had no conflict then. No tree outlives its wave: after a restart or a changed link, any cell
 that times out starts the next one.
+
+A wave also measures the delay. If neighbours enter it at times a and b, they receive each other's probes
+after b - a + d and a - b + d, so the mean over the population is the one-way delay d, queueing included.
 """
 
 from random import Random
@@ -21,13 +24,17 @@ from chanmesh.search.problem import Cell
 class PopulationMember:
     def __init__(
         self,
+        operator: str,
         cell: Cell,
         generation: int,
         neighbours: Neighbours,
         options: LocalSearchOptions,
         random: Random,
         now: float,
+        first_wave_delay_s: float,
     ) -> None:
+        """`first_wave_delay_s` is the time that the neighbours get to join."""
+        self._operator = operator
         self._cell = cell
         self._neighbours = neighbours
         self._options = options
@@ -41,8 +48,9 @@ class PopulationMember:
         self.operators: dict[str, None] = {}
         """The owners of those neighbours."""
         self._entered_at = now
-        self._timeout_at = now + options.wave_s * random.uniform(0.5, 1)
+        self._timeout_at = now + first_wave_delay_s * random.uniform(1, 2)
         self._has_echoed = True
+        self._probe_delays: dict[CellId, float] = {}
 
     @property
     def wake_at(self) -> float:
@@ -74,27 +82,36 @@ class PopulationMember:
             probe = self._neighbours.probes.get(neighbour)
             if probe is not None and (probe.generation, probe.wave) > (latest.generation, latest.wave):
                 latest, parent = (probe, neighbour) if probe.wave else (latest, parent)
+        previous = self.probe
         if parent is not None:
             self._enter_wave(latest, parent, now)
         elif now >= self._timeout_at:
-            self._start_wave(Status.RUNNING, b"", self.probe.cell_count, now)
-        else:
-            return False
-        return True
+            self._start_wave(Status.RUNNING, b"", self.probe, now)
+        for neighbour in changes:
+            probe = self._neighbours.probes.get(neighbour)
+            if probe is not None and probe.wave == self.probe.wave and neighbour[0] != self._operator:
+                self._probe_delays.setdefault(neighbour, now - self._entered_at)
+        return self.probe is not previous
 
-    def _start_wave(self, status: Status, sources: bytes, cell_count: int, now: float) -> None:
-        generation, wave = min(self.probe.generation + 1, MAX_GENERATION), self._random.randrange(1, 2**63)
-        timeout_s = min(
-            MAX_WAVE_TIMEOUT_S, max(self.probe.timeout_s // 2, round(3 * (now - self._entered_at)))
+    def _start_wave(self, status: Status, sources: bytes, measured: Echo | Probe, now: float) -> None:
+        timeout_s = max(self.probe.timeout_s // 2, round(3 * (now - self._entered_at)))
+        probe = Probe(
+            self._cell.name,
+            min(self.probe.generation + 1, MAX_GENERATION),
+            self._random.randrange(1, 2**63),
+            sources,
+            status,
+            cell_count=measured.cell_count,
+            timeout_s=min(timeout_s, MAX_WAVE_TIMEOUT_S),
+            delay_s=measured.delay_s,
         )
-        probe = Probe(self._cell.name, generation, wave, sources, status, None, cell_count, timeout_s)
         self._enter_wave(probe, None, now)
 
     def _enter_wave(self, probe: Probe, parent: CellId | None, now: float) -> None:
         self.probe, self._parent = replace(probe, cell=self._cell.name, parent=None), parent
         timeout_s = self._options.wave_timeout_s + probe.timeout_s
         self._entered_at, self._timeout_at = now, now + timeout_s * self._random.uniform(1, 1.5)
-        self._has_echoed = False
+        self._has_echoed, self._probe_delays = False, {}
 
     def send_probe(self, operators: dict[str, None]) -> None:
         parent_operator, parent_cell = self._parent or (None, None)
@@ -123,9 +140,11 @@ class PopulationMember:
         """Return whether this cell is the root, which enters the next wave instead."""
         self._has_echoed = True
         self.wave_count += 1
-        total = merge_echoes(own, children)
+        delays = self._probe_delays.values()
+        delay_s = min(sum(delays) / max(len(delays), 1), MAX_WAVE_TIMEOUT_S)
+        total = merge_echoes(replace(own, probe_count=len(delays), delay_s=delay_s), children)
         if self._parent is None:
-            self._start_wave(*select_lanes(total, self._options), total.cell_count, now)
+            self._start_wave(*select_lanes(total, self._options), total, now)
             return True
         self._neighbours.send_item(self._cell, total, [self._parent[0]])
         return False

@@ -76,7 +76,8 @@ class Portfolio:
         if not neighbours.adoption_requests:
             return {}
         resume_at = now + self._options.adoption_pause_s + self._get_overload_pause()
-        if not self._has_population(now):
+        resume_at += 2 * self._search.delay_s if self._search else 0.0
+        if not self._has_population():
             self.resume_at = max(self.resume_at, resume_at)
         values = {} if self._search is None else self._search.adopt_values(now)
         if values:
@@ -84,13 +85,19 @@ class Portfolio:
         neighbours.adoption_requests.clear()
         return values
 
+    def get_overloaded_population_size(self) -> int:
+        """Return the cell count of this agent's population if its ticks run late, or else 0."""
+        if self._search is None or not (self._has_population() and self._get_overload_pause()):
+            return 0
+        return self._search.population_size
+
     def _get_overload_pause(self) -> float:
         """Return for how many seconds backtracking yields the CPU because the ticks run late."""
         options, lateness_s = self._options, self._search.lateness_s if self._search else 0.0
         return min(max(0.0, options.pause_lateness_factor * lateness_s - options.tick_s), options.pause_s)
 
-    def _has_population(self, now: float) -> bool:
-        return self._search is not None and now < self._search.population_at + self._options.wave_s
+    def _has_population(self) -> bool:
+        return self._search is not None and self._search.has_population
 
     def _add_disturbed_cells(self, now: float) -> None:
         changes, searches = self._neighbours.changes, self._search.searches if self._search else {}

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from chanmesh.search.heuristics.lanes import Indices
-from chanmesh.search.heuristics.messages import MAX_POPULATION_SIZE, Echo, Status
+from chanmesh.search.heuristics.messages import MAX_POPULATION_SIZE, MAX_WAVE_TIMEOUT_S, Echo, Status
 from chanmesh.search.options import LocalSearchOptions
 
 
@@ -28,6 +28,8 @@ def merge_echoes(own: Echo, children: Sequence[Echo]) -> Echo:
     if not children:
         return own
     echoes = (own, *children)
+    probe_count = sum(echo.probe_count for echo in echoes)
+    total_delay_s = sum(echo.delay_s * echo.probe_count for echo in echoes)
     return Echo(
         own.cell,
         own.wave,
@@ -36,6 +38,8 @@ def merge_echoes(own: Echo, children: Sequence[Echo]) -> Echo:
         min(echo.max_lane_count for echo in echoes),
         any(echo.is_contested for echo in echoes),
         min(sum(echo.cell_count for echo in echoes), MAX_POPULATION_SIZE),
+        min(probe_count, MAX_POPULATION_SIZE),
+        min(total_delay_s / max(probe_count, 1), MAX_WAVE_TIMEOUT_S),
     )
 
 
