@@ -137,9 +137,7 @@ def test_quickstart(shell):
     while "Lost" not in shell.run_line("chanmesh status --data-dir birch"):
         time.sleep(0.1)
     shell.run_line("chanmesh apply birch.toml --data-dir birch --wait")
-    # The file predates the consent, so the neighbour's constraint waits again.
-    shell.run_line("chanmesh get --wait # exit code 5")
-    while "ridge" not in shell.run_line("chanmesh get requests --data-dir birch"):
-        time.sleep(0.1)
-    shell.run_line("chanmesh accept alder --data-dir birch --wait")
+    # The file predates the consent, which the agent recovers from the neighbour.
+    assert "ridge" in shell.run_line("chanmesh get neighbour-constraints --data-dir birch")
+    shell.run_line("chanmesh get --wait")
     shell.run_line("chanmesh get")

@@ -244,7 +244,7 @@ class Mesh:
             return
         host = self._routes[peer] = self._get_host(host_id)
         is_online = presence.is_connected
-        if is_online or not host.operators:
+        if is_online or not host.online_operators:  # A rejoining operator is offline, and can be dialled.
             host.set_address(address)
         host.operators.add(peer)
         if not is_online:

@@ -58,7 +58,7 @@ class ChangeScheduler:
         self._attempts = attempts
         self._revision = NO_REVISION
         self._is_proved = False
-        self._abort_count = self._block_count = self._repair_count = 0
+        self._abort_count = self._retry_count = self._block_count = self._repair_count = 0
         self._retry_at = self._repair_at = -inf
         self._repair: AttemptState | None = None
 
@@ -79,7 +79,8 @@ class ChangeScheduler:
             self._apply_event(Event.COMMIT)
             return
         if saved != self._revision or self.state is _COMMITTED:
-            self._revision, self._abort_count, self._block_count, self._retry_at = saved, 0, 0, -inf
+            self._revision, self._retry_at = saved, -inf
+            self._abort_count = self._retry_count = self._block_count = 0
             self._apply_event(Event.SAVE)
         if committed.header.refuted == saved:
             self._apply_event(Event.REFUTE)
@@ -107,6 +108,9 @@ class ChangeScheduler:
         elif closure.outcome is not Outcome.SOLVED:
             self._retry_at = now + _RETRY_BACKOFF.get_delay_s(self._abort_count)
             self._abort_count += closure.outcome is Outcome.ABORTED
+            # The second try asks the initiator for its links. Only a timeout lengthens the timeouts further.
+            has_timed_out = now - attempt.started_at >= self._context.options.peer_timeout_s
+            self._retry_count = min(max(self._retry_count + has_timed_out, 1), MAX_RETRY_COUNT)
 
     def on_reachability_changed(self, peer: str, now: float) -> None:
         peers = self._context.peers
@@ -150,9 +154,7 @@ class ChangeScheduler:
             ages = [max(now - each.started_at, 1e-3) for each in own]
             index = max(range(1, len(own)), key=lambda index: ages[index] / ages[index - 1], default=0)
             self._attempts.leave_attempt(own[index].id.number)
-        self._attempts.start_attempt(
-            AttemptKind.CHANGE, self._revision, min(self._abort_count, MAX_RETRY_COUNT), now
-        )
+        self._attempts.start_attempt(AttemptKind.CHANGE, self._revision, self._retry_count, now)
         self._apply_event(Event.START)
         return inf
 

@@ -121,20 +121,17 @@ class AttemptState:
             run.search.receive(peer, delivered.priority, delivered.items)
 
     def on_reachability_changed(self, peer: str, now: float) -> None:
-        context = self._context
-        if (
-            self._run
-            and peer in self._run.fixed
-            and context.committed.header.is_rejoining
-            and context.peers.is_absent(peer)
-        ):
-            self._request_abort()  # The other end of a kept link was removed.
-        if peer in self._overlay.links and not (self._run and peer in self._run.fixed):
+        peers, is_rejoining = self._context.peers, self._context.committed.header.is_rejoining
+        if peer not in self._overlay.links:
+            return
+        self.wake_at = now
+        if self._run is None or peer not in self._run.fixed:
             self._overlay.update_links((peer,))
-            if self._context.peers.is_reachable(peer, self.id):
+            if peers.is_reachable(peer, self.id):
                 self._exchange.retransmit_frames(peer)
-            self.wake_at = now
             self._start_timer(now)
+        elif is_rejoining and peers.is_absent(peer):
+            self._request_abort()  # The other end of a kept link was removed.
 
     def rebase(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
         """An epoch has changed the committed links to `peers`, and with `is_state_changed` the own state."""
@@ -286,7 +283,7 @@ class AttemptState:
         if not builder.check_candidate(overlay.values):
             context.counters["guard_rejection_count"] += 1
         elif blockers := builder.list_blockers():
-            self._request_abort(blockers)
+            self._request_abort(tuple(peer for peer in blockers if peer in context.peers.unreachable))
         elif (
             context.committed.header.is_rejoining
             and self._run
