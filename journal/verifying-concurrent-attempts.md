@@ -59,6 +59,16 @@ revision took over 20 s for one liveness seed. Starting from the covered revisio
 | 23 of 3,580 seeds | After a refuted first solve, removing a member decided an epoch that refuted a satisfiable set. | Any epoch brings the refuted set up to date. |
 | 1 of 200 fault seeds | A joint attempt that was blocked on a third waiting member was retried as a pair for ever. | Its blockers become dependencies. |
 | 1 of 5,000 fault seeds | A participant restarted during an audit, so the digests could not cancel. Agents outside the proof searched on, and their progress postponed the timeout for ever. | Once an audit reports, only auditors' progress counts. |
+| 1 of 62,500 | A change stayed refuted by a proof on another operator's saved revision, which was refuted itself. | A proof is void if an owner is not an initiator. |
+| 1 of 62,500 | A proof stood just after a participant's removal, probably through a delayed sync. | A participant without a revision in force can only be an owner. |
+| 3 of 62,500 | A repeated audit picked a redundant constraint that its other end had deleted, or lacked the key of a link that was never committed. | Only the first round registers entries, and it stores every link whose key it used. |
+| Reading three what-if failures | The local what-if said that a change fits, and the save retuned a neighbour, because the own cell had 12 constraints or a retuning cost. | The first decision tries own cells alone. Over four streams of 500 mixed changes, 353 cells were retuned against 359. |
+| The disclosure test | One accepted `offset` and one change showed all 8 channels of a list whose owner had the higher priority, as values. | The end that asks for the change rises above the other. |
+
+Four kinds of failure were the new checkers' own. An old registry cannot know the saves that its lost history knew. A nogood
+that assumes an offline operator's channels makes no claim about the committed ones if that operator took part, which 0.2.0 had
+excluded too. After a peer timeout, a save may spare a neighbour that the what-if retuned. A timeout of 600 s, in place of 1,800 s,
+is too short for a seed that throttles each agent to 8 frames a second.
 
 ## The liveness mode
 
@@ -68,3 +78,11 @@ late. With the faults off it fails none there, so the timeout is not what fails 
 
 A change that no attempt decides is modelled by withholding its owner's votes. A really hard search would cost minutes of CPU in
 each seed. `tests/core/test_isolation.py` covers long searches with a wrapper that delays the real one.
+
+## Disclosure
+
+The old canary was a channel that a rule excluded, so no search would ever have named it. The decoder now reads the wire, inverts
+each wide literal under the link's constraints, and counts the listed channels that result. Its first version found more than the
+agents reported for a few pairs. Both causes were its own: a literal under several constraints does not say which cell it
+bounds, and an interval that is clipped at channel 0 bounds nothing. Such ambiguous channels count in the published figures, but not
+in the comparison with an operator's own counts. The figures are in `docs/privacy.md`.

@@ -16,6 +16,7 @@ from chanmesh.testing.simulator.scenario import ScenarioOptions, ScenarioRun
 from chanmesh.testing.workloads.changes import generate_changes
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.generate import generate_scenario, generate_workload
+from tests.simulator.test_privacy import EAGER_SEARCH
 
 CANARIES = [203, 217, 228, 241, 259, 266, 274, 291]
 CURRENT = 228
@@ -23,7 +24,7 @@ CURRENT = 228
 
 def solve_documents(documents, search=None, changes=()):
     decoder = DisclosureDecoder()
-    options = ScenarioOptions(agent_options=AgentOptions(search or SearchOptions()))
+    options = ScenarioOptions(agent_options=AgentOptions(search or SearchOptions()), cpu_limit_s=60)
     run = ScenarioRun(documents, options, observer=decoder)
     assert run.start_agents() and run.solve()
     assert (not changes or run.apply_changes(changes)) and run.read_results()
@@ -47,10 +48,11 @@ def test_default_search_reveals_no_more_than_textbook_abt_at_the_phase_transitio
     assert compute_mean_share(scenarios, None) <= compute_mean_share(scenarios, SearchOptions.textbook())
 
 
-@pytest.mark.parametrize("kind", ["tight", "very-tight", "duplex"])
-def test_operators_own_counts_agree_with_the_decoder(kind):
+@pytest.mark.parametrize(("kind", "change_count"), [("tight", 60), ("duplex", 60), ("geographic", 1)])
+def test_operators_own_counts_agree_with_the_decoder(kind, change_count):
     workload = generate_workload(kind, 60, 1)
-    run, decoder = solve_documents(workload.documents, changes=generate_changes(workload, "mixed", 1, 60))
+    changes = generate_changes(workload, "mixed", 1, change_count)
+    run, decoder = solve_documents(workload.documents, EAGER_SEARCH, changes)
     reported = {operator: driver.agent.get_disclosure() for operator, driver in run.cluster.agents.items()}
     counts = {
         (owner, cell, peer): (
