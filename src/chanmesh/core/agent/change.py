@@ -21,6 +21,7 @@ from chanmesh.protocol.peer import AttemptKind
 _RETRY_BACKOFF = Backoff(0.1, 10.0)
 _BLOCKED_BACKOFF = Backoff(2.0, 60.0)
 _BASE_TRY_COUNT = 2
+_BASE_TIMEOUT_S = 60.0
 _PRESENCE_DELAY_S = 0.2
 """Lets the other participants hear that a peer is back, before a retry needs them to know."""
 
@@ -60,6 +61,7 @@ class ChangeScheduler:
         self._is_proved = False
         self._abort_count = self._retry_count = self._block_count = self._repair_count = 0
         self._retry_at = self._repair_at = -inf
+        self._forgotten_at = inf
         self._repair: AttemptState | None = None
 
     def _apply_event(self, event: Event) -> None:
@@ -128,11 +130,20 @@ class ChangeScheduler:
     def delay_start(self, start_at: float) -> None:
         self._retry_at = max(self._retry_at, start_at)
 
+    def may_be_refuted(self, now: float) -> bool:
+        """Return False while a refutation would hide channels on the air, which a lost registry lacks."""
+        return (
+            self._forgotten_at == inf or self._repair_at == inf or now >= self._forgotten_at + _BASE_TIMEOUT_S
+        )
+
     def _is_own(self, attempt: AttemptState) -> bool:
         return attempt.id.kind is AttemptKind.CHANGE and attempt.id.initiators == (self._context.operator,)
 
     def schedule_attempts(self, now: float) -> float:
         """Start and withdraw the own attempts. Return when to call again."""
+        header = self._context.committed.header
+        is_forgotten = not header.state_epoch and 0 < header.in_force.number < self._revision.number
+        self._forgotten_at = min(self._forgotten_at, now) if is_forgotten else inf
         return min(self._schedule_repair(now), self._schedule_change(now))
 
     def _schedule_change(self, now: float) -> float:

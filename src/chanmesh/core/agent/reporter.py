@@ -69,7 +69,7 @@ class StateReporter:
             messages = (
                 output.synced_control_messages if transaction.delays_report else output.control_messages
             )
-            messages.append(self._build_sync(is_available))
+            messages.append(self._build_sync(now, is_available))
         if attempts:
             messages = output.synced_control_messages if transaction.needs_sync else output.control_messages
             messages += session.collect_reports(attempts.values(), header.applied_epoch)
@@ -80,7 +80,7 @@ class StateReporter:
         is_global = is_held or (len(attempts) == 1 and next(iter(attempts.values())).id.is_global)
         return min(self._log_ack_at, session.schedule_retry(now, bool(is_waiting), is_global))
 
-    def _build_sync(self, is_available: bool) -> Sync:
+    def _build_sync(self, now: float, is_available: bool) -> Sync:
         context, attempts, session = self._context, self._attempts, self._session
         header = context.committed.header
         votes = {
@@ -107,5 +107,5 @@ class StateReporter:
             attempts.vote_count,
             tuple(votes.values()),
             reports,
-            self._auditor.build_exclusions(reports) if reports else None,
+            self._auditor.build_exclusions(reports) if reports and self._change.may_be_refuted(now) else None,
         )
