@@ -62,6 +62,7 @@ revision took over 20 s for one liveness seed. Starting from the covered revisio
 | 1 of 62,500 | A change stayed refuted by a proof on another operator's saved revision, which was refuted itself. | A proof is void if an owner is not an initiator. |
 | 1 of 62,500 | A proof stood just after a participant's removal, probably through a delayed sync. | A participant without a revision in force can only be an owner. |
 | 3 of 62,500 | A repeated audit picked a redundant constraint that its other end had deleted, or lacked the key of a link that was never committed. | Only the first round registers entries, and it stores every link whose key it used. |
+| 1 of 6,000 fault seeds | After a cancelled first solve, its leftover proof kept a refuted owner from telling its neighbours what is excluded. | Only a first solve alone needs no exclusions. |
 | Reading three what-if failures | The local what-if said that a change fits, and the save retuned a neighbour, because the own cell had 12 constraints or a retuning cost. | The first decision tries own cells alone. Over four streams of 500 mixed changes, 353 cells were retuned against 359. |
 | The disclosure test | One accepted `offset` and one change showed all 8 channels of a list whose owner had the higher priority, as values. | The end that asks for the change rises above the other. |
 

@@ -61,8 +61,8 @@ def test_unrelated_changes_stay_quick_beside_every_kind_of_lasting_fault():
     assert sum(name.startswith("fault.") for name in summary.totals) == 9
 
 
-@pytest.mark.parametrize("seed", [9392308, 76005248])
-def test_fault_seed_that_failed_in_an_earlier_release_passes(seed):
+@pytest.mark.parametrize("seed", [10734, 9392308, 76005248])
+def test_fault_seed_that_once_failed_passes(seed):
     assert run_seed(seed, has_faults=True).violations == []
 
 

@@ -207,7 +207,7 @@ class Auditor:
         kinds = {proof.attempt.kind for proof in owned} - {AttemptKind.WHAT_IF}
         if not kinds or committed.header.refuted == saved:
             return None
-        if AttemptKind.FIRST in kinds:
+        if kinds == {AttemptKind.FIRST}:
             return {}
         base = committed.index if committed.is_in_force else committed.get_index(NO_REVISION)
         if self._exclusions is None or self._exclusions[0] != (saved, base, len(owned)):
