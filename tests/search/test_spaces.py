@@ -11,6 +11,7 @@ from chanmesh.checkers.coded_step import reduce_coded_step
 from chanmesh.checkers.derivation_step import Membership
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
+from chanmesh.search.heuristics.portfolio import Portfolio
 from chanmesh.search.messages import SearchItem
 from chanmesh.search.options import SpaceOptions
 from chanmesh.search.spaces.messages import (
@@ -132,6 +133,13 @@ def test_a_stopped_region_starts_again():
     item_count = network.item_counts["SpaceValues"]
     assert network.run(4) == "timeout" and network.item_counts["SpaceValues"] == item_count
     assert network.run(12) == "unsatisfiable"
+
+
+def test_the_spaces_yield_to_a_large_population_that_lacks_cpu(monkeypatch):
+    monkeypatch.setattr(Portfolio, "get_overloaded_population_size", lambda portfolio: 1_000)
+    network = SearchNetwork(CLIQUE, EAGER_SPACES).start()
+    assert network.run(6) == "timeout"
+    assert network.get_total("space_nogood_count") == 0
 
 
 def test_an_offline_operator_blocks_and_is_sent_nothing():

@@ -91,6 +91,8 @@ class AttemptSearch:
         scope, portfolio = self._scope, self._portfolio
         if not scope.is_refuted:
             suggestion = portfolio.step(now)
+            if portfolio.get_overloaded_population_size() > scope.options.spaces.full_speed_region_size:
+                self._spaces.stop_region()  # Local search has the better chance at that size, and lacks CPU.
             if solution := self._spaces.step(now):
                 suggestion, self._resume_at = solution, now + scope.options.spaces.pause_s
             self._backtracking.step(now, suggestion, max(self._resume_at, portfolio.resume_at))

@@ -51,6 +51,10 @@ class SpaceSupervisor:
         else:
             self._running_peers[sender] = None
 
+    def stop_region(self) -> None:
+        """Stop the region at the next step, as if it were oversized."""
+        self._requested_stop_s = self._scope.options.spaces.oversized_backoff_s
+
     def step(self, now: float) -> Mapping[Cell, int]:
         """Return the values that backtracking should continue from, finitely often."""
         region, stop_s, self._requested_stop_s = self._region, self._requested_stop_s, 0.0
