@@ -71,6 +71,11 @@ of a cell's activity and its neighbours' helped. Model, 256 spaces, four seeds:
 | With the neighbours', weighted by excluded channels | 47, 32, 37, 40 | 17, 19, 22, 26 | 29, 29, 31, 31 | 21, 12, 11, 12 | 13, 31, 15, 9 |
 | Own activity, reset at 15, 45, 135 s | 15, 43, > 56, > 55 | 37, 36, 39, 35 | 45, 45, 64, 58 | 15, > 54, 14, > 62 | 7, 11, 10, 10 |
 
+On eight real cores the neighbours' activity took `sectors` seeds 2, 3 and 5 from 279, 162 and 35 s to 171, 84 and 24 s, and two held-out towns from 276
+and 236 s to 63 and 64 s. **s4 stayed undecided after 500 to 610 s in four of four runs**, although the model refutes it in 21 s. Its core led the order at
+10 s, and then lost it to other cells. Decay, the author's factor and the update period changed nothing in its first 35 s. Resetting the activities at 120 s decided it
+in one of four runs of 380 s, and took seed 2 from 171 s to 242 and 303 s. That weak evidence keeps the reset, because it costs nothing within the aim.
+
 No gain in the model: assigning at two remaining channels, propagating upwards, phase saving, decay from 0.4 to 1, weighting deep nogoods,
 dropping long nogoods, lowest or extreme channels first, and only the 30 most active cells taking part.
 
@@ -110,6 +115,18 @@ Median of three seeds: seconds, and the mean share of a shared cell's list that 
 Nearly all of the default's lead over textbook in disclosure comes from the start window. Value sets stay for wide bands: with a separation of 150 they
 replace 150 nogoods by 9. One dead end for each channel would solve GEOM60 in 2.8 s instead of 20, but with 2 the default already showed more than
 textbook on small random instances (66.22% against 66.16%; 65.55% with 4). Small refutations can still show a few points more: 89% against 85% on private-graph-5.
+
+The gap is larger on two held-out kinds over five operators, and the first guess blamed the spaces. It is not they:
+
+| Share of a list shown | private-sites, seeds 1 and 2 | private-tables, seeds 1 and 2 |
+| --- | ---: | ---: |
+| Textbook | 83%, 95% | 83%, 83% |
+| Default | 97%, 98% | 95%, 93% |
+| Without spaces | 97%, 98% | 95%, 92% |
+| Also without counting and local search | 91%, 96% | 93%, 85% |
+| Also with a static order and one nogood at a time | 81%, 95% | 85%, 85% |
+
+Closing it means running textbook ABT for the first 5 to 15 s of every search, so it is open.
 
 ## Non-neighbours can decode codes
 
