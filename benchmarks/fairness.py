@@ -10,8 +10,8 @@ from chanmesh.testing.launcher.driver import ChangeOutcome
 from chanmesh.testing.launcher.report import Report, summarize_distribution
 from chanmesh.testing.workloads.files import Change
 
-CHAIN_OPERATORS_PER_SECOND = 6
-"""How fast a change propagates along a chain under the reference WAN."""
+CHAIN_OPERATORS_PER_SECOND = 4
+"""About how fast a change propagates along a long chain under the reference WAN."""
 LONG_STREAM_FACTOR = 1.5
 HUB_SAVE_RATE = 2
 HUB_CHAIN_LENGTH = 8
