@@ -141,7 +141,7 @@ by design. The documentation had not said so.
 
 ## What one machine showed
 
-`benchmarks/results/suite.jsonl` has every final run with its commit and the cores that other jobs kept busy: 10 to 32 of
+`benchmarks/results/suite.jsonl` at a9e4e19 has every final run with its commit and the cores that other jobs kept busy: 10 to 32 of
 32. Most 20,000-operator benchmarks ran once, not three times, and the central solvers ran at other moments than the cluster.
 
 - **On `tight`, a cold solve is not twice as fast as CaDiCaL**: 13.6 s against 16.2 s for the same seed. The solve costs 240
