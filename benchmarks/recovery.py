@@ -7,8 +7,8 @@ loss stops the processes without closing their connections, and kills them once 
 - `staggered`: the same, but two replicas restart 5 s before the others.
 - `kill-leader`, `leader-power-loss`: the leader alone.
 
-Times count from the first restart, or from the leader's failure. `first_epoch_s` is the first change that an
-epoch covers, and `backlog_s` the last of those submitted until every agent had a session again.
+Times count from the first restart, or from the leader's failure. `first_epoch_s` is the first new change that
+an epoch covers, and `backlog_s` the last of all submitted until every agent had a session again.
 """
 
 import asyncio
@@ -30,14 +30,19 @@ OUTAGE_S = 10.0
 EARLY_REPLICA_COUNT = 2
 STAGGER_S = 5.0
 SETTLING_S = 3.0
-DETECTION_S = 0.2
-"""An agent may still report an epoch of the old leader for this long."""
 
 
 def kill_replica(plane: ControlPlane, address: str) -> None:
     process = plane.replicas.pop(address)
     process.kill()
     process.wait()
+
+
+def find_first_epoch(plane: ControlPlane, started_at: float) -> float | None:
+    """Return when an epoch first covered a change that was submitted after `started_at`."""
+    return min(
+        (end for start, end in plane.read_changes().items() if end and start > started_at), default=None
+    )
 
 
 async def cut_all_power(plane: ControlPlane) -> None:
@@ -64,10 +69,7 @@ async def measure_fault(plane: ControlPlane, fault: str, operator_count: int) ->
             if fault == "staggered" and index == EARLY_REPLICA_COUNT:
                 await asyncio.sleep(STAGGER_S)
             plane.start_replica(address)
-    await asyncio.sleep(DETECTION_S)
-    while plane.count_ready_agents() < operator_count or not any(
-        end and end > started_at + DETECTION_S for end in plane.read_changes().values()
-    ):
+    while find_first_epoch(plane, started_at) is None or plane.count_ready_agents() < operator_count:
         await asyncio.sleep(0.1)
     online_at = time.monotonic()
     while True:
@@ -75,11 +77,11 @@ async def measure_fault(plane: ControlPlane, fault: str, operator_count: int) ->
         if None not in changes.values():
             break
         await asyncio.sleep(0.2)
-    affected = {start: end for start, end in changes.items() if end > started_at + DETECTION_S}
+    affected = {start: end for start, end in changes.items() if end > started_at}
     status = await plane.wait_for_status(lambda status: status.online_count == operator_count)
     print_measurement(
         fault,
-        first_epoch_s=min(affected.values()) - started_at,
+        first_epoch_s=find_first_epoch(plane, started_at) - started_at,
         all_sessions_s=online_at - started_at,
         backlog_s=max(affected.values()) - started_at,
         worst_change_s=max(end - max(start, started_at) for start, end in affected.items()),

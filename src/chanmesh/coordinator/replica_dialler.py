@@ -51,6 +51,8 @@ class ReplicaDialler:
         except OSError:
             if connected_at and time.monotonic() - connected_at[0] >= options.handshake_timeout_s:
                 self._timeout_count += 1
+            elif connected_at:
+                self._timeout_count = 0  # The replica has exited, so earlier timeouts were not overload.
             raise
         self._timeout_count = 0
         return connection
