@@ -63,3 +63,11 @@ after the old disk was copied is not known to be missing.
 | The reservation rule also serves a cold solve. | With 12 operators and a change stream it never had all votes at once. | It reserves everything once every member has voted. Reserving from its start, which we tried first, held all changes for 8 s while a stuck member kept it from committing. |
 | A starved attempt is balanced but stale. | A link that is rewritten faster than a round trip is never balanced: 194 revotes and no reservation. | Conflicts count once every needed agent has voted and none reports a conflict. |
 | Publishing "joining" before the first solve is harmless. | The change to "online" made every agent retransmit: 43,339 frames against 23,661 at 2,000 operators. | Participants are published as online. |
+| The registry's log is a safe second copy of an applied epoch. | On real processes, a lost registry and then a crash brought back channels that the operator had left. | An own commit is synced before it is reported. |
+| A member without a revision in force is absent. | After a lost registry it is still on the air, and a neighbour that had lost its disk took its channel. | That neighbour waits while the member is connected. |
+| A global attempt's long timers cost nothing. | With 15% silent loss, each lost nogood cost 16 to 30 s, and about eight seeds in 60,000 missed 600 s. | The timers shorten after 15 and 30 s. |
+| A fixed peer's presence cannot matter. | A vote that skipped a neighbour hung until the stall timeout when that neighbour joined. | The attempt is retried at once. |
+| Only global attempts run while members are held. | Seed 509641: an attempt from a lost history committed under the hold, and the first solve never could. | The leader refuses it. |
+
+Not fixed: a member that lost its disk, and whose only document is refuted, blocks the changes that need it, and so other members that lost theirs. Treating it as absent
+would end the wait, but its radios are still on the channels in force, and we chose to protect those. It happens in about 6% of the fault runs that combine disk losses with standing contradictions.

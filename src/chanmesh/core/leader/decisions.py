@@ -91,7 +91,7 @@ class AttemptDecider:
         attempt, header = self._attempts.open.get(attempt_id.number), self._registry.header
         if attempt is None:
             closure = self._attempts.find_closure(attempt_id.number)
-            if closure or attempt_id.is_global or attempt_id.cluster_id != header.cluster_id:
+            if closure or header.hold or attempt_id.is_global or attempt_id.cluster_id != header.cluster_id:
                 self._updates.add_closure(operator, closure or Closure(attempt_id.number, Outcome.ABORTED))
                 return None
             attempt = self._attempts.open_attempt(attempt_id, now)

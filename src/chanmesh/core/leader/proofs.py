@@ -128,6 +128,8 @@ class ProofTable:
             if registry.refuted.get(operator) != revision:
                 sync = self._sessions.find_sync(operator)
                 registry.set_refuted(operator, revision, (sync.exclusions if sync else None) or {})
+                if sync is not None and not sync.in_force:
+                    registry.drop_remembered_links(operator)
         for number, proof in self.proofs.items():
             lifters = tuple(name for name in _list_members(proof, ProofRole.LIFTER) if name not in refuted)
             lifters = lifters or tuple(n for n in _list_members(proof, ProofRole.OWNER) if n not in refuted)

@@ -197,6 +197,12 @@ class RegistryState:
         if exclusions != previous:
             self.writes[f"exclusions/{operator}"] = encode(exclusions) if exclusions else None
 
+    def drop_remembered_links(self, operator: str) -> None:
+        """Announce a reset of a member whose channels were lost with both the registry and its disk."""
+        is_forgotten = self.header.base_epoch and not self.is_in_force(operator)
+        if is_forgotten and all(name != operator for _, name in self._resets):
+            self._add_reset(operator)
+
     def remove_member(self, operator: str) -> None:
         """Announce a reset also for a member without a record, whose neighbours may remember its links."""
         if operator not in self.records and any(name == operator for _, name in self._resets):
