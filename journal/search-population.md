@@ -99,5 +99,7 @@ On very-tight, duplex and geographic, one population spreads over the hubs' core
 On 14 processes, very-tight's population solved after about 370 s, formed again for its boundary, and was undecided at the timeout. Populations had started
 within a minute, so the census either reached the agents late or ended early. That is the next thing to trace.
 
+Ten cities on 16 loaded cores got about one wave in 6 to 10 s each, and several formed new populations after their win.
+
 Tried and dropped: after a large population's win, a cell joins again only for a conflict of its own. On small-operators with 200 operators, two of seven seeds then
 went through 8 and over 19 small populations, for 44 s and over 74 s. The others took 10 to 17 s.
