@@ -235,3 +235,42 @@ At 11b8600, seed 9202602 passes, and 9392308 and 76005248 still miss the limit. 
 At d3fa436, with new seeds: ten chaos runs from seed 8000, one of them with 20,000 agents on etcd, checked 4,319 acknowledged writes, 413
 solved epochs and 117 refutations under 100 faults. Simulator seeds 80,000,000 to 80,015,999 ran beside them. Nothing failed. The same
 source passed on 44 machines with 20,000 processes ([scale.md](scale.md)).
+
+## The repeat after concurrent attempts
+
+By a reader who wrote none of the protocol, transport, consent or search. Every seed is new and ran once.
+
+### Review of the checker
+
+| Weakness | Now |
+| --- | --- |
+| P3 solved all refuted revisions together, so one standing contradiction confirmed any other verdict. | Each owner is checked alone, and then only with the owners that are not contradictory alone. The sabotage `refute_bystanders` shows it. |
+| `_is_recovering`: one lost disk excused an operator's missing channels for the rest of the run, and one lost registry everybody's. | The excuse ends once a later write is in force. A lost registry excuses no missing channels. |
+| `is_covered`: an agent could excuse its neighbours' wrong `unbound` by reporting a low revision. | Such a result is a violation, unless the registry was lost after that agent's last covered epoch. |
+| Refused reads, feeds, what-ifs, explanations, audits and consent listings were not checked. | All are, each with seeded bugs. |
+
+The changed `test_fsync_failure.py` is as strict: its old change now commits without the neighbour, so it forces a retuning instead,
+and still requires no vote and no epoch. The rewritten sabotages are caught for the right reasons.
+
+The checker was wrong twice. It did not let `operator/*` stand for the reader's own constraints with that operator. It also called a
+joint refutation false if one of its owners had lost its revision in force (seeds 420004 and 420041); that loss is now the violation.
+
+### Real processes
+
+`chanmesh chaos run --seed S --processes 3 --duration 45 --recovery-timeout 60`, seven at a time on eight-core machines. The recovery timeout is
+half the default, and a run had about one core. S mod 5 selects 20, 50, 100, 200 or 12 operators, and S mod 7 `medium`, `medium`, `tight`,
+`small-operators`, `geographic`, `duplex` or `very-tight`. Multiples of 3 use etcd, even seeds the reference WAN, and seeds with S mod 11 below 2
+`--cold-solve-interval 15`.
+
+| Seeds | Commit | Failed |
+| --- | --- | --- |
+| 420000 to 420055 | 6904d9a | 22 of 56 |
+| 430000 to 430111 | 955b9a3 | 33 of the 110 that were examined |
+
+The one run of the earlier workload had passed. Most failures need a standing contradiction together with a lost disk or registry.
+
+| Finding | First seeds | Cause | Outcome |
+| --- | --- | --- | --- |
+| P4, P2: a reported commit was lost | 420005, 420015 | An applied epoch was reported before it was synced. The registry was rolled back, and the agent killed. | Fixed in f24a8da. |
+| P2: a reported `unsatisfiable` was a 404 by number | 420000, 420021 | A refuted rejoiner had no history entry. | Fixed in 955b9a3. |
+| P8: a cold solve never ended while a hub's commits hung | The rehearsal in [scale.md](scale.md) | The hub stayed online and never voted. | Fixed in f24a8da: it reports itself unavailable after 5 s. |
