@@ -265,7 +265,8 @@ half the default, and a run had about one core. S mod 5 selects 20, 50, 100, 200
 | Seeds | Commit | Failed |
 | --- | --- | --- |
 | 420000 to 420055 | 6904d9a | 22 of 56 |
-| 430000 to 430111 | 955b9a3 | 33 of the 110 that were examined |
+| 430000 to 430111 | 955b9a3 | 35 of 112 |
+| 440000 to 440083 | 2d9b867 | 25 of 83; one more was stopped undecided |
 
 The one run of the earlier workload had passed. Most failures need a standing contradiction together with a lost disk or registry.
 
@@ -274,3 +275,29 @@ The one run of the earlier workload had passed. Most failures need a standing co
 | P4, P2: a reported commit was lost | 420005, 420015 | An applied epoch was reported before it was synced. The registry was rolled back, and the agent killed. | Fixed in f24a8da. |
 | P2: a reported `unsatisfiable` was a 404 by number | 420000, 420021 | A refuted rejoiner had no history entry. | Fixed in 955b9a3. |
 | P8: a cold solve never ended while a hub's commits hung | The rehearsal in [scale.md](scale.md) | The hub stayed online and never voted. | Fixed in f24a8da: it reports itself unavailable after 5 s. |
+| P1: conflicting channels in force after a lost registry | 420002, 420052 | Members stayed out of the rebuild for up to 45 s, and a neighbour that had lost its disk took them for absent. | Narrowed in f24a8da and e9f6ab2. **Open**: 440009. |
+| P8: `unsatisfiable` without `in_force`, on an intact disk | 420004, 430070 | After a lost registry, the saved revision was refuted before the one in force had joined. | 809c748 waits 60 s for the join. **Open** after that: 440076. |
+| P6: attempts with all votes and no commit | 430008 | A vote had skipped a neighbour that then joined. | Fixed in e9f6ab2. |
+| P6: changes wait for a member that lost its disk and whose replacement is refuted | 420050 | By design, it counts as offline. | **Open**: 7 runs of the last batch. The check was not relaxed. |
+| P1: `incomplete` with `operator/*` although nothing is left out | 420025 | Without a link, the owner cannot send its terms. | **Open**: 11 runs. The check was not relaxed. |
+| P6: satisfiable changes on `small-operators` undecided after 60 s | 420045 | Ten or more concurrent searches each spread over the whole network. Three runs at 200 operators timed out, 430048 in its first solve. | **Open**: 5 runs. The statuses of 440023 and 440037 were not read. |
+
+In the last batch, 440004 has two findings, and 440077 only an unchecked refutation. That batch checked 53,771 acknowledged writes and confirmed 28,916
+refuted results under 1,170 faults, with no violation of P2, P3, P4 or P9 to P11. A run that misses P6 skips the checks of P9 to P11.
+
+### Simulator
+
+| Commit | `--faults` | Failed | `--liveness` |
+| --- | --- | --- | --- |
+| 1f688d3 | 410,000,000 to 410,099,999 | 56: 13 P6, 12 P3, 9 P2, 9 unsound nogoods, 4 each of P10, livelock and what-if, 1 exception | 0 of 3,200 |
+| 2d9b867 | 420,000,000 to 420,099,999 | 20 | 0 of 1,950; 50 more were stopped |
+
+The 20 were not diagnosed here: P6 420005527, 420061100, 420063770, 420064515, 420078174, 420087512; P3 420011337, 420015013, 420058045; P2 420076801, 420088713;
+`IndexError` 420006497, 420063728; a nogood that excludes a solution 420011975, 420016678, 420041467, 420056588, 420061553, 420068513, 420097358.
+
+### The faults of 0.2.0, with the commands
+
+About 25 were replayed on three operators at d31fb5f: restores, backups, `watch`, repeated writes, spreadsheets, consent, tokens, contradictions, full disks, memory
+limits, IPv6 and time zones. One remains: a coordinator whose whole directory is rolled back decides an epoch before it has caught up, though under a new number.
+Not replayed: the pages, disclosure by the search, revoked peers' handshakes, long searches, `watch --after` across a refutation, malformed frames, old click
+versions, slow DNS, clock jumps and etcd versions.

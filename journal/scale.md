@@ -160,3 +160,50 @@ by design. The documentation had not said so.
   cause, not measured, is full garbage collections of 800 MiB heaps on a fifth of a core. A busy host now asks for a
   heartbeat timeout that grows with its agents, up to the existing limit of 12 s more. At 209c874 there were 3 timeouts,
   start-up took 186 s, the solve 310 s, and the result was verified: 813 CPU seconds and 5.9 GiB in all.
+
+## With concurrent attempts, and faults present
+
+`town-disk` with `current`, driven by `python -m benchmarks.machines`. Each column is one run. After the first solve, the members of some machines
+stayed offline, the largest hub's commits hung, and 20 contradictions stood. The first two were repaired at the end of the recording, so that every
+agent could be read, and were injected again for the cold solve. A cold solve starts from `current`, so every document dropped it first.
+
+| | 30 machines, 600 processes | 30 machines, 20,000 agents in 60 processes, no WAN | 999 machines, 20,000 processes |
+| --- | --- | --- | --- |
+| Commit | 9957d43; restarted processes ran up to 3 minutes later code | 95cda5f or the next few; cold solve at 39f7887 | d5f29f2 |
+| Faulty operators | 21 | 668 | 211 |
+| First solve s | 2.1 | 8.6 | 7.7 |
+| Additions: count, p50, p99, max s | 340, 0.15, 0.30, 0.40 | 180, 0.06, 0.09, 0.12 | 790, 0.20, 0.55, 0.85 |
+| Nightly s | 4.3 | 5.8 | 7.8 |
+| Coordinators' restart until the first answer or commit, s | 2.3 | 3.9 | 8.7 |
+| Acknowledged writes, violations | 2,267, 0 | 892, 0 | 2,973, 0 |
+| Dropping `current` at 400 a second: p50, p99 s | 0.30, 0.55 | 0.10, 0.24 | 1.4, 4.0 |
+| Cold solve | none in 120 s | none in 180 s | none in 150 s |
+
+Two replicas and etcd restarted 5 s before the other replicas. The second run had no partition.
+
+### An addition, hop by hop
+
+Medians in ms. One machine has a total of 140 without faults (`benchmarks.isolation healthy`).
+
+| Hop | 30 machines | 999 machines | Cause of the difference |
+| --- | --- | --- | --- |
+| The client's PATCH until its acknowledgement | 12 | 36 | The client is on another machine. With 20,000 processes it opens a connection for each request, and most are first contacts, which take a second request. The hubs' documents are also larger. |
+| Acknowledgement until the verdict | 138 | 157 | The next two rows account for 15 of the 19. |
+| Probe: a request that reaches only the agent | 4 | 7 | The new connection. |
+| Probe: a read of the latest epoch, including that | 133 | 148 | One WAN round trip, and the leader's lease check. Nine agents in ten pass a follower, against two in three. Not split further. |
+| Total | 152 | 198 | |
+
+A commit therefore costs 9 ms more than a read. The earlier gap, 1.15 s against about 0.5 s, is gone with the wait for a shared attempt's slowest voter.
+
+### What failed
+
+- **No cold solve with towns and faults got a verdict.** The first rehearsal's could not: its stuck hub never voted ([fault-tests.md](fault-tests.md)). On 999
+  machines, 19,000 agents had voted within 15 s, and about 780 searched throughout. The attempt restarted at the start, probably when the hub became unavailable, and again
+  at an age of about 128 s with no new fault. The second rehearsal restarted too. The leader logs no reason, and the cause is not known. The rehearsals
+  therefore exercised the script's cold phase only up to its timeout.
+- **Up to 12,300 sessions dropped at the end of the recording**, after 20 agent processes were started on each coordinator's two-core machine. All were back 15 s later.
+  The likely cause is that the replicas were short of CPU. The first rehearsal showed it as slow reads.
+- **The checker stalled on the history of 999 machines**, in a solver call on the whole network. Some refutations were joint, and their second owner had not been read in that
+  epoch. Others preceded the first read of a participant. It now bounds both by the reads around them, and skips that call unless every owner was read. Nobody else has reviewed
+  this change. All 875 refuted results were then confirmed, with the epochs split over 16 processes.
+- Only the logs of the coordinators and of the 50 machines that lost power were searched for tracebacks on 999 machines. They had none.

@@ -210,6 +210,11 @@ def test_revisions_that_contradict_only_each_other_are_confirmed(history):
         events.append(build_read(operator, 8, 2, 2, in_force=in_force, refuted_count=2))
     report = check_history([*events, Healed(7, 5)])
     assert (report.violations, report.counts["confirmed_refutation_count"]) == ([], 2)
+    # Epoch 3 is read only at `b`, and `a` is refuted before and after it.
+    for read, epoch in ((events[-1], 3), (events[-2], 4), (events[-1], 4)):
+        in_force = read.result["in_force"]
+        events.append(build_read(read.operator, 7 + epoch, epoch, 2, in_force=in_force, refuted_count=2))
+    assert check_history(events).counts["confirmed_refutation_count"] == 5
 
 
 @pytest.mark.parametrize(("at", "epoch", "is_excused"), [(14.6, 4, True), (17, 5, False)])

@@ -27,6 +27,8 @@ from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.listings import check_consent_listings, check_explanations
 from chanmesh.testing.history.refutations import RefutationChecker
 
+MAX_PARTLY_READ_OPERATOR_COUNT = 2_000
+
 
 class HistoryReport(Struct):
     violations: list[Violation]
@@ -87,6 +89,7 @@ def _check_refutations(
     decided_by = min(report.completed_at for report in reports.values())
     owners = {operator: report.refuted.document for operator, report in reports.items() if report.refuted}
     has_unread_owner = len(owners) < reports[min(owners)].result.get("refuted_count", 0)
+    unread: dict[str, list[JsonObject]] = {}
 
     @cache
     def list_candidates(operator: str, may_be_refuted: bool) -> list[JsonObject]:
@@ -97,7 +100,11 @@ def _check_refutations(
         return history.list_possible_documents(operator, epoch, decided_by, may_be_refuted)
 
     def list_documents(refuted: Collection[str], operator: str) -> list[JsonObject]:
-        return [owners[operator]] if operator in refuted else list_candidates(operator, False)
+        return (
+            [owners[operator]]
+            if operator in refuted
+            else unread.get(operator) or list_candidates(operator, False)
+        )
 
     def is_confirmed(owner: str, refuted: Collection[str]) -> bool:
         in_force = reports[owner].in_force
@@ -117,7 +124,12 @@ def _check_refutations(
     }
     if len(group) > 1:
         remaining = [owner for owner in remaining if not is_confirmed(owner, group)]
-    for is_writers_only in (True, False):
+    if remaining and has_unread_owner:
+        unread = history.find_standing_refutations(epoch)
+        remaining = [owner for owner in remaining if not is_confirmed(owner, remaining)]
+    # Without every owner, a solver call on a large network takes minutes and rarely decides.
+    is_solvable = not has_unread_owner or len(history.logs) <= MAX_PARTLY_READ_OPERATOR_COUNT
+    for is_writers_only in (True, False) if is_solvable else ():
         remaining = [
             owner
             for owner in remaining
@@ -129,7 +141,7 @@ def _check_refutations(
         history.counts["confirmed_refutation_count"] += len(owners) - len(remaining)
     if not remaining:
         return
-    if refutations.is_false(list_saved_documents):
+    if is_solvable and refutations.is_false(list_saved_documents):
         history.counts["false_refutation_count"] += len(remaining)
         names = ", ".join(remaining)
         yield Violation("P3", f"epoch {epoch} refutes {names}, but a central solver found a solution")

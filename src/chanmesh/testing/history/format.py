@@ -23,7 +23,7 @@ class Initial(Struct, tag="initial", omit_defaults=True, gc=False):
 
     document: JsonObject
     patches: tuple[JsonObject, ...] = ()
-    """Acknowledged as the following revisions, also before the history began."""
+    """Acknowledged as the following revisions, which had their verdicts before the history began."""
 
 
 class Request(Struct, kw_only=True, omit_defaults=True, gc=False):

@@ -137,6 +137,19 @@ class HistoryIndex:
         """Only the operator's store and the registry know which revision was covered."""
         return self.logs[operator].has_lost_disk(since, until) and self.has_lost_registry(since, until)
 
+    def find_standing_refutations(self, epoch: int) -> dict[str, list[JsonObject]]:
+        """Return the operators whose reports around `epoch` are refuted, with the documents in between."""
+        standing = {}
+        for operator, reports in self.by_operator.items():
+            earlier = reports.get(max((number for number in reports if number <= epoch), default=0))
+            later = reports.get(min((number for number in reports if number >= epoch), default=0))
+            if epoch not in reports and earlier and earlier.refuted and later and later.refuted:
+                revisions = range(earlier.refuted.revision, later.refuted.revision + 1)
+                standing[operator] = [
+                    each.document for each in self.logs[operator].versions if each.revision in revisions
+                ]
+        return standing
+
     def list_possible_documents(
         self, operator: str, epoch: int, decided_by: float, may_be_refuted: bool
     ) -> list[JsonObject]:
@@ -153,4 +166,7 @@ class HistoryIndex:
                 else self.has_lost_both(operator, -math.inf, report.completed_at)
             )
         }
+        if revisions:
+            # The first reads span several epochs, so the earliest of those lacks some writers.
+            revisions[0] = min(log.initial_revision, *revisions.values())
         return list_possible_documents(log, revisions, epoch, decided_by, may_be_refuted)
