@@ -61,7 +61,7 @@ def test_unrelated_changes_stay_quick_beside_every_kind_of_lasting_fault():
     assert sum(name.startswith("fault.") for name in summary.totals) == 9
 
 
-@pytest.mark.parametrize("seed", [10734, 502143, 509641, 9392308, 76005248])
+@pytest.mark.parametrize("seed", [10734, 502143, 509641, 9392308, 76005248, 420006497, 420068513])
 def test_fault_seed_that_once_failed_passes(seed):
     assert run_seed(seed, has_faults=True).violations == []
 

@@ -146,6 +146,8 @@ class Region:
     def _begin_round(self, now: float) -> None:
         """Reorder the members, as every agent of the region now does, and renew all soft state."""
         self._round_number, self._has_work, self._has_input = self._selection.round_number, True, True
+        if self._table.has_new_neighbours:
+            self._link_members()  # Ranks are computed from the relations, which index the cells' rules.
         for member in self._members.values():
             member.begin_round(self._round_number, self._selection.promising_space)
             if now >= self._fallback_at:

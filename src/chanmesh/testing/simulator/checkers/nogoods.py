@@ -140,5 +140,7 @@ def _find_fixed_channels(
         for epoch in epochs:
             if not (answers := history.results.get((operator, epoch.number))):
                 return None
+            if answers[0].channels is None and operator in history.lost_disks:
+                return None  # Its neighbours still assume the channels that it has lost.
             fixed += [((operator, cell), channel) for cell, channel in (answers[0].channels or {}).items()]
     return fixed
