@@ -295,6 +295,12 @@ refuted results under 1,170 faults, with no violation of P2, P3, P4 or P9 to P11
 The 20 were not diagnosed here: P6 420005527, 420061100, 420063770, 420064515, 420078174, 420087512; P3 420011337, 420015013, 420058045; P2 420076801, 420088713;
 `IndexError` 420006497, 420063728; a nogood that excludes a solution 420011975, 420016678, 420041467, 420056588, 420061553, 420068513, 420097358.
 
+Nine were diagnosed afterwards. The `IndexError` came from ranking a space's members with rule indexes of a replaced document; they are now linked first.
+Each of the seven nogoods had as its premise the channels of a member that had lost its disk and was refuted. That member reports no channels, so the
+checker had dropped the premise. It now skips such a nogood, as it does for other premises that are not on record. The other eleven are **open**. In the
+three P3 seeds, an epoch refutes two owners, and the oracle finds that one of them takes part in no contradiction. In 420076801, an
+`unsatisfiable` answer gains its `in_force` on a later read.
+
 ### The faults of 0.2.0, with the commands
 
 About 25 were replayed on three operators at d31fb5f: restores, backups, `watch`, repeated writes, spreadsheets, consent, tokens, contradictions, full disks, memory

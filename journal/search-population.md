@@ -103,3 +103,7 @@ Ten cities on 16 loaded cores got about one wave in 6 to 10 s each, and several 
 
 Tried and dropped: after a large population's win, a cell joins again only for a conflict of its own. On small-operators with 200 operators, two of seven seeds then
 went through 8 and over 19 small populations, for 44 s and over 74 s. The others took 10 to 17 s.
+
+On `duplex` with 6,000 operators, the engine took 5.5 simulated seconds by default, and 5.1 s without local search. At 20,000 operators on real
+processes, the default was undecided when stopped 150 s after launch on 30 processes, and so was `start_activity` 12 after 150 s of solving on 14. Other jobs
+loaded both runs. Not tried: backtracking alone at that size, and head starts counted in steps instead of seconds, which overload uses up.
