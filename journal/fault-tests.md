@@ -298,7 +298,8 @@ The 20 were not diagnosed here: P6 420005527, 420061100, 420063770, 420064515, 4
 Nine were diagnosed afterwards. The `IndexError` came from ranking a space's members with rule indexes of a replaced document; they are now linked first.
 Each of the seven nogoods had as its premise the channels of a member that had lost its disk and was refuted. That member reports no channels, so the
 checker had dropped the premise. It now skips such a nogood, as it does for other premises that are not on record. The other eleven are **open**. In the
-three P3 seeds, an epoch refutes two owners, and the oracle finds that one of them takes part in no contradiction. In 420076801, an
+three P3 seeds, an epoch refutes two owners, of which one is contradictory alone and the other satisfiable alone. In the two that were traced, the proof of their
+joint attempt used entries of both, and the leader refutes every owner of a proof. Not tried: each owner of a joint proof first gets an attempt alone. In 420076801, an
 `unsatisfiable` answer gains its `in_force` on a later read.
 
 ### The faults of 0.2.0, with the commands

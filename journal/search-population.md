@@ -104,6 +104,20 @@ Ten cities on 16 loaded cores got about one wave in 6 to 10 s each, and several 
 Tried and dropped: after a large population's win, a cell joins again only for a conflict of its own. On small-operators with 200 operators, two of seven seeds then
 went through 8 and over 19 small populations, for 44 s and over 74 s. The others took 10 to 17 s.
 
-On `duplex` with 6,000 operators, the engine took 5.5 simulated seconds by default, and 5.1 s without local search. At 20,000 operators on real
-processes, the default was undecided when stopped 150 s after launch on 30 processes, and so was `start_activity` 12 after 150 s of solving on 14. Other jobs
-loaded both runs. Not tried: backtracking alone at that size, and head starts counted in steps instead of seconds, which overload uses up.
+### On `duplex`, the lanes and the spaces are the cause
+
+With 6,000 operators, the engine took 5.5 simulated seconds by default, and 5.1 s without local search. These are single runs with 20,000
+operators on real processes under the reference WAN, on a machine that they shared with other runs. Times are those of the solve.
+
+| Variant | Processes | Result |
+| --- | ---: | --- |
+| No lanes and no spaces | 16 | Solved in 22.5 s, and verified |
+| No spaces | 9 | 3,108 votes after 67 s |
+| No lanes | 9 | 3,554 votes after 74 s |
+| `start_activity` 12 | 14 | Undecided after 150 s |
+| `start_activity` 32 | 9 | 10,195 votes after 73 s |
+| An agent starts neither for 20 times the lateness of its first choice, at most 60 s | 16 | 19,456 votes after 130 s |
+| It also joins neither, and stops its neighbours' spaces; the first 0.5 s of lateness do not count | 16 | 19,429 votes after 128 s |
+
+Neither head start was kept. The guess, not traced, is that agents whose first choice was on time still start both. The first row was not repeated on 9
+processes. Not tried: one head start for the whole attempt, which the leader ends when the count of votes stops rising.
