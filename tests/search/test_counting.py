@@ -13,7 +13,7 @@ from chanmesh.checkers.central_sat import Encoder
 from chanmesh.checkers.problem import build_problem
 from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.errors import PeerProtocolError
-from chanmesh.search.learning.messages import CountingReply, CountingRequest, Stage
+from chanmesh.search.counting.messages import CountingReply, CountingRequest, Stage
 from chanmesh.search.messages import SearchItem
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.wire_types import ALIAS_BYTES, CellClaim, CountingClaim, Footprint, Nogood

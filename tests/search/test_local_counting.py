@@ -10,8 +10,8 @@ from pysat.solvers import Solver
 
 from chanmesh.checkers.central_sat import Encoder
 from chanmesh.checkers.problem import build_problem
-from chanmesh.search.learning.full_cliques import Candidate, iterate_full_cliques
-from chanmesh.search.learning.local_counting import LocalCounting
+from chanmesh.search.counting.full_cliques import Candidate, iterate_full_cliques
+from chanmesh.search.counting.local_counting import LocalCounting
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import LocalProblem
 from chanmesh.search.wire_types import Footprint

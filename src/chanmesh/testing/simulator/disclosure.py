@@ -18,8 +18,8 @@ from chanmesh.model.document import Document
 from chanmesh.model.rules import Constraint, Offset, Separation
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.protocol.peer import Frame, TraceReply
+from chanmesh.search.counting.messages import CountingReply, CountingRequest
 from chanmesh.search.derivation import open_literal
-from chanmesh.search.learning.messages import CountingReply, CountingRequest
 from chanmesh.search.messages import Backtrack, Nogood
 from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym
 from chanmesh.testing.simulator.agent_driver import AgentDriver

@@ -8,7 +8,7 @@ from functools import cache
 from itertools import pairwise
 from typing import NamedTuple
 
-from chanmesh.search.learning.footprints import compute_units, count_units
+from chanmesh.search.counting.footprints import compute_units, count_units
 from chanmesh.search.problem import iterate_bits
 from chanmesh.search.wire_types import Footprint
 

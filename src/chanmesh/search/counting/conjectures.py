@@ -8,7 +8,7 @@ from itertools import product
 
 from chanmesh.limits import MAX_CHANNEL, MAX_CHANNEL_COUNT
 from chanmesh.model.channel_sets import ALL_CHANNELS, ChannelSet, build_set, has_channel, intersect_sets
-from chanmesh.search.learning.conflict_graph import Edge
+from chanmesh.search.counting.conflict_graph import Edge
 from chanmesh.search.wire_types import Footprint
 
 NO_FOOTPRINT = Footprint()

@@ -8,12 +8,12 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import inf
 
-from chanmesh.search.learning.aliases import AliasGraph
-from chanmesh.search.learning.conflict_graph import Vertex
-from chanmesh.search.learning.initiator import CliqueCount
-from chanmesh.search.learning.messages import MAX_TIMEOUT_S, CountingReply, LearningItem
-from chanmesh.search.learning.requests import RequestScheduler, Task
-from chanmesh.search.learning.responder import answer_request
+from chanmesh.search.counting.aliases import AliasGraph
+from chanmesh.search.counting.conflict_graph import Vertex
+from chanmesh.search.counting.initiator import CliqueCount
+from chanmesh.search.counting.messages import MAX_TIMEOUT_S, CountingItem, CountingReply
+from chanmesh.search.counting.requests import RequestScheduler, Task
+from chanmesh.search.counting.responder import answer_request
 from chanmesh.search.problem import Arc, Cell, Peer
 from chanmesh.search.scope import AttemptScope
 
@@ -29,7 +29,7 @@ class _DeadEndHistory:
 
 
 class Learner:
-    """Created at the agent's first dead end or `LearningItem`, and valid until its document changes."""
+    """Created at the agent's first dead end or `CountingItem`, and valid until its document changes."""
 
     def __init__(self, scope: AttemptScope) -> None:
         self._scope = scope
@@ -40,7 +40,7 @@ class Learner:
         """The `_histories` with a dead end that `step` has yet to act on."""
         self._next_run_at: dict[Vertex, float] = {}
 
-    def receive_item(self, sender: Peer, item: LearningItem) -> None:
+    def receive_item(self, sender: Peer, item: CountingItem) -> None:
         if isinstance(item, CountingReply):
             self._scheduler.receive_reply(sender, item)
         else:

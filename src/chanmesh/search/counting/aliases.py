@@ -3,7 +3,7 @@
 from functools import cached_property
 from typing import NamedTuple
 
-from chanmesh.search.learning.conflict_graph import Edge, Vertex, build_vertices
+from chanmesh.search.counting.conflict_graph import Edge, Vertex, build_vertices
 from chanmesh.search.problem import Arc, Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.sealing import derive_cell_alias

@@ -22,7 +22,7 @@ from chanmesh.model.channel_sets import (
     unite_sets,
 )
 from chanmesh.model.rules import Allowed, BaseRule, Forbidden, MaxDistinct, Offset, Separation
-from chanmesh.search.learning.footprints import compute_overlaps
+from chanmesh.search.counting.footprints import compute_overlaps
 from chanmesh.search.problem import Cell, LocalProblem
 from chanmesh.search.wire_types import Footprint
 

@@ -7,7 +7,7 @@ from collections.abc import Generator, Mapping
 from typing import TypeVar
 
 from chanmesh.errors import PeerProtocolError
-from chanmesh.search.learning.messages import CountingReply, CountingRequest, Stage
+from chanmesh.search.counting.messages import CountingReply, CountingRequest, Stage
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.wire_types import CountingClaim, Nogood

@@ -42,4 +42,4 @@ class CountingReply(Struct, frozen=True, array_like=True, tag=41, gc=False):
     """Its `claim` is the answer. Before `Stage.CHANNELS` it is not logged, and is no premise."""
 
 
-LearningItem = CountingRequest | CountingReply
+CountingItem = CountingRequest | CountingReply

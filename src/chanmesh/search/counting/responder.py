@@ -6,17 +6,17 @@ the answers are merged. The requester sees one cell, so it learns no channel of 
 
 from collections.abc import Mapping
 
-from chanmesh.search.learning.aliases import AliasGraph
-from chanmesh.search.learning.claims import (
+from chanmesh.search.counting.aliases import AliasGraph
+from chanmesh.search.counting.claims import (
     Statement,
     decode_claim,
     encode_claim,
     evaluate_conjecture,
     list_peers,
 )
-from chanmesh.search.learning.footprints import compute_units
-from chanmesh.search.learning.messages import CountingReply, CountingRequest, Stage
-from chanmesh.search.learning.requests import RequestScheduler, Task
+from chanmesh.search.counting.footprints import compute_units
+from chanmesh.search.counting.messages import CountingReply, CountingRequest, Stage
+from chanmesh.search.counting.requests import RequestScheduler, Task
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.wire_types import NOGOOD_ID_BYTES, Nogood

@@ -8,27 +8,27 @@ named among the candidates that survive this.
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from chanmesh.search.derivation import Certificate, CountedCell
-from chanmesh.search.learning.aliases import AliasGraph
-from chanmesh.search.learning.candidates import Statements, append_slots, build_adjacency, build_conjectures
-from chanmesh.search.learning.claims import (
+from chanmesh.search.counting.aliases import AliasGraph
+from chanmesh.search.counting.candidates import Statements, append_slots, build_adjacency, build_conjectures
+from chanmesh.search.counting.claims import (
     Statement,
     decode_claim,
     encode_claim,
     evaluate_conjecture,
     list_peers,
 )
-from chanmesh.search.learning.conflict_graph import Vertex
-from chanmesh.search.learning.conjectures import NO_FOOTPRINT, iterate_conjectures
-from chanmesh.search.learning.footprints import compute_capacity, compute_max_demand, compute_units
-from chanmesh.search.learning.full_cliques import (
+from chanmesh.search.counting.conflict_graph import Vertex
+from chanmesh.search.counting.conjectures import NO_FOOTPRINT, iterate_conjectures
+from chanmesh.search.counting.footprints import compute_capacity, compute_max_demand, compute_units
+from chanmesh.search.counting.full_cliques import (
     Candidate,
     FullClique,
     bound_clique_demand,
     iterate_full_cliques,
 )
-from chanmesh.search.learning.messages import MAX_RELAY_COUNT, Stage
-from chanmesh.search.learning.requests import RequestScheduler, Task
+from chanmesh.search.counting.messages import MAX_RELAY_COUNT, Stage
+from chanmesh.search.counting.requests import RequestScheduler, Task
+from chanmesh.search.derivation import Certificate, CountedCell
 from chanmesh.search.problem import Arc, Peer, iterate_bits
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.wire_types import Footprint, Nogood

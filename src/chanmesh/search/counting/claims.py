@@ -3,11 +3,11 @@
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
-from chanmesh.search.learning.aliases import VertexLinks
-from chanmesh.search.learning.conflict_graph import Vertex
-from chanmesh.search.learning.conjectures import guess_further_slots
-from chanmesh.search.learning.footprints import compute_capacity, compute_units
-from chanmesh.search.learning.messages import Stage
+from chanmesh.search.counting.aliases import VertexLinks
+from chanmesh.search.counting.conflict_graph import Vertex
+from chanmesh.search.counting.conjectures import guess_further_slots
+from chanmesh.search.counting.footprints import compute_capacity, compute_units
+from chanmesh.search.counting.messages import Stage
 from chanmesh.search.problem import Peer
 from chanmesh.search.wire_types import CellClaim, CountingClaim, Footprint
 

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 
 from chanmesh.limits import MAX_CHANNEL_COUNT
 from chanmesh.model.channel_sets import NO_CHANNELS
-from chanmesh.search.learning.claims import Statement
+from chanmesh.search.counting.claims import Statement
 from chanmesh.search.wire_types import Footprint
 
 Statements = dict[int, Statement]
