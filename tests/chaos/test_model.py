@@ -13,16 +13,59 @@ BOUNDS = {
     "refutation": [""],
     "session": [""],
 }
-SWITCHES = [
-    (path.stem, switch)
-    for path in sorted(MODEL_DIRECTORY.glob("*.pml"))
-    for switch in sorted(set(re.findall(r"#ifn?def (NO_\w+)", path.read_text())))
+SAFEGUARDS = {
+    "commit": {
+        "(channels & 3) != 3": """
+            NO_BALANCE NO_BYPASS_CHECK NO_CLOSURE NO_FLOOR NO_GUARD NO_JOINT_DIGEST NO_LINK_REBASE
+            NO_PEER_LINK_VERSION
+        """,
+        ".linked ==": "NO_ABSENCE_CHECK",
+        ".own_ends ==": "NO_LINK_ONLY_CANDIDATE NO_MISSING_LINK_WRITE NO_OWN_LINK_VERSION",
+        ".peer_ends ==": "NO_JOINT_LIST NO_LINK_UPDATE NO_STATE_REBASE NO_STATE_VERSION",
+    },
+    "leadership": {
+        "!is_decided[number]": "NO_MINIMUM_EPOCH NO_WRITE_FENCE",
+        ">= reported_epochs": "NO_READ_FENCE",
+    },
+    "refutation": {
+        "has_conflict &&": """
+            NO_AUDIT NO_LIFTER_AGE_CHECK NO_MISSING_REPORT_CHECK NO_OLDER_REVISION_ROLE NO_OWNER_AGE_CHECK
+            NO_ROLE_UPDATE_ON_COMMIT NO_SYNC_BEFORE_COMMIT
+        """,
+        "!ARE_DISTINCT(LATEST": "NO_LEAST_FIXED_POINT NO_LIFTER_WAIT NO_ROLE_UPDATE_ON_SYNC",
+    },
+    "session": {
+        "!is_rejoining || has_old_disk": """
+            NO_BOOT_CHECK NO_DURABLE_ACK NO_LATE_VOTE_CHECK NO_SESSION_CHECK NO_SESSION_WITHDRAWAL
+            NO_SYNC_ORDER NO_VOTE_SYNC NO_WITHDRAWAL NO_WITHDRAWAL_ACK
+        """,
+        "store.applied_entries ==": "NO_GAP_CHECK NO_TRUNCATION_CHECK NO_UNKNOWN_VOTE_CHECK",
+    },
+}
+"""For each model, a text that identifies one assertion, and the switches that must violate that assertion."""
+CASES = [
+    pytest.param(model, switch, assertion, id=f"{model}-{switch}")
+    for model, assertions in SAFEGUARDS.items()
+    for assertion, switches in assertions.items()
+    for switch in switches.split()
 ]
 
 
-def run_spin(directory, model, definitions, optimization):
+def read_model(model):
+    return (MODEL_DIRECTORY / f"{model}.pml").read_text()
+
+
+def keep_only_assertion(source, assertion):
+    """Disable every assertion except the one whose first line contains `assertion`."""
+    lines = [line if assertion in line else line.replace("assert(", "IGNORE(") for line in source.split("\n")]
+    assert sum(line.count("assert(") for line in lines) == 1
+    return "\n".join(["#define IGNORE(condition) skip", *lines])
+
+
+def run_spin(directory, source, definitions, optimization):
+    (directory / "model.pml").write_text(source)
     commands = (
-        ["spin", *(f"-D{each}" for each in definitions.split()), "-a", MODEL_DIRECTORY / f"{model}.pml"],
+        ["spin", *(f"-D{each}" for each in definitions.split()), "-a", "model.pml"],
         ["cc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"],
     )
     for command in commands:
@@ -32,13 +75,21 @@ def run_spin(directory, model, definitions, optimization):
 
 @pytest.mark.parametrize(("model", "bounds"), [(model, each) for model in BOUNDS for each in BOUNDS[model]])
 def test_exhaustive_search_finds_no_violation(tmp_path, model, bounds):
-    output = run_spin(tmp_path, model, bounds, "-O1")
+    output = run_spin(tmp_path, read_model(model), bounds, "-O1")
     assert "errors: 0" in output, output
     assert not re.search("not completed|too small|out of memory|truncated", output), output
     assert int(re.search(r"(\d+) states, stored", output)[1]) > 10_000
 
 
-@pytest.mark.parametrize(("model", "switch"), SWITCHES)
-def test_search_finds_a_violation_without_the_safeguard(tmp_path, model, switch):
-    outputs = (run_spin(tmp_path, model, f"{switch} {bounds}", "-O0") for bounds in BOUNDS[model])
+@pytest.mark.parametrize(("model", "switch", "assertion"), CASES)
+def test_removing_the_safeguard_violates_its_own_assertion(tmp_path, model, switch, assertion):
+    source = keep_only_assertion(read_model(model), assertion)
+    outputs = (run_spin(tmp_path, source, f"{switch} {bounds}", "-O0") for bounds in BOUNDS[model])
     assert any("assertion violated" in output and "invalid array index" not in output for output in outputs)
+
+
+@pytest.mark.parametrize("model", sorted(path.stem for path in MODEL_DIRECTORY.glob("*.pml")))
+def test_every_switch_and_assertion_of_the_model_is_tested(model):
+    source, assertions = read_model(model), SAFEGUARDS[model]
+    assert set(re.findall(r"#ifn?def (NO_\w+)", source)) == set(" ".join(assertions.values()).split())
+    assert source.count("assert(") == len(assertions)
