@@ -5,7 +5,7 @@
 
 DIRECTORY is `tests/compatibility/fixtures/COMMIT`.
 Each archive holds the data directories of a cooperative, without credentials, and `expected.json`, which
-records what that version answered. Version a9e4e19 ran this script; a later one may need changes to it.
+records what that version answered. Version 12c98d1 ran this script; a later one may need changes to it.
 """
 
 import asyncio
@@ -26,6 +26,7 @@ from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.host import Host, HostSettings
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.coordinator.api_client import CooperativeClient
+from chanmesh.coordinator.backup import read_backup, restore_backup
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.coordinator.replica import ReplicaOptions
@@ -94,32 +95,65 @@ class Recording(contextlib.AsyncExitStack):
         self.documents = {operator: create_document(index) for index, operator in enumerate(OPERATORS)}
         self.expected = {"documents": self.documents, "revisions": {}, "results": {}}
         self.host_stack = contextlib.AsyncExitStack()
+        self.coordinator_stack = contextlib.AsyncExitStack()
 
     async def __aenter__(self):
-        directory = CooperativeDirectory(self.path / "replica0")
-        authority = directory.create([UNCONNECTABLE_ADDRESS])
-        options = ReplicaOptions("127.0.0.1:0", leader=LeaderOptions(is_held=True), is_nightly_enabled=False)
-        service = serve_coordinator(
-            directory, SqliteRegistry(directory.registry_path), options, "127.0.0.1:0"
-        )
-        replica = await self.enter_async_context(service)
-        client = CooperativeClient(f"http://{directory.read_api_address()}", directory.read_token())
-        self.client = await self.enter_async_context(client)
-        for operator in OPERATORS:
-            issue_identity(authority, operator, self.path / "agents" / operator, [replica.address])
+        self.directory = CooperativeDirectory(self.path / "replica0")
+        authority = self.directory.create([UNCONNECTABLE_ADDRESS])
+        self.push_async_callback(self.coordinator_stack.aclose)
         self.push_async_callback(self.host_stack.aclose)
+        await self.start_coordinator("127.0.0.1:0")
+        for operator in OPERATORS:
+            issue_identity(authority, operator, self.path / "agents" / operator, [self.address])
+        client = self.client
         await self.start_host()
         await client.change_settings({"nightly_time": None, "timezone": "Europe/Oslo"})
         await client.revoke_member("former", is_forced=True)
         for operator, service in self.host.services.items():
             revision = await service.replace_document(parse_document(self.documents[operator]))
             self.expected["revisions"][operator] = revision
-        await self.wait_for_status(lambda status: status.waiting_count == len(OPERATORS))
+        await self.wait_for_status(lambda status: len(status.changes) == len(OPERATORS))
         await client.request_solve("cold")
         await self.wait_for_status(lambda status: status.epoch == 1)
         await self.solve_patch("b", {"cells": {"south": {"channels": [5, 6]}}})
         await self.solve_patch("a", {"cells": {"x": {"channels": [4]}}})
         return self
+
+    async def start_coordinator(self, address):
+        directory, stack = self.directory, self.coordinator_stack
+        options = ReplicaOptions(address, leader=LeaderOptions(is_held=True), is_nightly_enabled=False)
+        service = serve_coordinator(
+            directory, SqliteRegistry(directory.registry_path), options, "127.0.0.1:0"
+        )
+        self.address = (await stack.enter_async_context(service)).address
+        client = CooperativeClient(f"http://{directory.read_api_address()}", directory.read_token())
+        self.client = await stack.enter_async_context(client)
+
+    async def delete_store(self, operator):
+        await self.host_stack.aclose()
+        for path in (self.path / "agents" / operator).glob("*.sqlite*"):
+            path.unlink()
+        await self.start_host()
+
+        async def is_recovering():
+            return self.host.services[operator].get_status().state == "recovering"
+
+        await wait_until(is_recovering)
+
+    async def replace_document(self, operator):
+        document = parse_document(self.documents[operator])
+        self.expected["revisions"][operator] = await self.host.services[operator].replace_document(document)
+
+    async def restore_registry(self):
+        backup_path = self.path / "restored.backup"
+        backup_path.write_bytes(await self.client.download_backup())
+        await self.host_stack.aclose()
+        await self.coordinator_stack.aclose()
+        registry = SqliteRegistry(self.directory.registry_path)
+        await restore_backup(read_backup(backup_path, self.directory.load_authority()), registry)
+        await registry.close()
+        await self.start_coordinator(self.address)
+        await self.start_host()
 
     async def start_host(self):
         await self.host_stack.aclose()
@@ -168,10 +202,14 @@ class Recording(contextlib.AsyncExitStack):
 
     async def copy_open_attempt(self, *key_parts):
         """Copy the files once the agents have stored a key with each of `key_parts`."""
+
+        async def has_keys():
+            keys = [key for runner in self.host.runners.values() for key, _ in runner._store.scan("")]
+            return all(any(part in key for key in keys) for part in key_parts)
+
+        await wait_until(has_keys)
         await asyncio.sleep(0.5)
-        assert (await self.client.get_status()).attempt is not None
-        keys = [key for runner in self.host.runners.values() for key, _ in runner._store.scan("")]
-        assert all(any(part in key for key in keys) for part in key_parts), keys
+        assert (await self.client.get_status()).attempts
         await self.write_backups()
         self.copy_data_files()
 
@@ -229,7 +267,7 @@ async def record_mail(recording):
 async def record_open_change(recording):
     recording.host.drops_votes = True
     await recording.save_patch("c", {"cells": {"x": {"channels": [3 - recording.get_channel("c")]}}})
-    await recording.copy_open_attempt("vote/", "/state/", "/log/")
+    await recording.copy_open_attempt("vote/")
 
 
 async def record_open_cold_solve(recording):
@@ -237,7 +275,7 @@ async def record_open_cold_solve(recording):
     recording.host.drops_votes = True
     recording.limit_nogoods(1)
     await recording.client.request_solve("cold")
-    await recording.copy_open_attempt("vote/", "/state/", "/log/")
+    await recording.copy_open_attempt("vote/")
 
 
 async def record_open_refutation(recording):
@@ -269,38 +307,44 @@ async def record_unapplied_epoch(recording):
 
 
 async def record_unapplied_refutation(recording):
-    await copy_unapplied_decision(recording, "a", [1, 2], "unsatisfiable")
+    await copy_unapplied_decision(recording, "a", [1, 2], "partial")
 
 
-async def declare_mutual_constraints(recording):
-    """Each constraint `m` binds only because the other end declares one. Constraint `u` of d is unbound."""
-    separation = {"type": "separation", "cells": ["y", "c/y"], "distance": 2}
-    forbidden = {"type": "forbidden", "cells": ["y", "a/y"], "tuples": [[22, 20], [20, 24], [22, 24]]}
-    unbound = {"type": "separation", "cells": ["x", "b/p"], "distance": 1}
-    await recording.solve_patch("d", {"constraints": {"u": unbound}}, "incomplete")
-    await recording.solve_patch(
-        "a", {"cells": {"y": {"channels": [20]}}, "constraints": {"m": separation}}, "incomplete"
-    )
-    await recording.solve_patch(
-        "c", {"cells": {"y": {"channels": [20, 21, 22, 23]}}, "constraints": {"m": forbidden}}
-    )
-    results = recording.expected["results"]
-    assert (results["a"][-1].status, results["c"][-1].assignment["y"]) == ("solved", 23)
+async def record_lost_document(recording):
+    await recording.delete_store("c")
+    await recording.aclose()
+    recording.copy_data_files()
 
 
-async def record_implicit_consent(recording):
-    await declare_mutual_constraints(recording)
-    await record_backups(recording)
+async def record_open_rejoin(recording):
+    await recording.delete_store("c")
+    recording.host.drops_votes = True
+    await recording.replace_document("c")
+    await recording.copy_open_attempt("vote/")
 
 
-async def record_implicit_consent_mail(recording):
-    """Constraint `n` of a binds c/y, and c learns of it only from its unread mail."""
-    await declare_mutual_constraints(recording)
-    async with recording.stop_operator("c"):
-        constraint = {"type": "separation", "cells": ["z", "c/y"], "distance": 1}
-        await recording.solve_patch(
-            "a", {"cells": {"z": {"channels": [21]}}, "constraints": {"n": constraint}}
-        )
+async def record_lost_link(recording):
+    """Operator c has lost its store, and has rejoined without its offline neighbour d."""
+    async with recording.stop_operator("d"):
+        await recording.delete_store("c")
+        await recording.replace_document("c")
+        result = await recording.host.services["c"].read_assignment(revision=2)
+        assert result.unverified == ("d",), result
+
+
+async def record_open_rebuild(recording):
+    await recording.restore_registry()
+    recording.host.drops_votes = True
+    await recording.wait_for_status(lambda status: status.attempts)
+    await recording.copy_open_attempt("vote/")
+
+
+async def record_remembered_link(recording):
+    """The registry was restored and rebuilt while e was offline."""
+    async with recording.stop_operator("e"):
+        await recording.restore_registry()
+        await recording.wait_for_status(lambda status: status.verdict == "solved")
+        await asyncio.sleep(0.5)
 
 
 def clear_metadata(member):
@@ -319,8 +363,11 @@ async def create_fixtures(output_directory):
         "backups": record_backups,
         "unapplied-epoch": record_unapplied_epoch,
         "unapplied-refutation": record_unapplied_refutation,
-        "implicit-consent": record_implicit_consent,
-        "implicit-consent-mail": record_implicit_consent_mail,
+        "lost-document": record_lost_document,
+        "open-rejoin": record_open_rejoin,
+        "lost-link": record_lost_link,
+        "open-rebuild": record_open_rebuild,
+        "remembered-link": record_remembered_link,
     }.items():
         with tempfile.TemporaryDirectory() as path:
             async with Recording(Path(path)) as recording:

@@ -93,7 +93,7 @@ class StoredCooperative(Cooperative):
         for stored, summary in zip(
             self.expected["history"], status.history[: self.stored_epoch], strict=True
         ):
-            assert stored.items() <= msgspec.to_builtins(summary).items()
+            assert stored.items() <= json.loads(msgspec.json.encode(summary)).items()
         expected_states = {**dict.fromkeys(self.documents, "online"), "former": "revoked"}
         assert await self.get_member_states() == expected_states
 
@@ -254,6 +254,8 @@ async def test_decided_epoch_is_applied(tmp_path, release, name):
         for operator, service in cooperative.services.items():
             result = await service.read_assignment(epoch=cooperative.stored_epoch)
             expected_status = cooperative.expected["history"][-1]["verdict"]
+            if expected_status == "partial":
+                expected_status = "unsatisfiable" if operator == "a" else "solved"
             assert (result.status, result.revision) == (expected_status, cooperative.revisions[operator])
         await cooperative.check_stored_data()
         await cooperative.check_new_epochs()
@@ -300,9 +302,10 @@ async def test_registry_backup_is_restored(tmp_path, release, name):
 
 @pytest.mark.parametrize("is_registry", [False, True])
 @pytest.mark.parametrize("name", ["refuted", "mail", "open-change", "unapplied-epoch"])
+@pytest.mark.parametrize("release", ["a9e4e19", "12c98d1"])
 @run_async
-async def test_backup_of_unfinished_work_is_restored(tmp_path, name, is_registry):
-    cooperative = StoredCooperative(tmp_path, "a9e4e19", name)
+async def test_backup_of_unfinished_work_is_restored(tmp_path, release, name, is_registry):
+    cooperative = StoredCooperative(tmp_path, release, name)
     if is_registry:
         await cooperative.restore_registry_backup()
     else:

@@ -33,7 +33,9 @@ class Administration:
         self._feature_levels = Table("feature-level", int, stored, writes)
         self._activity_due_at = time.monotonic() + ACTIVITY_INTERVAL_S
         build = get_build()
-        if not build.supports_level(self._feature_levels.setdefault("current", build.min_level)):
+        if self._feature_levels.get("current", 0) < build.min_level:
+            self._feature_levels["current"] = build.min_level  # A new cooperative, or a joint upgrade.
+        if not build.supports_level(self.feature_level):
             raise IncompatibleReplicaError(
                 f"the cooperative's feature level is {self.feature_level}, but release {build.release} "
                 f"supports {build.format_levels()}"
