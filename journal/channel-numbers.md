@@ -42,3 +42,22 @@ takes 0.9 s and 8.2 s (medians of three, worst 1.0 s and 9.1 s). A sheet with st
 
 306 generated variants of six sample files gave no misread number. They showed that a sheet of prose must be skipped, and that scientific
 notation needs its own message. It stays refused, because a CSV export holds the rounded digits.
+
+## Number formats, layouts and directions
+
+A workbook's distance shown as `5.000`, or as `1 MHz` through its number format, was read as a number of channels, and solved. The name `007` became `7`.
+The common cause was reading the stored value and not what the planner sees.
+
+| Option | Outcome |
+| --- | --- |
+| Read the displayed text, with a format library | Not built. Display rounds: 409.7625 under `0.00` is 409.76, which may be another channel. |
+| Refuse every format but General | Not built. Most planners format their frequency columns. |
+| The exact value, with the format's zeros, scaling and literal text | Chosen. The CSV rules then apply unchanged. Conditions and text between digits are refused. |
+
+- XlsxWriter stores 0 for a formula and sets `fullCalcOnLoad`. openpyxl defaults that attribute to true when it is absent, so the file's XML is
+  searched. Only a zero is distrusted: a writer that stores another value has calculated it.
+- Rounding errors: rounding to 12 significant digits fails on differences (3550.0125 - 3550 has an error in the 11th). The tolerance is absolute, 0.01 Hz.
+- A range's end may lie less than one step outside a band. Any end would have let `409.75-4099` take a whole other band silently.
+- Repeated names and unnamed columns are joined only where each field is one channel. `north,1-5` and `north,7` remain a duplicate.
+- A direction could have been a signed distance. `+0.6` typed into a spreadsheet is stored as 0.6, which already means either side, so it is a field,
+  and an unsigned offset beside a negative one is refused.

@@ -117,6 +117,10 @@ def test_stated_comma_meaning_selects_the_reading(text, comma, expected):
         ("3550 MHz - 3590 MHz step 20", [284_000, 285_600, 287_200]),
         ("409.975 MHz-3.56 GHz", [32_798, 32_799, 284_000, 284_800]),
         ("32780-32781", [32_780, 32_781]),
+        ("32799-284800", [32_799, 284_000, 284_800]),
+        ("3545-3565 MHz", [284_000, 284_800]),
+        ("409.76249999999993 MHz", [32_781]),
+        ("32780.999999999996", [32_781]),
     ],
 )
 def test_frequencies_are_converted_exactly(text, expected):
@@ -130,7 +134,11 @@ def test_frequencies_are_converted_exactly(text, expected):
         ("3555 MHz", "outside the band plan"),
         ("3550", "3550 MHz is channel 284000"),
         ("409.7625", "has no unit"),
-        ("284000-284800", "channel 284001"),
+        ("284000-284801", "channel 284801"),
+        ("3540-3560 MHz", "3540 MHz is outside the band plan"),
+        ("3551-3559 MHz", "has no channel of the band plan"),
+        ("3560-3550 MHz", "descending"),
+        ("409.7625005 MHz", "not a whole number of hertz"),
         ("3550-3560 MHz step 5 MHz", "channel 284400"),
         ("3550-3580 MHz step 20 MHz", "not a whole number of steps"),
         ("32780-32784 step 0", "not a whole number of steps"),

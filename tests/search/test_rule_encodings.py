@@ -24,6 +24,8 @@ def draw_rule(rule_type, random):
         return rule_type(cells, tuple(random.sample(rows, random.randint(0, len(rows))))), domains
     if rule_type is Intermodulation:
         return rule_type(cells), domains
+    if rule_type is Offset:
+        return Offset(cells, random.randint(0, 3), random.choice(["either", "above", "below"])), domains
     return rule_type(cells, random.randint(rule_type is MaxDistinct, 3)), domains
 
 

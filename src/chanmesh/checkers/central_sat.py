@@ -17,7 +17,7 @@ from pysat.card import CardEnc, EncType
 from pysat.solvers import Solver
 
 from chanmesh.checkers.intermodulation import encode_products
-from chanmesh.checkers.problem import JsonObject, Problem
+from chanmesh.checkers.problem import JsonObject, Problem, list_shifts
 from chanmesh.errors import ChanmeshError
 
 Clause = list[int]
@@ -107,10 +107,11 @@ class Encoder:
         return clauses
 
     def _encode_offset(self, cells: list[Literals], definition: JsonObject) -> list[Clause]:
-        offsets = {definition["distance"], -definition["distance"]}
+        shifts = list_shifts(definition)
+        sides = ((cells[0], cells[1], shifts), (cells[1], cells[0], [-shift for shift in shifts]))
         return [
             [-variable, *(second[channel + offset] for offset in offsets if channel + offset in second)]
-            for first, second in (cells, cells[::-1])
+            for first, second, offsets in sides
             for channel, variable in first.items()
         ]
 

@@ -118,7 +118,8 @@ def get_neighbour(constraint: JsonObject) -> str:
 def get_terms(constraint: JsonObject) -> Hashable:
     """Return a value that is equal for two constraints of one operator exactly if their terms are."""
     rows = frozenset(map(tuple, constraint.get("tuples", ())))
-    return constraint["type"], tuple(constraint["cells"]), constraint.get("distance"), rows
+    direction = constraint.get("direction", "either")
+    return constraint["type"], tuple(constraint["cells"]), constraint.get("distance"), direction, rows
 
 
 def reverse_constraint(operator: str, constraint: JsonObject) -> JsonObject:
@@ -127,7 +128,15 @@ def reverse_constraint(operator: str, constraint: JsonObject) -> JsonObject:
     reverse = {**constraint, "cells": [reference.split("/")[1], f"{operator}/{own_cell}"]}
     if "tuples" in constraint:
         reverse["tuples"] = [row[::-1] for row in constraint["tuples"]]
+    if "direction" in constraint:
+        reverse["direction"] = {"above": "below", "below": "above"}.get(constraint["direction"], "either")
     return reverse
+
+
+def list_shifts(offset: JsonObject) -> list[int]:
+    """Return what `offset` allows for the second cell's channel minus the first's."""
+    signs = {"either": (-1, 1), "above": (1,), "below": (-1,)}[offset.get("direction", "either")]
+    return sorted({sign * offset["distance"] for sign in signs})
 
 
 def is_satisfied(definition: JsonObject, channels: list[int]) -> bool:
@@ -136,7 +145,7 @@ def is_satisfied(definition: JsonObject, channels: list[int]) -> bool:
             ordered = sorted(channels)
             return all(ordered[i] - ordered[i - 1] >= definition["distance"] for i in range(1, len(ordered)))
         case "offset":
-            return bool(max(channels) - min(channels) == definition["distance"])
+            return channels[1] - channels[0] in list_shifts(definition)
         case "forbidden":
             return all(list(row) != channels for row in definition["tuples"])
         case "allowed":

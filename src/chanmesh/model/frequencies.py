@@ -12,15 +12,18 @@ FrequencyUnit = Literal["Hz", "kHz", "MHz", "GHz"]
 UNIT_EXPONENTS: dict[FrequencyUnit, int] = {"Hz": 0, "kHz": 3, "MHz": 6, "GHz": 9}
 UNITS_BY_FOLDED_NAME: dict[str, FrequencyUnit] = {unit.casefold(): unit for unit in UNIT_EXPONENTS}
 
+ROUNDING_ERROR_HZ = Fraction(1, 100)
+"""A spreadsheet's sums are off by far less than this, and no typed frequency has such a fraction."""
+
 _FREQUENCY = re.compile(r"([0-9]{1,18}(?:\.[0-9]{1,18})?) ?([kmg]?hz)")
 
 
 def convert_to_hertz(number: Fraction | int, unit: FrequencyUnit) -> int:
-    """Return `number` times `unit` in hertz. Raise `InputError` if that is not an integer."""
-    frequency_hz = number * 10 ** UNIT_EXPONENTS[unit]
-    if frequency_hz.denominator != 1:
+    """Return `number` times `unit` in hertz. Raise `InputError` unless that is nearly an integer."""
+    frequency_hz: Fraction = Fraction(number) * 10 ** UNIT_EXPONENTS[unit]
+    if abs(frequency_hz - round(frequency_hz)) > ROUNDING_ERROR_HZ:
         raise InputError(f"{float(number)} {unit} is not a whole number of hertz")
-    return int(frequency_hz)
+    return round(frequency_hz)
 
 
 def parse_frequency(text: str) -> int:

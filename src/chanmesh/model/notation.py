@@ -5,6 +5,8 @@ from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass, replace
 from fractions import Fraction
 from itertools import groupby, islice
+from math import ceil, floor
+from typing import get_args
 from unicodedata import normalize
 
 import msgspec
@@ -21,7 +23,7 @@ from chanmesh.model.frequencies import (
     format_frequency,
 )
 from chanmesh.model.parsing import RULE_TYPES, prefix_errors
-from chanmesh.model.rules import Offset, Rule
+from chanmesh.model.rules import Direction, Offset, Rule
 from chanmesh.model.separators import CommaMeaning, resolve_list, resolve_number
 
 # NFKC of the whole text would also turn a footnote's superscript into a digit.
@@ -33,10 +35,17 @@ _ASCII_FORMS = {
 }
 _DASH = re.compile(r" ?(?:[-~至]|\.\.|\bto\b) ?")
 _UNIT = re.compile(r"[kmg]?hz", re.IGNORECASE | re.ASCII)
-_QUANTITY = rf"([0-9]{{1,18}}(?:\.[0-9]{{1,18}})?)(?: ?({_UNIT.pattern}))?"
+_QUANTITY = rf"([0-9]{{1,18}}(?:\.[0-9]{{1,24}})?)(?: ?({_UNIT.pattern}))?"
 _SINGLE = re.compile(_QUANTITY, _UNIT.flags)
 _ITEM = re.compile(rf"{_QUANTITY}(?:-{_QUANTITY}(?: ?step ?{_QUANTITY})?)?(?:[ ,;|]+|$)", _UNIT.flags)
 _INTEGER = re.compile(r"([0-9]{1,18})(?:[.,]00?)?")
+_INEXACT_INTEGER = re.compile(r"[0-9]+\.(0{8}|9{8})[0-9]*")
+_DIRECTIONS: dict[str, Direction] = {
+    **{direction: direction for direction in get_args(Direction)},
+    **dict.fromkeys(("+", "plus", "up"), "above"),
+    **dict.fromkeys(("-", "minus", "down"), "below"),
+    "\N{PLUS-MINUS SIGN}": "either",
+}
 _EXPONENT = re.compile(r"[0-9][eE][-+]?[0-9]")
 _MONTH = r"(?![kmg]?hz)[^\W\d]{3,9}"
 _DATE = re.compile(
@@ -52,7 +61,7 @@ RULE_PARAMETERS: dict[str, object] = {
     for field in msgspec.structs.fields(cls)
     if field.name != "cells"
 }
-"""The fields of all rule types, apart from `cells`, with their types: an integer or a table of channels."""
+"""The fields of all rule types, apart from `cells`, with their types: an integer, a direction or a table."""
 
 
 class BandPlanRequiredError(InputError):
@@ -123,6 +132,8 @@ def _get_unit(name: str | None, default: FrequencyUnit | None) -> FrequencyUnit 
 def _parse_unitless(number: str) -> int:
     if match := _INTEGER.fullmatch(number):
         return int(match[1])
+    if _INEXACT_INTEGER.fullmatch(number):
+        return round(Fraction(number))
     grouped = f"{number.replace('.', '')} or " if re.fullmatch(r"[1-9][0-9]{0,2}\.[0-9]{3}", number) else ""
     raise InputError(
         f"{number} is not an integer and has no unit; write {grouped}a frequency such as '{number} MHz', "
@@ -176,9 +187,35 @@ def _find_default_unit(items: list[tuple[str, ...]], numbers: NumberFormat) -> F
     return units[0] if units else None
 
 
+def _convert_edge(number: str, unit: FrequencyUnit, plan: BandPlan, is_lower: bool) -> int:
+    """Return the bound, as a channel number, of a range that ends at a channel or at the edge of a band."""
+    frequency_hz = convert_to_hertz(Fraction(number), unit)
+    bound = Fraction(frequency_hz - plan.origin_hz, plan.unit_hz)
+    if not any(band.first - band.step < bound < band.last + band.step for band in plan.bands):
+        return plan.convert_frequency(frequency_hz)  # Raises the error.
+    return ceil(bound) if is_lower else floor(bound)
+
+
+def _expand_frequency_range(
+    item: tuple[str, ...], unit: FrequencyUnit, numbers: NumberFormat
+) -> Iterable[int]:
+    """Return the band plan's channels in a range of frequencies that has no step."""
+    first_text, _, last_text, last_unit, _, _ = item
+    description, plan = f"the range {first_text}-{last_text}", numbers.require_plan()
+    if numbers.is_plan_assumed:
+        raise InputError(f"{description} needs a step, such as 'step 12.5 kHz', or --band-plan")
+    first = _convert_edge(first_text, unit, plan, is_lower=True)
+    last = _convert_edge(last_text, _get_unit(last_unit, None) or unit, plan, is_lower=False)
+    if next(plan.list_channels(first, last), None) is None:
+        raise InputError(f"{description} is descending, or has no channel of the band plan")
+    return plan.list_channels(first, last)
+
+
 def _expand_item(item: tuple[str, ...], numbers: NumberFormat, is_literal: bool) -> Iterable[int]:
     first_text, first_unit, last_text, last_unit, step_text, step_unit = item
     unit = _get_unit(first_unit or last_unit, numbers.unit)
+    if unit is not None and last_text and not step_text:
+        return _expand_frequency_range(item, unit, numbers)
     first = _convert_channel(first_text, unit, numbers, is_literal)
     if not last_text:
         return (first,)
@@ -186,17 +223,15 @@ def _expand_item(item: tuple[str, ...], numbers: NumberFormat, is_literal: bool)
     description = f"the range {first_text}-{last_text}"
     if first > last:
         raise InputError(f"{description} is descending")
+    if not step_text:
+        return range(first, last + 1) if numbers.plan is None else numbers.plan.list_channels(first, last)
     if unit is None:
         if step_unit:
             raise InputError(f"{description} has no unit, but its step has one; write both units")
-        step = _parse_unitless(step_text or "1")
-    elif step_text:
+        step = _parse_unitless(step_text)
+    else:
         step_hz = convert_to_hertz(Fraction(step_text), _get_unit(step_unit or last_unit, None) or unit)
         step = numbers.require_plan().convert_distance(step_hz)
-    elif numbers.is_plan_assumed:
-        raise InputError(f"{description} needs a step, such as 'step 12.5 kHz', or --band-plan")
-    else:
-        return numbers.require_plan().list_channels(first, last)
     if step == 0 or (last - first) % step:
         raise InputError(f"{description} is not a whole number of steps of {step_text}")
     return range(first, last + 1, step)
@@ -246,9 +281,32 @@ def parse_distance(text: str, numbers: NumberFormat, is_minimum: bool) -> int:
     with prefix_errors(_describe_field("distance", text)):
         number, unit = _split_quantity(_normalize_numbers(text)[0], numbers)
         if unit is None:
-            return _parse_unitless(number)
+            distance = _parse_unitless(number)
+            if numbers.plan is not None and distance and re.search("[.,]00?$", text.strip()):
+                raise InputError(
+                    f"it has 2 readings; write {distance} for a number of channels, or a frequency such as "
+                    f"'{distance} MHz', or add the unit to the column's header"
+                )
+            return distance
         plan, distance_hz = numbers.require_plan(), convert_to_hertz(Fraction(number), unit)
         return -(-distance_hz // plan.unit_hz) if is_minimum else plan.convert_distance(distance_hz)
+
+
+def _parse_offset(distance: str, direction: str, numbers: NumberFormat) -> dict[str, object]:
+    """Return the fields of an offset. A sign before `distance` is a direction too."""
+    text, keyword = convert_full_width(distance).strip(), convert_full_width(direction).strip().casefold()
+    sign = text[0] if text[0] in _DIRECTIONS else ""
+    if keyword and keyword not in _DIRECTIONS:
+        raise InputError(f"{_describe_field('direction', direction)}; expected above, below or either")
+    directions = {_DIRECTIONS[word] for word in (sign, keyword) if word}
+    if len(directions) > 1:
+        raise InputError(
+            f"{_describe_field('distance', distance)}, but {_describe_field('direction', direction)}"
+        )
+    return {
+        "distance": parse_distance(text[len(sign) :], numbers, is_minimum=False),
+        "direction": directions.pop() if directions else "either",
+    }
 
 
 def _parse_tuple(text: str, numbers: NumberFormat, is_literal: bool) -> list[int]:
@@ -307,8 +365,12 @@ def build_relation(
         if not text:
             continue
         column = replace(numbers, unit=units[name]) if units and name in units else numbers
-        if name == "distance":
-            fields[name] = parse_distance(text, column, is_minimum=RULE_TYPES.get(tag) is not Offset)
+        if name == "distance" and RULE_TYPES.get(tag) is Offset:
+            fields |= _parse_offset(text, parameters.get("direction", ""), column)
+        elif name == "distance":
+            fields[name] = parse_distance(text, column, is_minimum=True)
+        elif name == "direction":
+            fields.setdefault(name, text)
         elif RULE_PARAMETERS[name] is int:
             fields[name] = parse_integer(name, text)
         else:
@@ -358,7 +420,7 @@ def describe_relation(relation: Rule, plan: BandPlan | None = None) -> str:
     for name, value in fields.items():
         if name == "distance" and plan is not None:
             parts.append(f"{name} {format_frequency(value * plan.unit_hz)}")
-        elif isinstance(value, int):
+        elif isinstance(value, int | str):
             parts.append(f"{name} {value}")
         elif name != "cells":
             rows = "; ".join(" ".join(map(format_channel, row)) for row in value[:4])

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
 from itertools import chain, combinations, permutations
-from typing import Protocol
+from typing import Literal, Protocol
 
 from msgspec import Struct
 
@@ -23,6 +23,8 @@ from chanmesh.model.channel_sets import (
     unite_sets,
 )
 from chanmesh.model.diagnostics import format_value
+
+Direction = Literal["either", "above", "below"]
 
 
 class Formula(Protocol):
@@ -211,19 +213,29 @@ class Separation(BaseRule, frozen=True, tag="separation"):
         return unite_sets([build_interval(other - distance + 1, other + distance) for other in others])
 
 
-class Offset(BaseRule, frozen=True, tag="offset"):
+class Offset(BaseRule, frozen=True, tag="offset", omit_defaults=True):
     distance: int
+    direction: Direction = "either"
+    """Where the second cell's channel is, relative to the first's."""
 
     def validate(self) -> None:
         _check_cells(self.cells, 2, 2)
         _check_range("distance", self.distance, 0)
 
     def holds(self, channels: Sequence[int]) -> bool:
-        return abs(channels[0] - channels[1]) == self.distance
+        shift = channels[1] - channels[0]
+        return {"either": abs(shift), "above": shift, "below": -shift}[self.direction] == self.distance
 
     def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
         other = channels[1 - index]
-        return NO_CHANNELS if other is None else _exclude_pair(other - self.distance, other + self.distance)
+        if other is None:
+            return NO_CHANNELS
+        if self.direction == "either":
+            return _exclude_pair(other - self.distance, other + self.distance)
+        channel = (
+            other + self.distance if (self.direction == "above") == (index == 1) else other - self.distance
+        )
+        return _exclude_pair(channel, channel)
 
 
 class Forbidden(BaseRule, frozen=True, tag="forbidden"):

@@ -5,7 +5,7 @@ from collections.abc import Hashable
 from msgspec.structs import replace
 
 from chanmesh.model.document import split_reference
-from chanmesh.model.rules import Allowed, Constraint, Forbidden
+from chanmesh.model.rules import Allowed, Constraint, Forbidden, Offset
 
 
 def mirror_constraint(constraint: Constraint, operator: str) -> Constraint:
@@ -14,6 +14,10 @@ def mirror_constraint(constraint: Constraint, operator: str) -> Constraint:
     cells = (split_reference(reference)[1], f"{operator}/{cell}")
     if isinstance(constraint, Allowed | Forbidden):
         return replace(constraint, cells=cells, tuples=tuple(row[::-1] for row in constraint.tuples))
+    if isinstance(constraint, Offset) and constraint.direction != "either":
+        return replace(
+            constraint, cells=cells, direction="below" if constraint.direction == "above" else "above"
+        )
     return replace(constraint, cells=cells)
 
 

@@ -29,10 +29,10 @@ def add_relation_options(types: Mapping[str, type[Rule]]) -> Command:
     """Add --type, and one option for each field of `types`."""
 
     def decorate_command(command: Command) -> Command:
-        for name, field_type in reversed(notation.RULE_PARAMETERS.items()):
+        for name in reversed(notation.RULE_PARAMETERS):
             users = ", ".join(tag for tag, cls in types.items() if name in cls.__struct_fields__)
             if users:
-                metavar = name.upper() if field_type is int else '"1 2; 3 4"'
+                metavar = {"direction": "above|below", "tuples": '"1 2; 3 4"'}.get(name, name.upper())
                 command = click.option(f"--{name}", default="", metavar=metavar, help=f"For {users}.")(
                     command
                 )

@@ -128,6 +128,10 @@ def _check_mapping(mapping: ColumnMapping, tables: Sequence[Table]) -> None:
         click.echo(escape_controls(f"Ignored columns: {', '.join(skipped)}"), err=True)
 
 
+def _report_skipped_sheet(source: str) -> None:
+    click.echo(escape_controls(f"Skipped {source}, which has one column and no header"), err=True)
+
+
 def load_files(files: InputFiles) -> Document | list[Table]:
     """Return the document of one JSON or TOML file, or the tables of CSV files and workbooks."""
     paths = files.paths
@@ -138,7 +142,9 @@ def load_files(files: InputFiles) -> Document | list[Table]:
         tables = [
             table
             for path in paths
-            for table in load_tables(path, files.mapping, files.encoding, files.sheet_names)
+            for table in load_tables(
+                path, files.mapping, files.encoding, files.sheet_names, _report_skipped_sheet
+            )
         ]
         _check_mapping(files.mapping, tables)
         return tables

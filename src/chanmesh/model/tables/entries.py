@@ -14,11 +14,13 @@ from chanmesh.model.document import Cell, Document
 from chanmesh.model.frequencies import FrequencyUnit
 from chanmesh.model.notation import CHANNEL_NUMBERS, NumberFormat
 from chanmesh.model.parsing import parse_cell, parse_constraint, parse_rule, prefix_errors
-from chanmesh.model.rules import Constraint, Rule
+from chanmesh.model.rules import Constraint, Offset, Rule
 from chanmesh.model.tables.reading import Row, Table
 
 TRUE_WORDS = ("yes", "y", "true", "x", "是")
 FALSE_WORDS = ("no", "n", "false", "否")
+NOBODY_WORDS = ("no", "false", "none", "nobody", "n/a", "-", "否", "无")
+EVERYBODY_WORDS = ("all", "any", "everyone", "everybody")
 
 _SINGLE_NUMBER = re.compile(r"([0-9]{5})([.,]00?)?")
 _SERIAL_DATE_ORIGIN = date(1899, 12, 30)
@@ -60,6 +62,19 @@ def _parse_lock(text: str, current: object, numbers: NumberFormat) -> object:
     return notation.parse_channel("locked", text, numbers)
 
 
+def _parse_shared_with(text: str) -> list[str]:
+    """Return the operators with standing consent. An answer to a yes-or-no question names none."""
+    text = notation.convert_full_width(text)
+    if text.casefold() in NOBODY_WORDS:
+        return []
+    if text.casefold() in (*TRUE_WORDS, *FALSE_WORDS, *EVERYBODY_WORDS):
+        raise InputError(
+            f"shared_with is {text!r}; list the operators, leave it empty for none, "
+            f"or write [{text}] for an operator of that name"
+        )
+    return notation.split_operator_names(text.strip("[]"))
+
+
 def build_cell(
     texts: Mapping[str, str],
     saved: Cell | None,
@@ -76,7 +91,7 @@ def build_cell(
     for name in filter(texts.get, Cell.__struct_fields__):
         text, column = texts[name], replace(numbers, unit=units.get(name, units.get("channels")))
         if name == "shared_with":
-            fields[name] = notation.split_operator_names(text)
+            fields[name] = _parse_shared_with(text)
         elif name == "retune_cost":
             fields[name] = notation.parse_integer(name, text)
         elif name == "current":
@@ -91,7 +106,8 @@ def build_cell(
 
 def _parse_cell_row(row: Row, document: Document, numbers: NumberFormat) -> Cell:
     if "channels" not in row.header.units:
-        _check_serial_date(row.fields["channels"])
+        for text in row.fields["channels"].splitlines():
+            _check_serial_date(text)
     fields = build_cell(row.fields, document.cells.get(row.name), numbers, row.header.units)
     return parse_cell(row.name, fields, document.operator)
 
@@ -122,6 +138,24 @@ def _get_rows(tables: Iterable[Table], section: str) -> Iterable[Row]:
     return rows.values()
 
 
+def _check_offset_signs(table: Table, entries: Mapping[str, Cell | Rule]) -> None:
+    """A spreadsheet drops the sign of "+0.6", so an offset without a sign is ambiguous beside "-0.6"."""
+    offsets = [
+        (row, entry)
+        for row in table.rows
+        if isinstance(entry := entries[row.name], Offset)
+        and entry.distance
+        and not row.fields.get("direction")
+    ]
+    if any(entry.direction == "below" for _, entry in offsets):
+        for row, entry in offsets:
+            if entry.direction == "either":
+                raise InputError(
+                    f"{row.source}: distance is {format_value(row.fields['distance'])}, beside a negative "
+                    "offset: it has 2 readings; write 'above' or 'either' in a column 'direction'"
+                )
+
+
 def find_named_cells(tables: Sequence[Table]) -> set[str]:
     """Return the own cells that the rules and constraints of `tables` refer to."""
     names = {row.fields["cell"] for row in _get_rows(tables, "constraints")}
@@ -147,4 +181,7 @@ def merge_tables(
                     rules[row.name] = _parse_rule_row(row, cells, numbers)
                 else:
                     constraints[row.name] = _parse_constraint_row(row, document.operator, cells, numbers)
-    return msgspec.structs.replace(document, cells=cells, rules=rules, constraints=constraints)
+    document = msgspec.structs.replace(document, cells=cells, rules=rules, constraints=constraints)
+    for table in tables:
+        _check_offset_signs(table, getattr(document, table.header.section))
+    return document

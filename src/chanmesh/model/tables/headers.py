@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import islice
 
 from chanmesh import limits
@@ -26,6 +26,7 @@ NOTES = "notes"
 IGNORED = "(ignored)"
 
 _ALL_COLUMNS = sorted({column for groups in COLUMNS.values() for group in groups for column in group})
+_UNIT_ROW_LABELS = ("", "unit", "units", "单位")
 _UNIT_SUFFIX = re.compile(r"(.+?)(?:_in)?(?:_|(?<![a-z]))([kmg]?hz)")
 
 
@@ -131,6 +132,34 @@ def find_header(records: Mapping[str, Iterable[Record]], mapping: ColumnMapping)
         f"no header row found; expected the columns of one table ({choices}), got {format_value(widest)}; "
         "map your own headers with --column HEADER=COLUMN"
     )
+
+
+def has_column_names(texts: Iterable[str], mapping: ColumnMapping) -> bool:
+    """Return whether `texts` name at least two columns."""
+    return len({mapping.map_header(text)[0] for text in texts}.intersection(_ALL_COLUMNS)) > 1
+
+
+def apply_unit_row(header: Header, record: Record) -> Header | None:
+    """Return `header` with the units in `record`, the row below it, or None if that is no row of units."""
+    number, values = record
+    units = dict(header.units)
+    has_unit = False
+    for text, column, value in zip(header.texts, header.columns, values, strict=False):
+        keyword = normalize_keyword(value).removeprefix("in_")
+        if column in (NOTES, IGNORED) or value == text or keyword in _UNIT_ROW_LABELS:
+            continue
+        if (unit := UNITS_BY_FOLDED_NAME.get(keyword)) is None:
+            return None
+        if units.setdefault(column, unit) != unit:
+            raise InputError(
+                f"row {number}: the unit is {unit}, but {format_value(text)} has {units[column]}"
+            )
+        has_unit = True
+    if not has_unit:
+        return None
+    header = replace(header, number=number, units=units)
+    _check_header(header)
+    return header
 
 
 def _check_header(header: Header) -> None:

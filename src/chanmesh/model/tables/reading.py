@@ -1,8 +1,9 @@
 """Turns a CSV file or a workbook into tables: rows of text by column, not yet parsed."""
 
 import re
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
+from itertools import chain, dropwhile
 from pathlib import Path
 
 from chanmesh import limits
@@ -11,7 +12,19 @@ from chanmesh.model.diagnostics import format_value
 from chanmesh.model.notation import convert_full_width
 from chanmesh.model.parsing import check_entry_count, prefix_errors
 from chanmesh.model.tables.csv_files import DELIMITERS, Record, decode_csv, read_records
-from chanmesh.model.tables.headers import COLUMNS, IGNORED, NOTES, ColumnMapping, Header, find_header
+from chanmesh.model.tables.headers import (
+    COLUMNS,
+    IGNORED,
+    MAX_TITLE_ROW_COUNT,
+    NOTES,
+    ColumnMapping,
+    Header,
+    apply_unit_row,
+    find_header,
+    has_column_names,
+)
+from chanmesh.model.tables.layouts import is_one_channel, join_channel_columns, merge_row_fields
+from chanmesh.model.tables.number_formats import UNREADABLE
 
 WORKBOOK_SUFFIXES = (".xlsx", ".xlsm")
 TABLE_SUFFIXES = (".csv", ".tsv", ".txt", *WORKBOOK_SUFFIXES)
@@ -65,29 +78,56 @@ def _map_fields(columns: Sequence[str], values: Sequence[str], delimiter: str) -
                 raise InputError(
                     f"{column} is {value!r}: its formula has no value; recalculate and save the file"
                 )
+            if value == UNREADABLE:
+                raise InputError(
+                    f"{column} has a number format with conditions or with text between the digits; "
+                    "format it as General or as text"
+                )
             fields[column] = value
     if delimiter:
         _check_unquoted_list(columns, values, hint)
     return fields
 
 
-def _build_table(header: Header, records: Iterable[Record], delimiter: str, source: str) -> Table:
+def _build_row(header: Header, values: Sequence[str], delimiter: str, source: str) -> Row:
     required = COLUMNS[header.section][0]
+    if header.section == "cells":
+        values = join_channel_columns(header.columns, values, is_workbook=not delimiter)
+    fields = _map_fields(header.columns, values, delimiter)
+    name = fields[required[0]]
+    for label in {name, values[0]}:
+        if _SUMMARY_NAME.fullmatch(convert_full_width(label).casefold()):
+            raise InputError(f"{format_value(label)} looks like a summary row; delete or rename it")
+    for column in required:
+        if not fields[column]:
+            raise InputError(f"{column} is empty in {format_value(list(filter(None, values)))}")
+    return Row(source, name, fields, header)
+
+
+def _build_table(header: Header, records: Iterable[Record], delimiter: str, source: str) -> Table:
+    body = dropwhile(lambda record: record[0] <= header.number, records)
+    header_rows = [header.texts]
+    first = next(body, None)
+    if first is not None and (with_units := apply_unit_row(header, first)):
+        header = with_units
+        header_rows.append(first[1])
     rows: list[Row] = []
-    for number, values in records:
-        if number <= header.number or values == header.texts:
+    channel_rows: dict[str, tuple[Row, list[str]]] = {}
+    for number, values in chain([first] if first else [], body):
+        if values in header_rows:
             continue
         with prefix_errors(f"row {number}"):
-            fields = _map_fields(header.columns, values, delimiter)
-            name = fields[required[0]]
-            for label in {name, values[0]}:
-                if _SUMMARY_NAME.fullmatch(convert_full_width(label).casefold()):
-                    raise InputError(f"{format_value(label)} looks like a summary row; delete or rename it")
-            for column in required:
-                if not fields[column]:
-                    raise InputError(f"{column} is empty in {format_value(list(filter(None, values)))}")
-            rows.append(Row(f"{source}: row {number}", name, fields, header))
-            check_entry_count(header.section, len(rows))
+            row = _build_row(header, values, delimiter, f"{source}: row {number}")
+            first_row = row
+            if is_one_channel(row.fields.get("channels", "")):
+                first_row, channels = channel_rows.setdefault(row.name, (row, []))
+                channels.append(row.fields["channels"])
+                merge_row_fields(first_row.fields, row.fields)
+            if first_row is row:
+                rows.append(row)
+                check_entry_count(header.section, len(rows))
+    for row, channels in channel_rows.values():
+        row.fields["channels"] = "\n".join(channels)
     return Table(header, rows)
 
 
@@ -108,8 +148,14 @@ def _parse_sheet(records: Sequence[Record], source: str, mapping: ColumnMapping)
         return _build_table(header, records, "", source)
 
 
-def _has_columns(records: Sequence[Record]) -> bool:
-    return any(sum(map(bool, values)) > 1 for _, values in records)
+def _parse_single_column(records: Sequence[Record], source: str, mapping: ColumnMapping) -> Table | None:
+    """Return the table of a sheet whose rows are lines of CSV text, or None for a sheet of prose."""
+    lines = {number: "".join(values) for number, values in records}
+    start = "\n".join(list(lines.values())[:MAX_TITLE_ROW_COUNT])
+    if not has_column_names(re.split(f"[\n{DELIMITERS}]", start), mapping):
+        return None
+    text = "\n".join(lines.get(number, "") for number in range(1, max(lines) + 1))
+    return parse_table(text, source, mapping)
 
 
 def _read_bytes(path: Path) -> bytes:
@@ -128,10 +174,12 @@ def load_tables(
     mapping: ColumnMapping = NO_MAPPING,
     encoding: str = "UTF-8",
     sheet_names: Collection[str] = (),
+    report_skipped: Callable[[str], object] = lambda source: None,
 ) -> list[Table]:
     """Return the table of a CSV file in `encoding`, or one for each of `sheet_names` of a workbook.
 
-    Without `sheet_names`, every sheet is read. A sheet of prose, with one value in each row, is skipped.
+    Without `sheet_names`, every sheet is read. A sheet of prose, with one value in each row, is skipped and
+    passed to `report_skipped`.
     """
     if path.suffix.lower() not in WORKBOOK_SUFFIXES:
         with prefix_errors(str(path)):
@@ -141,7 +189,15 @@ def load_tables(
 
     with prefix_errors(str(path)):
         sheets = read_workbook(_read_bytes(path), sheet_names)
-        sheets = {title: records for title, records in sheets.items() if _has_columns(records)} or sheets
         if not sheets:
             raise InputError("every sheet is empty")
-    return [_parse_sheet(records, f"{path}: sheet {title!r}", mapping) for title, records in sheets.items()]
+    tables = []
+    for title, records in sheets.items():
+        source = f"{path}: sheet {title!r}"
+        if any(sum(map(bool, values)) > 1 for _, values in records):
+            tables.append(_parse_sheet(records, source, mapping))
+        elif table := _parse_single_column(records, source, mapping):
+            tables.append(table)
+        else:
+            report_skipped(source)
+    return tables or [_parse_sheet(records, source, mapping)]  # Raises the error for a missing header.

@@ -6,7 +6,6 @@ import warnings
 import zipfile
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import closing
-from decimal import Decimal
 from functools import cache
 from typing import Any
 
@@ -18,22 +17,22 @@ from chanmesh import limits
 from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.tables.csv_files import Record, unescape_text
+from chanmesh.model.tables.number_formats import format_number, format_text
 
 UNCALCULATED = "#UNCALCULATED!"
 """Stands for a formula without a saved value, in the form of a spreadsheet's error values."""
 _MERGED_RANGE = re.compile(rb"""<(?:\w+:)?mergeCell\s+ref=["']([A-Z]+)(\d+):[A-Z]+(\d+)""")
+_RECALCULATION_REQUEST = re.compile(rb"""fullCalcOnLoad=["'](?:1|true)""")
+"""A library that cannot calculate sets this, and may store 0 for each formula. openpyxl always reports it."""
 
 
 def _format_cell(cell: Any) -> str:
     value = cell.value
     if value is None:
         return ""
-    if type(value) not in (int, float):
-        return unescape_text(str(value))
-    # A spreadsheet has 15 significant digits: 409.75 + 0.0125 is 409.7625 there.
-    number = Decimal(f"{value:.15g}")
-    # It stores the typed list "100,104" as 100104 with this format, so the separators are significant.
-    return f"{number:,f}" if "#,#" in cell.number_format else f"{number:f}"
+    if type(value) in (int, float):
+        return format_number(value, cell.number_format)
+    return format_text(unescape_text(str(value)), cell.number_format)
 
 
 def _list_rows(sheet: Any) -> Iterator[tuple[Any, ...]]:
@@ -81,12 +80,12 @@ def _fill_merged_ranges(records: Iterable[Record], sheet: Any) -> Iterator[Recor
         yield number, fields
 
 
-def _read_sheet(content: bytes, sheet: Any) -> Iterator[Record]:
+def _read_sheet(content: bytes, sheet: Any, is_calculated: bool) -> Iterator[Record]:
     get_formulas = cache(lambda: _find_formulas(content, sheet.title))
 
     def is_uncalculated(cell: Any) -> bool:
         is_blank = cell.value is None and cell is not EMPTY_CELL and cell.data_type != "str"
-        return is_blank and cell.coordinate in get_formulas()
+        return (is_blank or (cell.value == 0 and not is_calculated)) and cell.coordinate in get_formulas()
 
     for number, cells in enumerate(_list_rows(sheet), 1):
         fields = [UNCALCULATED if is_uncalculated(cell) else _format_cell(cell) for cell in cells]
@@ -97,8 +96,15 @@ def _read_sheet(content: bytes, sheet: Any) -> Iterator[Record]:
 def _read_sheets(content: bytes, sheet_names: Collection[str]) -> dict[str, list[Record]]:
     with zipfile.ZipFile(io.BytesIO(content)) as archive:
         size = sum(member.file_size for member in archive.infolist())
-    if size > limits.MAX_WORKBOOK_BYTES:
-        raise InputError(f"the workbook has {size} bytes unpacked; the limit is {limits.MAX_WORKBOOK_BYTES}")
+        if size > limits.MAX_WORKBOOK_BYTES:
+            raise InputError(
+                f"the workbook has {size} bytes unpacked; the limit is {limits.MAX_WORKBOOK_BYTES}"
+            )
+        is_calculated = not any(
+            _RECALCULATION_REQUEST.search(archive.read(name))
+            for name in archive.namelist()
+            if name.endswith("workbook.xml")
+        )
     with closing(openpyxl.load_workbook(io.BytesIO(content), read_only=True, data_only=True)) as workbook:
         titles = [sheet.title for sheet in workbook.worksheets]
         if len(sheet_names or titles) > limits.MAX_SHEET_COUNT:
@@ -107,7 +113,9 @@ def _read_sheets(content: bytes, sheet_names: Collection[str]) -> dict[str, list
             if name not in titles:
                 raise InputError(f"unknown sheet {format_value(name)}; the sheets are {format_value(titles)}")
         sheets = {
-            name: list(_fill_merged_ranges(_read_sheet(content, workbook[name]), workbook[name]))
+            name: list(
+                _fill_merged_ranges(_read_sheet(content, workbook[name], is_calculated), workbook[name])
+            )
             for name in sheet_names or titles
         }
     return {name: records for name, records in sheets.items() if records}

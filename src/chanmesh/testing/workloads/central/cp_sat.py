@@ -9,7 +9,7 @@ from ortools.sat.python import cp_model
 
 from chanmesh.checkers.central_sat import CentralResult, Stopwatch
 from chanmesh.checkers.intermodulation import list_compared_pairs
-from chanmesh.checkers.problem import Problem, Relation, is_satisfied
+from chanmesh.checkers.problem import Problem, Relation, is_satisfied, list_shifts
 from chanmesh.errors import ChanmeshError
 from chanmesh.testing.workloads.network import Solution
 
@@ -49,8 +49,8 @@ class Model:
                 for first, second in combinations(variables, 2):
                     model.add_linear_expression_in_domain(first - second, too_close.complement())
             case "offset":
-                offsets = cp_model.Domain.from_values([-definition["distance"], definition["distance"]])
-                model.add_linear_expression_in_domain(variables[0] - variables[1], offsets)
+                offsets = cp_model.Domain.from_values(list_shifts(definition))
+                model.add_linear_expression_in_domain(variables[1] - variables[0], offsets)
             case "forbidden":
                 model.add_forbidden_assignments(variables, definition["tuples"])
             case "allowed":
