@@ -7,7 +7,7 @@ import tempfile
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Sequence
-from functools import cache, reduce
+from functools import cache, cached_property, reduce
 from itertools import groupby, islice
 from operator import attrgetter
 from pathlib import Path
@@ -18,7 +18,7 @@ import msgspec
 
 from chanmesh.checkers.problem import JsonObject, build_problem, get_neighbour, merge_patch
 from chanmesh.checkers.refuted import get_in_force
-from chanmesh.checkers.verify import check_assignments, verify_results
+from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S, check_assignments, verify_results
 from chanmesh.errors import ChanmeshError, EpochUnavailableError
 from chanmesh.model.document import Document
 from chanmesh.model.parsing import apply_patch
@@ -42,12 +42,15 @@ class Session:
         self.driver = driver
         self.workload = workload
         self.seed = seed
-        self.stream = ChangeStream(workload, Random(seed))
         self.documents = {document.operator: document for document in workload.documents}
         self.changes: list[Change] = []
         self._plain_documents = msgspec.to_builtins(workload.documents)
         # A full collection would traverse the documents, and its pause would count as latency.
         gc.freeze()
+
+    @cached_property
+    def stream(self) -> ChangeStream:
+        return ChangeStream(self.workload, Random(self.seed))
 
     def generate_changes(self, change_count: int, is_mixed: bool = False) -> list[Change]:
         """Continue the Zipf-skewed stream with cell additions, or with additions and tightenings."""
@@ -105,15 +108,17 @@ class Session:
         results = await self.driver.read_results() if results is None else results
         if statuses := {result.status for result in results} - {"solved"}:
             raise ChanmeshError(f"expected the status 'solved', got {sorted(statuses)}")
-        self._verify_results(results, allow_earlier_revisions=False)
+        self.verify_results(results)
         return list(results)
 
-    async def verify_epoch(self, epoch: int) -> None:
+    async def verify_epoch(self, epoch: int, confirmation_timeout_s: float | None = None) -> None:
         """Raise unless every agent's answer for `epoch` is correct, including those that are refuted."""
         results = await self.driver.read_epoch(epoch)
         if missing_count := len(self.documents) - len(results):
             raise EpochUnavailableError(f"epoch {epoch} is not in the history of {missing_count} agents")
-        self._verify_results(results, allow_earlier_revisions=True)
+        self.verify_results(
+            results, allow_earlier_revisions=True, confirmation_timeout_s=confirmation_timeout_s
+        )
 
     async def verify_outcomes(self, outcomes: Sequence[ChangeOutcome]) -> Report:
         """Check each answer with those of the neighbours that its change names. Return the coverage."""
@@ -176,16 +181,25 @@ class Session:
             counts["checked_relation_count"] += len(problem.relations)
         return dict(counts)
 
-    def _verify_results(self, results: Sequence[Result], allow_earlier_revisions: bool) -> None:
+    def verify_results(
+        self,
+        results: Sequence[Result],
+        allow_earlier_revisions: bool = False,
+        confirmation_timeout_s: float | None = None,
+    ) -> None:
+        """With `confirmation_timeout_s`, the caller knows the verdict, and CaDiCaL need not reach it."""
         gc.disable()  # Collections would take most of the verifier's time.
         verification = verify_results(
             self._plain_documents,
             msgspec.to_builtins(results),
             msgspec.to_builtins(self.changes),
-            allow_earlier_revisions=allow_earlier_revisions,
+            confirmation_timeout_s or DEFAULT_TIMEOUT_S,
+            allow_earlier_revisions,
         )
         gc.enable()
-        if verification.outcome != "accepted":
+        if verification.outcome == "rejected" or (
+            verification.outcome == "undecided" and confirmation_timeout_s is None
+        ):
             raise ChanmeshError(f"the result is {verification.outcome}: {verification.violations[:5]}")
 
     async def measure_solve(self, kind: Literal["cold", "nightly"]) -> Report:

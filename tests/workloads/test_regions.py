@@ -20,8 +20,8 @@ def use_small_towns(monkeypatch):
 
 @pytest.mark.parametrize("kind", kinds.REGION_KINDS)
 def test_region_is_solved_before_its_steps_and_has_the_declared_verdict_after(kind):
-    span = 6 if kind in kinds.SIZED_KINDS else None
-    workload, changes = kinds.generate_embedding(kind, 80, seed=1, span=span)
+    span = 7 if kind in kinds.SIZED_KINDS else None
+    workload, changes = kinds.generate_embedding(kind, 200, seed=1, span=span)
     results = [
         {"operator": operator, "epoch": 1, "revision": 1, "status": "solved", "assignment": channels}
         for operator, channels in workload.solution.items()
@@ -36,7 +36,7 @@ def test_region_is_solved_before_its_steps_and_has_the_declared_verdict_after(ki
 
 @pytest.mark.parametrize("model", kinds.MODELS)
 def test_addition_to_a_crowded_town_has_no_free_channel(model):
-    region = kinds.generate_region(f"crowded-{model}", seed=2)
+    (region,) = kinds.generate_regions(f"crowded-{model}", seed=2)
     assert region.steps
     for step in region.steps:
         for channel in region.domains[step.cell]:

@@ -12,13 +12,14 @@ from rich.progress import Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
 
 from chanmesh import limits
 from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S, Verification, verify_results
-from chanmesh.cli.parameters import FILE, NumberRange
+from chanmesh.cli.parameters import DIRECTORY, FILE, NumberRange
 from chanmesh.errors import ExitCode
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.testing.workloads import changes, contradictions, files, generate, importers
 from chanmesh.testing.workloads.network import MAX_CELL_COUNT, list_neighbours, set_current_channels
 from chanmesh.testing.workloads.regions import kinds as region_kinds
+from chanmesh.testing.workloads.regions.cache import GrowthCache
 
 MAX_PRINTED_VIOLATION_COUNT = 20
 PROGRESS_DOCUMENT_INTERVAL = 500
@@ -92,7 +93,7 @@ def describe_scenario(path: Path, documents: list[Document]) -> str:
     "--regions",
     "region_count",
     type=click.IntRange(1, 1000),
-    help="Number of regions.  [default: 1 per 2,000 operators; 1 if unsatisfiable]",
+    help="Number of regions, or of a country's full towns.  [default: 1 per 2,000 operators, or 1]",
 )
 @click.option(
     "--current", "has_current", is_flag=True, help="Write a solution as the cells' current channels."
@@ -104,9 +105,10 @@ def describe_scenario(path: Path, documents: list[Document]) -> str:
 )
 @click.option(
     "--span",
-    type=click.IntRange(contradictions.MIN_SPAN, region_kinds.OVERFULL_SPANS[-1]),
-    help="Operators in the contradiction, or cells in the overfull set.  "
-    f"[default: {contradictions.DEFAULT_SPAN}; {region_kinds.DEFAULT_SPAN} for a region kind]",
+    type=click.IntRange(region_kinds.CHAIN_SPANS[0], region_kinds.CHAIN_SPANS[-1]),
+    help="Operators in the contradiction or chain, or cells in the overfull set.  "
+    f"[default: {contradictions.DEFAULT_SPAN}; "
+    f"{', '.join(f'{family} {span}' for family, span in region_kinds.DEFAULT_SPANS.items())}]",
 )
 @click.option(
     "--hold",
@@ -121,6 +123,8 @@ def describe_scenario(path: Path, documents: list[Document]) -> str:
     "--change-rate", type=POSITIVE_FLOAT, help="Changes a second.  [default: 10; a burst takes 1 s]"
 )
 @click.option("--solution", "solution_path", type=FILE, help="Write a solution as a result file.")
+@click.option("--cache-dir", "cache_directory", type=DIRECTORY, help="Keep grown towns here, and reuse them.")
+@click.option("--processes", "process_count", type=click.IntRange(1), default=1, help="For growing towns.")
 def generate_command(
     kind: str,
     output: Path,
@@ -137,6 +141,8 @@ def generate_command(
     change_count: int | None,
     change_rate: float | None,
     solution_path: Path | None,
+    cache_directory: Path | None,
+    process_count: int,
 ) -> None:
     """Generate a scenario, and optionally a change stream for it."""
     if (change_kind or change_count or change_rate) and (contradiction or not changes_path):
@@ -148,6 +154,8 @@ def generate_command(
         raise click.UsageError(f"--contradiction, --change-kind and --change-count do not apply to {kind}.")
     if (is_alone or region_count) and not is_region:
         raise click.UsageError(f"--alone and --regions do not apply to {kind}.")
+    if has_current and kind.startswith(("onair-", "withdrawal-")):
+        raise click.UsageError(f"--current does not apply to {kind}, which has its own current channels.")
     if span and not (contradiction or is_region):
         raise click.UsageError("--span needs --contradiction.")
     if hold_s and not (contradiction and changes_path):
@@ -159,7 +167,13 @@ def generate_command(
         set_stage(f"Generating {operator_count:,} operators")
         if is_region:
             workload, stream = region_kinds.generate_embedding(
-                kind, None if is_alone else operator_count, seed, region_count, span, change_rate
+                kind,
+                None if is_alone else operator_count,
+                seed,
+                region_count,
+                span,
+                change_rate,
+                GrowthCache(cache_directory, process_count),
             )
         else:
             workload, stream = generate.generate_workload(kind, operator_count, seed), []

@@ -37,7 +37,7 @@ STUCK_DIRECTORY = "stuck"
 """If a bundle has this directory when its agents start, they run under `testing.stuck_disk`."""
 
 
-def _get_listen_host(host: str) -> str:
+def get_listen_host(host: str) -> str:
     """A machine often resolves its own name to loopback, so a name listens on all interfaces."""
     try:
         return str(ip_address(host))
@@ -81,7 +81,7 @@ class Machine:
         can_hang = process.role == "agent" and (self.directory / STUCK_DIRECTORY).is_dir()
         module = "chanmesh.testing.stuck_disk" if can_hang else "chanmesh"
         command = [sys.executable, "-m", module, process.role, f"--data-dir={directory}"]
-        listen_host = _get_listen_host(process.host)
+        listen_host = get_listen_host(process.host)
         command += [f"--listen={format_address(listen_host, process.port)}", f"--advertise={process.address}"]
         command += [f"--api-listen={format_address(listen_host, process.api_port)}"]
         command += [] if is_loopback_host(listen_host) else ["--insecure-api"]

@@ -130,8 +130,10 @@ class PlantedNetwork(Network):
     def get_gap(self, first: int, second: int) -> int:
         return abs(self.planted[first] - self.planted[second])
 
-    def build_solution(self) -> Solution:
+    def build_solution(self, channels: Sequence[int] | None = None) -> Solution:
+        """Return `channels`, by default the planted ones, by operator and cell name."""
+        channels = self.planted if channels is None else channels
         return {
-            self.get_operator_name(operator): {self.cell_names[cell]: self.planted[cell] for cell in cells}
+            self.get_operator_name(operator): {self.cell_names[cell]: channels[cell] for cell in cells}
             for operator, cells in enumerate(self.operator_cells)
         }

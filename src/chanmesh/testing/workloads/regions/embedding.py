@@ -11,11 +11,12 @@ from chanmesh.errors import InputError
 from chanmesh.model.rules import Allowed, Forbidden, Separation
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.network import PlantedNetwork, Workload
-from chanmesh.testing.workloads.regions.region import Region, Step
+from chanmesh.testing.workloads.regions.region import Hub, Region, Step
 from chanmesh.testing.workloads.scale_free import HUB_COUNT, Level, generate_scale_free
 
 RURAL_LEVEL = Level(12, (6, 12), 2)
 HUBS_PER_REGION = 2
+NO_CHANNEL = -1
 
 
 class Embedding(NamedTuple):
@@ -25,51 +26,74 @@ class Embedding(NamedTuple):
     """One change for each step."""
 
 
+class Placement(NamedTuple):
+    """Regions in a network, whose `planted` holds their `channels`, or else `NO_CHANNEL`."""
+
+    network: PlantedNetwork
+    steps: list[list[Step]]
+    """For each region, in the network's cell numbers."""
+    final_channels: list[int]
+    """For each cell, its channel after the last step."""
+
+
 def embed_regions(
     regions: Sequence[Region], operator_count: int | None, interval_s: float, random: Random
 ) -> Embedding:
-    """Give the cells of `regions` to operators of a rural network, or with no `operator_count` to new ones.
+    """Place `regions`, and schedule each region's steps `interval_s` apart."""
+    placement = place_regions(regions, operator_count, random)
+    schedule = [
+        (interval_s * (rank + index / len(regions)), step)
+        for index, steps in enumerate(placement.steps)
+        for rank, step in enumerate(steps)
+    ]
+    return extract_changes(placement.network, sorted(schedule, key=lambda entry: entry[0]))
 
-    Each region's steps are `interval_s` apart.
-    """
-    owner_lists = [list(dict.fromkeys(region.owners)) for region in regions]
+
+def place_regions(regions: Sequence[Region], operator_count: int | None, random: Random) -> Placement:
+    """Give the cells of `regions` to operators of a rural network, or to new ones if there is none."""
+    hub_ranks = {owner: owner.rank for region in regions for owner in region.owners if isinstance(owner, Hub)}
+    owner_lists = [
+        [each for each in dict.fromkeys(region.owners) if each not in hub_ranks] for region in regions
+    ]
     owner_count = sum(map(len, owner_lists))
+    hubs = range(len(hub_ranks) if operator_count is None else HUB_COUNT)
     if operator_count is None:
-        network = PlantedNetwork(owner_count, random)
+        network = PlantedNetwork(owner_count + len(hubs), random)
     elif operator_count < owner_count + HUB_COUNT:
         raise InputError(
             f"operator_count: {operator_count} is less than the {owner_count + HUB_COUNT} needed"
         )
     else:
         network = generate_scale_free(RURAL_LEVEL, operator_count, random)
-    hubs = range(0 if operator_count is None else HUB_COUNT)
     free_operators = random.sample(range(len(hubs), len(network.operator_cells)), owner_count)
     rural_cells = [list(cells) for cells in network.operator_cells]
-    schedule: list[tuple[float, Step]] = []
-    for index, (region, owners) in enumerate(zip(regions, owner_lists, strict=True)):
-        operators = random.sample(hubs, min(HUBS_PER_REGION, len(hubs), len(owners) - 1))
+    placement = Placement(network, [], list(network.planted))
+    for region, owners in zip(regions, owner_lists, strict=True):
+        # Without a rural network, an operator that was left out here would have no cell.
+        hub_count = 0 if operator_count is None else min(HUBS_PER_REGION, len(owners) - 1)
+        operators = random.sample(hubs, hub_count)
         operators += [free_operators.pop() for _ in owners[len(operators) :]]
-        mapping = dict(zip(random.sample(owners, len(owners)), operators, strict=True))
-        steps = _add_region(network, region, [mapping[owner] for owner in region.owners], rural_cells, index)
-        schedule += [(interval_s * (rank + index / len(regions)), step) for rank, step in enumerate(steps)]
-    return _extract_changes(network, sorted(schedule, key=lambda entry: entry[0]))
+        mapping = dict(zip(random.sample(owners, len(owners)), operators, strict=True)) | hub_ranks
+        _add_region(placement, region, [mapping[owner] for owner in region.owners], rural_cells)
+    return placement
 
 
 def _add_region(
-    network: PlantedNetwork, region: Region, operators: list[int], rural_cells: list[list[int]], index: int
-) -> list[Step]:
-    """Add all cells and relations of `region`, and return its steps in the network's cell numbers.
+    placement: Placement, region: Region, operators: list[int], rural_cells: list[list[int]]
+) -> None:
+    """Add all cells, relations and steps of `region`.
 
     Names, order and declarers are shuffled, so that they do not show the order of growth. One cell of each
     operator must also differ from one of its rural cells.
     """
-    random = network.random
+    network, random, index = placement.network, placement.network.random, len(placement.steps)
     cells: dict[int, int] = {}
     tied_operators: set[int] = set()
     for cell in random.sample(range(len(operators)), len(operators)):
         operator = operators[cell]
         cells[cell] = network.add_cell(operator, region.domains[cell], f"x{index}_{len(cells)}")
-        network.planted.append(region.channels.get(cell, -1))
+        network.planted.append(region.channels.get(cell, NO_CHANNEL))
+        placement.final_channels.append(region.final_channels.get(cell, network.planted[-1]))
         if cell in region.channels and rural_cells[operator] and operator not in tied_operators:
             rural_cell = random.choice(rural_cells[operator])
             if network.planted[rural_cell] not in (region.channels[cell], region.final_channels.get(cell)):
@@ -81,17 +105,19 @@ def _add_region(
             if isinstance(rule, Allowed | Forbidden):
                 rule = replace(rule, tuples=tuple(sorted(row[::-1] for row in rule.tuples)))
         network.add_relation([cells[cell] for cell in members], rule)
-    return [
-        Step(
-            cells[step.cell],
-            [(tuple(cells[cell] for cell in members), rule) for members, rule in step.relations],
-            step.is_new_cell,
-        )
-        for step in region.steps
-    ]
+    placement.steps.append(
+        [
+            Step(
+                cells[step.cell],
+                [(tuple(cells[cell] for cell in members), rule) for members, rule in step.relations],
+                step.is_new_cell,
+            )
+            for step in region.steps
+        ]
+    )
 
 
-def _extract_changes(network: PlantedNetwork, schedule: list[tuple[float, Step]]) -> Embedding:
+def extract_changes(network: PlantedNetwork, schedule: list[tuple[float, Step]]) -> Embedding:
     """Build the final documents, and move each step's entries into a patch. The consents stay."""
     for _, step in schedule:
         network.relations += step.relations

@@ -1,34 +1,32 @@
 """The kinds of region. A region depends only on its kind, size, seed and index, not on the network."""
 
 from collections.abc import Callable
-from functools import partial
 from random import Random
 
 from chanmesh.errors import InputError
-from chanmesh.testing.workloads.regions import irregular, overfull, propagation, towns
+from chanmesh.testing.workloads.regions import chains, country, irregular, overfull, towns
+from chanmesh.testing.workloads.regions.cache import Area, GrowthCache
 from chanmesh.testing.workloads.regions.embedding import Embedding, embed_regions
+from chanmesh.testing.workloads.regions.propagation import MODELS
 from chanmesh.testing.workloads.regions.region import Region
 
-OPERATORS_PER_REGION = 2_000
+NO_CACHE = GrowthCache()
 DEFAULT_INTERVAL_S = 10.0
-DEFAULT_SPAN = 12
+DEFAULT_SPANS = {"overfull": 12, "private": 12, "ring": 15, "chain": 100}
 OVERFULL_SPANS, PRIVATE_SPANS = range(5, 31), range(5, 21)
+RING_SPANS, CHAIN_SPANS = range(3, 100, 2), range(3, 1001)
 
-MODELS: dict[str, type[propagation.PropagationModel]] = {
-    "disk": propagation.DiskModel,
-    "sectors": propagation.SectorModel,
-    "shadowing": propagation.ShadowingModel,
-    "buildings": propagation.BuildingModel,
+GROWN_FAMILIES: dict[str, tuple[Callable[..., towns.Growth], Callable[[towns.Growth], Region]]] = {
+    "town": (towns.grow_town, towns.Growth.build_region),
+    "city": (towns.grow_city, towns.Growth.build_region),
+    "crowded": (towns.grow_town, towns.build_crowded_town),
+    "excess": (towns.grow_overfull_town, towns.build_overfull_town),
 }
-GROWN_KINDS: dict[str, Callable[[Random], Region]] = {
-    f"{family}-{name}": partial(build_region, model_type)
-    for family, build_region in (
-        ("town", towns.build_full_town),
-        ("city", towns.build_city),
-        ("crowded", towns.build_crowded_town),
-        ("excess", towns.build_overfull_town),
-    )
-    for name, model_type in MODELS.items()
+COUNTRY_FAMILIES: dict[str, Callable[[country.CountryOptions], Embedding]] = {
+    "country": country.generate_country,
+    "onair": country.generate_on_air_country,
+    "additions": country.generate_additions,
+    "withdrawal": country.generate_withdrawal,
 }
 SIZED_KINDS: dict[str, tuple[Callable[[int, Random], Region], range]] = {
     "overfull-clique": (overfull.build_overfull_clique, OVERFULL_SPANS),
@@ -43,25 +41,47 @@ SIZED_KINDS: dict[str, tuple[Callable[[int, Random], Region], range]] = {
     "private-graph": (irregular.build_private_graph, PRIVATE_SPANS),
     "private-tables": (irregular.build_private_tables, PRIVATE_SPANS),
     "private-sites": (irregular.build_private_sites, PRIVATE_SPANS),
+    "ring-halves": (chains.build_half_ring, RING_SPANS),
+    "ring-duplexers": (chains.build_duplexer_ring, RING_SPANS),
+    "chain-halves": (chains.build_half_chain, CHAIN_SPANS),
+    "chain-shift": (chains.build_shift_chain, CHAIN_SPANS),
+    "chain-tables": (chains.build_table_chain, CHAIN_SPANS),
+    "chain-corridor": (chains.build_corridor_chain, CHAIN_SPANS),
 }
-REGION_KINDS = (*GROWN_KINDS, *SIZED_KINDS)
+REGION_KINDS = (
+    *(f"{family}-{model}" for family in (*GROWN_FAMILIES, *COUNTRY_FAMILIES) for model in MODELS),
+    *SIZED_KINDS,
+)
+HELD_OUT_KINDS = frozenset(
+    (
+        *(kind for kind in REGION_KINDS if kind.endswith(("-shadowing", "-buildings"))),
+        *("overfull-sites", "overfull-distances", "overfull-plans", "overfull-subset"),
+        *("private-tables", "private-sites", "ring-duplexers", "chain-tables", "chain-corridor"),
+    )
+)
+"""Never used to tune the search, so that they show how it does on networks that it has not seen."""
 
 
 def is_contradictory(kind: str) -> bool:
     """Return whether the step of a region of `kind` makes the network unsatisfiable."""
-    return kind in SIZED_KINDS or kind.startswith("excess-")
+    return kind.startswith(("excess-", "overfull-", "private-", "ring-"))
 
 
-def generate_region(kind: str, seed: int, index: int = 0, span: int | None = None) -> Region:
-    """`span` is the cell count of an overfull set, or the operator count of a private contradiction."""
-    if kind in GROWN_KINDS:
-        if span is not None:
-            raise InputError(f"span: {span} does not apply to kind {kind!r}")
-        return GROWN_KINDS[kind](Random(f"{kind.partition('-')[2]}/{seed}/{index}"))
-    build_region, spans = SIZED_KINDS[kind]
-    if span is not None and span not in spans:
-        raise InputError(f"span: {span} is outside {spans[0]} to {spans[-1]}")
-    return build_region(span or DEFAULT_SPAN, Random(f"{kind}/{seed}/{index}"))
+def generate_regions(
+    kind: str, seed: int, region_count: int = 1, span: int | None = None, cache: GrowthCache = NO_CACHE
+) -> list[Region]:
+    """`span` is the cell count of an overfull set, or the operator count of a contradiction or a chain."""
+    family, _, model = kind.partition("-")
+    if family in GROWN_FAMILIES:
+        grow_area, build_region = GROWN_FAMILIES[family]
+        areas = [Area(grow_area, model, seed, index) for index in range(region_count)]
+        return list(map(build_region, cache.grow_areas(areas)))
+    build_sized_region, spans = SIZED_KINDS[kind]
+    span = span or DEFAULT_SPANS[family]
+    if span not in spans:
+        parity = " or is even" if spans.step == 2 else ""
+        raise InputError(f"span: {span} is outside {spans[0]} to {spans[-1]}{parity}")
+    return [build_sized_region(span, Random(f"{kind}/{seed}/{index}")) for index in range(region_count)]
 
 
 def generate_embedding(
@@ -71,13 +91,21 @@ def generate_embedding(
     region_count: int | None = None,
     span: int | None = None,
     rate: float | None = None,
+    cache: GrowthCache = NO_CACHE,
 ) -> Embedding:
     """Return `region_count` regions among `operator_count` operators, or alone if that is None.
 
     `rate` is the number of steps a second, over all regions.
     """
+    if span is not None and kind not in SIZED_KINDS:
+        raise InputError(f"span: {span} does not apply to kind {kind!r}")
+    family, _, model = kind.partition("-")
+    if family in COUNTRY_FAMILIES:
+        options = country.CountryOptions(model, operator_count, seed, region_count, rate, cache)
+        return COUNTRY_FAMILIES[family](options)
     if region_count is None:
-        region_count = 1 if is_contradictory(kind) else max(1, (operator_count or 0) // OPERATORS_PER_REGION)
-    regions = [generate_region(kind, seed, index, span) for index in range(region_count)]
+        is_single = kind in SIZED_KINDS or is_contradictory(kind)
+        region_count = 1 if is_single else max(1, (operator_count or 0) // country.OPERATORS_PER_FULL_TOWN)
+    regions = generate_regions(kind, seed, region_count, span, cache)
     interval_s = region_count / rate if rate else DEFAULT_INTERVAL_S
     return embed_regions(regions, operator_count, interval_s, Random(f"embedding/{seed}"))

@@ -22,12 +22,14 @@ class PropagationModel(ABC):
     cells_per_unit_area: float
     """The approximate density of a full town."""
 
-    def __init__(self, cell_count: float, random: Random) -> None:
+    def __init__(self, cell_count: float, random: Random, width: float | None = None) -> None:
+        """The area holds about `cell_count` cells when it is full. Without a `width`, it is a square."""
         self.random = random
-        self.side = sqrt(cell_count / self.cells_per_unit_area)
+        self.area = cell_count / self.cells_per_unit_area
+        self._length, self._width = (self.area / width, width) if width else (sqrt(self.area),) * 2
 
     def draw_position(self) -> tuple[float, float]:
-        return self.random.uniform(0, self.side), self.random.uniform(0, self.side)
+        return self.random.uniform(0, self._length), self.random.uniform(0, self._width)
 
     @abstractmethod
     def draw_transmitter(self) -> Transmitter: ...
@@ -57,8 +59,8 @@ class SectorModel(PropagationModel):
 
     cells_per_unit_area = 14.0
 
-    def __init__(self, cell_count: float, random: Random) -> None:
-        super().__init__(cell_count, random)
+    def __init__(self, cell_count: float, random: Random, width: float | None = None) -> None:
+        super().__init__(cell_count, random, width)
         self._masts = [self.draw_position() for _ in range(round(cell_count / 3))]
 
     def draw_transmitter(self) -> Transmitter:
@@ -84,10 +86,10 @@ class ShadowingModel(PropagationModel):
 
     cells_per_unit_area = 14.0
 
-    def __init__(self, cell_count: float, random: Random) -> None:
-        super().__init__(cell_count, random)
+    def __init__(self, cell_count: float, random: Random, width: float | None = None) -> None:
+        super().__init__(cell_count, random, width)
         self._operator_count = cell_count / 2
-        incumbent_count = round(self.side**2 / 2)
+        incumbent_count = round(self.area / 2)
         self._incumbents = [(self.draw_position(), random.randint(3, 10)) for _ in range(incumbent_count)]
 
     def draw_transmitter(self) -> Transmitter:
@@ -121,3 +123,11 @@ class BuildingModel(PropagationModel):
         width = max(first.width, second.width)
         rows = [(a, b) for a in first.domain for b in second.domain if (a - 1) // width == (b - 1) // width]
         return Forbidden((), tuple(rows)) if rows else None
+
+
+MODELS: dict[str, type[PropagationModel]] = {
+    "disk": DiskModel,
+    "sectors": SectorModel,
+    "shadowing": ShadowingModel,
+    "buildings": BuildingModel,
+}

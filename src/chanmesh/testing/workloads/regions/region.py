@@ -12,6 +12,13 @@ from chanmesh.model.rules import Rule
 Relation = tuple[tuple[int, ...], Rule]
 
 
+@dataclass(frozen=True)
+class Hub:
+    """An owner that is the same operator in every region: the one with the `rank`-th most neighbours."""
+
+    rank: int
+
+
 class Step(NamedTuple):
     """One change by the owner of `cell`, which is the first cell of each of `relations`."""
 
@@ -29,9 +36,9 @@ class Region:
     relations: list[Relation] = field(default_factory=list)
     steps: list[Step] = field(default_factory=list)
     channels: dict[int, int] = field(default_factory=dict)
-    """A solution before the first step."""
+    """A solution before the first step. It omits cells that went on the air without a plan."""
     final_channels: dict[int, int] = field(default_factory=dict)
-    """A solution after the last step. Empty if there is no step or no such solution."""
+    """A solution after the last step. Empty if that is `channels`, or if there is none."""
 
     def add_cell(self, owner: Hashable, domain: Iterable[int]) -> int:
         self.owners.append(owner)

@@ -17,6 +17,11 @@ CITY_CONFLICT_LIMIT = 300
 CITY_WINDOW, CITY_REJECTION_COUNT = 60, 42
 """A city is dense once `CITY_REJECTION_COUNT` of the last `CITY_WINDOW` candidates were rejected."""
 ADDITION_COUNT = 5
+OPEN_OCCUPANCY = 0.4, 0.75
+"""The range of an open town's cell count, relative to that of a full one."""
+CORRIDOR_OCCUPANCY = 0.85
+CORRIDOR_WIDTH = 1.5
+"""In interference radii."""
 
 
 class Growth:
@@ -84,31 +89,72 @@ def grow_town(model_type: type[PropagationModel], random: Random) -> Growth:
         nominal_size *= target_size / len(growth.transmitters)
 
 
-def build_full_town(model_type: type[PropagationModel], random: Random) -> Region:
-    return grow_town(model_type, random).build_region()
-
-
-def build_overfull_town(model_type: type[PropagationModel], random: Random) -> Region:
-    """Return a full town, with one step that adds a refuted cell."""
+def grow_overfull_town(model_type: type[PropagationModel], random: Random) -> Growth:
+    """Return a full town whose last rejected candidates include a refuted one."""
     growth = grow_town(model_type, random)
     while growth.refuted is None:
         growth = grow_town(model_type, random)
+    return growth
+
+
+def grow_open_town(model_type: type[PropagationModel], random: Random) -> Growth:
+    """Return a town that still has room."""
+    nominal_size = random.choice(TOWN_SIZES)
+    return _grow_area(model_type(nominal_size, random), round(nominal_size * random.uniform(*OPEN_OCCUPANCY)))
+
+
+def grow_city(model_type: type[PropagationModel], random: Random) -> Growth:
+    return _grow_area(model_type(random.choice(CITY_SIZES), random), None)
+
+
+def grow_corridor(model_type: type[PropagationModel], random: Random, cell_count: int) -> Growth:
+    """Return a strip along a road, in which each cell interferes only with those of nearby sections."""
+    return _grow_area(model_type(cell_count / CORRIDOR_OCCUPANCY, random, CORRIDOR_WIDTH), cell_count)
+
+
+def _grow_area(model: PropagationModel, cell_count: int | None) -> Growth:
+    """Admit `cell_count` cells, or fewer if the area becomes dense. Keep only the last solution."""
+    growth, solver = Growth(model, CITY_CONFLICT_LIMIT), IncrementalSolver()
+    admissions: deque[bool] = deque(maxlen=CITY_WINDOW)
+    while admissions.count(False) < CITY_REJECTION_COUNT and len(growth.transmitters) != cell_count:
+        admissions.append(growth.try_candidate(solver))
+    for solution in growth.solutions[:-1]:
+        solution.clear()
+    return growth
+
+
+def build_overfull_town(growth: Growth) -> Region:
+    """Return a full town, with one step that adds a refuted cell."""
+    assert growth.refuted is not None
     (transmitter, relations), region = growth.refuted, growth.build_region()
     return replace(region, steps=[Step(region.add_cell(transmitter.owner, transmitter.domain), relations)])
 
 
-def build_crowded_town(model_type: type[PropagationModel], random: Random) -> Region:
-    """Return a town shortly before it was full, with steps that add later cells without a free channel."""
-    growth = grow_town(model_type, random)
+def build_outgrown_town(growth: Growth) -> Region:
+    """Return a full town whose `channels` omit the latest cells, some of which have no free channel."""
+    cell_count, _ = _find_crowded_state(growth, ADDITION_COUNT)
+    return replace(
+        growth.build_region(), channels=growth.solutions[cell_count - 1], final_channels=growth.solutions[-1]
+    )
+
+
+def _find_crowded_state(growth: Growth, addition_count: int) -> tuple[int, list[int]]:
+    """Return the last cell count whose solution has no room for `addition_count` later cells, and those."""
     additions: list[int] = []
     cell_count = len(growth.transmitters)
-    while len(additions) < ADDITION_COUNT and cell_count > len(growth.transmitters) * 3 // 4:
+    while len(additions) < addition_count and cell_count > len(growth.transmitters) * 3 // 4:
         cell_count -= 1
         later_cells, channels = range(cell_count, len(growth.transmitters)), growth.solutions[cell_count - 1]
         additions = [cell for cell in later_cells if not growth.has_free_channel(cell, channels)]
+    return cell_count, additions[:addition_count]
+
+
+def build_crowded_town(growth: Growth, addition_count: int = ADDITION_COUNT) -> Region:
+    """Return a town shortly before it was full, with steps that add later cells without a free channel."""
+    cell_count, additions = _find_crowded_state(growth, addition_count)
     region = growth.build_region(cell_count)
     indices = {cell: cell for cell in range(cell_count)}
-    for cell in additions[:ADDITION_COUNT]:
+    for cell in additions:
         transmitter = growth.transmitters[cell]
         indices[cell] = index = region.add_cell(transmitter.owner, transmitter.domain)
         relations: list[Relation] = [
@@ -117,12 +163,3 @@ def build_crowded_town(model_type: type[PropagationModel], random: Random) -> Re
         region.steps.append(Step(index, relations))
     region.final_channels = {index: growth.solutions[-1][cell] for cell, index in indices.items()}
     return region
-
-
-def build_city(model_type: type[PropagationModel], random: Random) -> Region:
-    growth = Growth(model_type(random.choice(CITY_SIZES), random), CITY_CONFLICT_LIMIT)
-    solver = IncrementalSolver()
-    admissions: deque[bool] = deque(maxlen=CITY_WINDOW)
-    while admissions.count(False) < CITY_REJECTION_COUNT:
-        admissions.append(growth.try_candidate(solver))
-    return growth.build_region()

@@ -1,0 +1,1 @@
+"""The acceptance matrix: every hard workload on real processes, beside its limits."""

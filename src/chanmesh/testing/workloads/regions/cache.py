@@ -1,0 +1,64 @@
+"""Grows areas in parallel, and keeps them in a directory, because a full town takes up to a minute."""
+
+import hashlib
+import inspect
+import os
+import pickle
+from collections.abc import Callable, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache
+from multiprocessing import get_context
+from pathlib import Path
+from random import Random
+from typing import NamedTuple, cast
+
+from chanmesh.errors import InputError
+from chanmesh.testing.workloads.regions import propagation, region, towns
+
+
+class Area(NamedTuple):
+    grow: Callable[..., towns.Growth]
+    model: str
+    seed: int
+    number: int
+    arguments: tuple[int, ...] = ()
+    """The further arguments of `grow`."""
+
+
+@cache
+def _compute_source_digest() -> str:
+    source = "".join(map(inspect.getsource, (propagation, region, towns)))
+    return hashlib.sha256(source.encode()).hexdigest()[:12]
+
+
+class GrowthCache(NamedTuple):
+    directory: Path | None = None
+    """Its files are pickles, which must be trusted like code. None keeps nothing."""
+    process_count: int = 1
+
+    def grow_areas(self, areas: Sequence[Area]) -> list[towns.Growth]:
+        missing = [area for area in areas if not ((path := self._get_path(area)) and path.exists())]
+        growths = {}
+        if (process_count := min(self.process_count, len(missing))) > 1:
+            with ProcessPoolExecutor(process_count, get_context("spawn")) as executor:
+                growths = dict(zip(missing, executor.map(self._grow_area, missing), strict=True))
+        return [growths.get(area) or self._grow_area(area) for area in areas]
+
+    def _get_path(self, area: Area) -> Path | None:
+        fields = (area.grow.__name__, area.model, area.seed, area.number, *area.arguments)
+        return self.directory and self.directory / "-".join(map(str, (*fields, _compute_source_digest())))
+
+    def _grow_area(self, area: Area) -> towns.Growth:
+        if (path := self._get_path(area)) and path.exists():
+            return cast(towns.Growth, pickle.loads(path.read_bytes()))
+        random = Random(f"{area.model}/{area.seed}/{area.number}")
+        growth = area.grow(propagation.MODELS[area.model], random, *area.arguments)
+        if path:
+            temporary_path = path.with_name(f".{path.name}.{os.getpid()}")
+            try:
+                path.parent.mkdir(parents=True, exist_ok=True)
+                temporary_path.write_bytes(pickle.dumps(growth))
+                temporary_path.replace(path)
+            except OSError as error:
+                raise InputError(f"{path}: cannot write: {error.strerror}") from error
+        return growth
