@@ -4,6 +4,7 @@ import asyncio
 import socket
 from urllib.parse import urlsplit
 
+import aiohttp
 import pytest
 from aiohttp import web
 
@@ -102,3 +103,56 @@ async def test_connection_probes_a_silent_machine(url, backend):
         assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) < 10
         assert 0 < connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) < 10_000
         poll.cancel()
+
+
+@run_async
+async def test_recorded_request_can_be_neither_changed_nor_repeated(url, backend):
+    recorded = []
+
+    async def withhold_patch(request, handler):
+        if request.method == "PATCH":
+            recorded.append((dict(request.headers), await request.body.as_bytes()))
+            raise aiohttp.ClientError("withheld")
+        return await handler(request)
+
+    async with aiohttp.ClientSession(middlewares=[withhold_patch]) as recorder, create_session() as session:
+        client = AgentClient(url, "alder", backend.token, recorder)
+        await client.get_document()
+        with pytest.raises(AgentUnreachableError):
+            await client.patch_document({"cells": {"a": {"channels": [1]}}}, if_match=1)
+        ((headers, body),) = recorded
+
+        async def send_patch(query="", body=body, **changed):
+            address = f"{url}/v1/operators/alder/document{query}"
+            async with session.patch(address, data=body, headers=headers | changed) as response:
+                return response.status
+
+        assert await send_patch("?force=true") == 401
+        assert await send_patch(**{"If-Match": "*"}) == 401
+        assert await send_patch(**{"Idempotency-Key": "another"}) == 401
+        assert await send_patch(body=body.replace(b'"a"', b'"b"')) == 401
+        assert backend.revision == 1
+
+        with pytest.raises(AgentUnreachableError):
+            await client.patch_document({"cells": {"a": {"channels": [1]}}})
+        headers = recorded[-1][0]
+        assert [await send_patch(), await send_patch()] == [200, 401]
+
+
+@run_async
+async def test_client_follows_the_instance_and_a_forgotten_nonce_stays_refused(url, backend, monkeypatch):
+    monkeypatch.setattr("chanmesh.net.http_tokens.MAX_NONCE_COUNT", 4)
+    recorded = []
+
+    async def record_request(request, handler):
+        recorded.append((request.url, dict(request.headers)))
+        return await handler(request)
+
+    async with aiohttp.ClientSession(middlewares=[record_request]) as recorder, create_session() as session:
+        client = AgentClient(url, "alder", backend.token, recorder)
+        for _ in range(20):
+            await client.get_document()
+        assert len(recorded) == 21
+        for address, headers in recorded:
+            async with session.get(address, headers=headers) as response:
+                assert response.status == 401

@@ -19,7 +19,7 @@ from chanmesh.coordinator.replica import Replica
 from chanmesh.errors import InputError, UndecidedError
 from chanmesh.model.band_plan import parse_band_plan
 from chanmesh.model.parsing import decode_json
-from chanmesh.net.http_tokens import enable_signed_requests, is_authorized
+from chanmesh.net.http_tokens import enable_signed_requests, is_authorized, read_verified_body
 from chanmesh.net.rate_limit import RateLimit
 from chanmesh.net.responses import create_json_response, translate_errors
 from chanmesh.net.static_files import add_page_routes
@@ -140,7 +140,9 @@ class CooperativeApi:
     async def _publish_band_plan(self, request: web.Request) -> web.Response:
         plan = None
         if request.method == "PUT":
-            plan = parse_band_plan(decode_json(await request.read(), "request body"), "request body")
+            plan = parse_band_plan(
+                decode_json(await read_verified_body(request), "request body"), "request body"
+            )
         await self._call_leader(
             admin.PublishBandPlan(plan, _parse_query(request, "force", bool, False)), NoneType
         )
@@ -175,7 +177,7 @@ class CooperativeApi:
 
 async def _parse_body(request: web.Request, body_type: type[Body]) -> Body:
     try:
-        return msgspec.convert(decode_json(await request.read(), "request body"), body_type)
+        return msgspec.convert(decode_json(await read_verified_body(request), "request body"), body_type)
     except msgspec.ValidationError as error:
         raise InputError(f"request body: {error}") from error
 

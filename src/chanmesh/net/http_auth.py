@@ -1,28 +1,51 @@
 """Authentication of HTTP requests by a token that need not cross the connection.
 
 Any local user can bind the port of a stopped server. So chanmesh's own clients send `Authorization: Signed
-NONCE.MAC` instead of the token. The MAC covers the request's method and path, and the server's `instance`, a
-random value for each run of the server. What a false server receives is therefore useless at a later run.
+NONCE.DIGEST.MAC` instead of the token. The MAC covers the request's method, path, query and `SIGNED_HEADERS`,
+the SHA-256 digest of its body, and the server's `instance`, a random value that no other run of the server
+uses. The server accepts each nonce once, so a recorded request can be neither changed nor repeated.
 The server proves in `Authentication-Info` that it has the token too, so a false server cannot give answers.
 
-This is no substitute for TLS: it does not protect against a relay to a running server.
+This is no substitute for TLS: a relay to a running server reads both directions, and can change a response.
 """
 
+import hashlib
 import hmac
+import json
+from collections.abc import Mapping
+from typing import NamedTuple
 
 SCHEME = "Signed"
 INSTANCE_HEADER = "Chanmesh-Instance"
-"""In a 401 response: the instance that the MAC must cover."""
+"""In a response: the instance that the MAC of the next request must cover."""
 PROOF_HEADER = "Authentication-Info"
+SIGNED_HEADERS = ("Content-Type", "Idempotency-Key", "If-Match")
 
 
-def _compute_mac(token: str, *fields: str) -> str:
-    return hmac.digest(token.encode(), "\n".join(fields).encode(errors="replace"), "sha256").hex()
+class SignedFields(NamedTuple):
+    method: str
+    path: str
+    query: Mapping[str, str]
+    headers: Mapping[str, str]
+    body_digest: str
 
 
-def sign_request(token: str, instance: str, nonce: str, method: str, path: str) -> str:
-    """Return the credentials that follow `SCHEME`. `path` has no query."""
-    return f"{nonce}.{_compute_mac(token, 'request', instance, nonce, method, path)}"
+def compute_body_digest(body: bytes) -> str:
+    return hashlib.sha256(body).hexdigest()
+
+
+def _compute_mac(token: str, *fields: object) -> str:
+    """The text equals that of JavaScript's `JSON.stringify`."""
+    text = json.dumps(fields, ensure_ascii=False, separators=(",", ":"))
+    return hmac.digest(token.encode(), text.encode(errors="surrogatepass"), "sha256").hex()
+
+
+def sign_request(token: str, instance: str, nonce: str, fields: SignedFields) -> str:
+    """Return the credentials that follow `SCHEME`."""
+    method, path, query, headers, digest = fields
+    values = [headers.get(name, "") for name in SIGNED_HEADERS]
+    mac = _compute_mac(token, "request", instance, nonce, method, path, [*query.items()], values, digest)
+    return f"{nonce}.{digest}.{mac}"
 
 
 def sign_response(token: str, credentials: str) -> str:

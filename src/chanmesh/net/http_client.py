@@ -9,10 +9,20 @@ from weakref import WeakKeyDictionary
 
 import aiohttp
 
-from chanmesh.net.http_auth import INSTANCE_HEADER, PROOF_HEADER, SCHEME, sign_request, sign_response
+from chanmesh.net.http_auth import (
+    INSTANCE_HEADER,
+    PROOF_HEADER,
+    SCHEME,
+    SignedFields,
+    compute_body_digest,
+    sign_request,
+    sign_response,
+)
 
 DEAD_HOST_TIMEOUT_S = 8
 """A connection fails once the server's kernel has been silent for this long. A slow reply is no failure."""
+MAX_SIGNATURE_COUNT = 3
+"""A valid token is refused under an outdated instance, and when aiohttp repeats a request by itself."""
 
 _TCP_OPTIONS = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 1, "TCP_USER_TIMEOUT": DEAD_HOST_TIMEOUT_S * 1000}
 
@@ -64,29 +74,30 @@ async def send_signed_request(
     The reply is from a holder of `token`, or has status 401. Raises `aiohttp.ClientError` or `TimeoutError`.
     """
     instances = _instances.setdefault(session, {})
-    for is_last_attempt in (False, True):
-        instance = instances.get(url, "")
-        credentials = sign_request(token, instance, secrets.token_hex(16), method, path)
+    headers = {"Content-Type": "application/json", **(headers or {})}
+    fields = SignedFields(method, path, query or {}, headers, compute_body_digest(body or b""))
+    for signature_count in range(1, MAX_SIGNATURE_COUNT + 1):
+        credentials = sign_request(token, instances.get(url, ""), secrets.token_hex(16), fields)
         async with session.request(
             method,
             url + path,
             params=query,
             data=None if body is None else aiohttp.BytesPayload(body),
-            headers={"Authorization": f"{SCHEME} {credentials}", **(headers or {})},
+            headers={"Authorization": f"{SCHEME} {credentials}", **headers},
             timeout=aiohttp.ClientTimeout(total=timeout_s, sock_connect=DEAD_HOST_TIMEOUT_S),
             allow_redirects=False,
         ) as response:
             proof = response.headers.get(PROOF_HEADER, "")
-            if proof.isascii() and hmac.compare_digest(proof, sign_response(token, credentials)):
-                return Reply(response.status, response.headers, await response.read())
+            is_proved = proof.isascii() and hmac.compare_digest(proof, sign_response(token, credentials))
             offered = response.headers.get(INSTANCE_HEADER, "")
-            if response.status != 401 or not (offered.isascii() and offered.isalnum()):
+            if offered.isascii() and offered.isalnum() and (is_proved or response.status == 401):
+                instances[url] = offered
+            elif not is_proved:
                 break
-            instances[url] = offered
             reply = Reply(response.status, response.headers, await response.read())
-            if is_last_attempt or offered == instance:
+            if is_proved or signature_count == MAX_SIGNATURE_COUNT:
                 return reply
     raise UnverifiedServerError(
         f"the HTTP {response.status} response has no proof of the token, so it is from another program or "
-        "from a release before 0.3.0"
+        "from a release before 0.4.0"
     )

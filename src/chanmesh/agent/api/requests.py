@@ -15,6 +15,7 @@ from chanmesh.agent.memory import estimate_decoded_bytes, require_memory, transl
 from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value, suggest_name
 from chanmesh.model.parsing import decode_json, decode_toml
+from chanmesh.net.http_tokens import read_verified_body
 
 T = TypeVar("T")
 
@@ -98,7 +99,7 @@ async def _read_body(request: web.Request) -> bytes:
     try:
         async with asyncio.timeout(limits.MAX_BODY_READ_TIMEOUT_S):
             with translate_memory_error("the body"):
-                return await request.read()
+                return await read_verified_body(request)
     except TimeoutError:
         raise web.HTTPRequestTimeout(
             text=f"the body did not arrive within {limits.MAX_BODY_READ_TIMEOUT_S} s"

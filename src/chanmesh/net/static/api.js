@@ -1,6 +1,8 @@
 // Requests to the server, each with a timeout. They are signed as http_auth.py defines.
 
 const DEFAULT_TIMEOUT_MS = 5000;
+const MAX_SIGNATURE_COUNT = 3;
+const SIGNED_HEADERS = ["Content-Type", "Idempotency-Key", "If-Match"];
 
 export class ApiError extends Error {
   constructor(status, body) {
@@ -10,12 +12,23 @@ export class ApiError extends Error {
   }
 }
 
+const encodeText = (text) => new TextEncoder().encode(text);
+const formatHex = (buffer) =>
+  Array.from(new Uint8Array(buffer), (byte) => byte.toString(16).padStart(2, "0")).join("");
+
 async function computeMac(token, ...fields) {
-  const encoder = new TextEncoder();
   const algorithm = { name: "HMAC", hash: "SHA-256" };
-  const key = await crypto.subtle.importKey("raw", encoder.encode(token), algorithm, false, ["sign"]);
-  const mac = await crypto.subtle.sign("HMAC", key, encoder.encode(fields.join("\n")));
-  return Array.from(new Uint8Array(mac), (byte) => byte.toString(16).padStart(2, "0")).join("");
+  const key = await crypto.subtle.importKey("raw", encodeText(token), algorithm, false, ["sign"]);
+  return formatHex(await crypto.subtle.sign("HMAC", key, encodeText(JSON.stringify(fields))));
+}
+
+async function signRequest(token, instance, url, { method, headers, body = "" }) {
+  const [path, query] = url.split("?");
+  const nonce = crypto.randomUUID();
+  const digest = formatHex(await crypto.subtle.digest("SHA-256", encodeText(body)));
+  const values = SIGNED_HEADERS.map((name) => headers[name] ?? "");
+  const fields = [method, `/${decodeURIComponent(path)}`, [...new URLSearchParams(query)], values, digest];
+  return `${nonce}.${digest}.${await computeMac(token, "request", instance, nonce, ...fields)}`;
 }
 
 export class ApiClient {
@@ -28,18 +41,17 @@ export class ApiClient {
     this.#token = token;
   }
 
-  async #sendAuthorized(url, options, canRetry = true) {
+  async #sendAuthorized(url, options, signatureCount = 1) {
     const send = (Authorization) =>
       fetch(url, { ...options, headers: { ...options.headers, Authorization } });
     // Browsers offer HMAC only on loopback and over HTTPS.
     if (!crypto.subtle) return send(`Bearer ${encodeURI(this.#token)}`);
-    const [instance, nonce] = [this.#instance, crypto.randomUUID()];
-    const path = `/${decodeURIComponent(url.split("?")[0])}`;
-    const credentials = `${nonce}.${await computeMac(this.#token, "request", instance, nonce, options.method, path)}`;
+    const credentials = await signRequest(this.#token, this.#instance, url, options);
     const response = await send(`Signed ${credentials}`);
+    this.#instance = response.headers.get("Chanmesh-Instance") ?? this.#instance;
     if (response.status === 401) {
-      this.#instance = response.headers.get("Chanmesh-Instance");
-      return canRetry && this.#instance !== instance ? this.#sendAuthorized(url, options, false) : response;
+      const canRetry = signatureCount < MAX_SIGNATURE_COUNT;
+      return canRetry ? this.#sendAuthorized(url, options, signatureCount + 1) : response;
     }
     const proof = `proof=${await computeMac(this.#token, "response", credentials)}`;
     if (response.headers.get("Authentication-Info") !== proof) {
