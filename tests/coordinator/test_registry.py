@@ -346,3 +346,23 @@ async def test_log_is_cleaned_without_a_large_commit(etcd, tmp_path, monkeypatch
         assert len(sizes) <= 21 and sum(sizes) < 3 * state_bytes and max(sizes) < state_bytes / 2
         await lease.release()
         assert (await acquire_lease(registry))[1] == create_rows(0, 2_000) | create_rows(30, written_count)
+
+
+@run_async
+async def test_log_loads_through_a_gateway_that_relays_at_most_4_mib(etcd, tmp_path, monkeypatch):
+    """etcd 3.4.16 has that limit."""
+    async with open_etcd(etcd, tmp_path) as registry:
+        lease, _ = await acquire_lease(registry)
+        rows = create_rows(5, row_bytes=500)
+        await lease.commit(rows)
+        await lease.release()
+        call = registry.gateway.call
+
+        async def call_with_size_limit(method, request, timeout_s):
+            reply = await call(method, request, 30)
+            if sum(len(pair["value"]) * 3 // 4 + 100 for pair in reply.get("kvs", ())) > 4 * 2**20:
+                raise EtcdRefusalError("grpc: received message larger than max")
+            return reply
+
+        monkeypatch.setattr(registry.gateway, "call", call_with_size_limit)
+        assert (await acquire_lease(registry))[1] == rows

@@ -43,6 +43,8 @@ _REWRITE_RATIO = 0.5
 """Old bytes rewritten for each new byte. The log then holds at most about three times the state."""
 _COMPACTION_INTERVAL_BYTES = 16 * 2**20
 _PAGE_KEY_COUNT = 256
+_MIN_PAGE_KEY_COUNT = 7
+"""So many chunks fit in 4 MiB, the largest reply that the gateway of some etcd 3.4 releases relays."""
 _RENEWAL_INTERVAL_S = 0.5
 _REQUEST_DEADLINE_S = 6.0
 """Outlasts an election in etcd, and ends the term of a leader that is cut off from it."""
@@ -197,9 +199,17 @@ class EtcdLease:
             raise RegistryError(f"the registry's format is {head.format_version}, expected {FORMAT_VERSION}")
         chunks: dict[bytes, list[bytes]] = {}
         key, end_key = self._get_entry_key(head.first_sequence), self._get_entry_key(head.last_sequence + 1)
+        key_count = _PAGE_KEY_COUNT
         while key < end_key:
-            request = {"key": key, "range_end": end_key, "limit": _PAGE_KEY_COUNT, "revision": revision}
-            reply = await self._call("kv/range", request, timeout_s=3.0)
+            request = {"key": key, "range_end": end_key, "limit": key_count, "revision": revision}
+            try:
+                reply = await self._call("kv/range", request, timeout_s=3.0)
+            except EtcdRefusalError:
+                if key_count <= _MIN_PAGE_KEY_COUNT:
+                    raise
+                key_count = _MIN_PAGE_KEY_COUNT
+                continue
+            key_count = min(2 * key_count, _PAGE_KEY_COUNT)
             for pair in reply.get("kvs", ()):
                 key = b64decode(pair["key"])
                 chunks.setdefault(key.rpartition(b"/")[0], []).append(b64decode(pair["value"]))
