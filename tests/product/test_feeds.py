@@ -124,3 +124,16 @@ def test_refuted_change_is_reported_to_its_neighbour_and_to_everyone_else(live, 
     assert "None of your entries takes part" in cedar.run_command("explain")
     birch.run_command("revert --wait")
     assert (alder.get_result().status, cedar.get_result().refuted_count) == ("solved", 0)
+
+
+def test_command_gets_no_token_and_an_export_is_private(operators, monkeypatch):
+    alder, _ = operators
+    token = (alder.directory / "api-token").read_text().strip()
+    monkeypatch.setenv("CHANMESH_TOKEN", token)
+    monkeypatch.setenv("CHANMESH_COOPERATIVE_TOKEN", token)
+    alder.run_command("watch --count 1 --exec 'printenv CHANMESH_EPOCH && env | grep ^CHANMESH_ > env.txt'")
+    assert token not in Path("env.txt").read_text()
+    Path("existing.csv").touch(0o644)
+    for name in ("new.csv", "new.json", "existing.csv"):
+        alder.run_command(f"export -o {name}")
+        assert Path(name).stat().st_mode & 0o777 == 0o600 and "solved" in Path(name).read_text()

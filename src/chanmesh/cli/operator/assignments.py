@@ -23,6 +23,7 @@ from chanmesh.cli.operator.connection import (
 from chanmesh.cli.parameters import FILE, add_json_option
 from chanmesh.client import AgentClient
 from chanmesh.errors import ChanmeshError, ExitCode, InputError
+from chanmesh.files import write_private_file
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
 from chanmesh.model.frequencies import UNIT_EXPONENTS, FrequencyUnit, format_decimal
@@ -209,8 +210,12 @@ async def export_command(
         encoding = "utf-8" if output_path is None else "utf-8-sig"
         content = _format_export(result, await client.get_band_plan(), unit).encode(encoding)
     try:
-        with click.open_file(str(output_path or "-"), "wb") as file:
-            file.write(content)
+        if output_path is None or str(output_path) == "-":
+            click.echo(content, nl=False)
+        elif output_path.exists() and not output_path.is_file():
+            output_path.write_bytes(content)  # A pipe or a device.
+        else:
+            write_private_file(output_path.resolve(), content)
     except OSError as error:
         raise ChanmeshError(f"{output_path}: cannot write the file: {error.strerror}") from None
     return STATUS_EXIT_CODES[result.status]

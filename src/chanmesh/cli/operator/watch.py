@@ -48,8 +48,13 @@ def _save_state(path: Path, state: WatchState) -> None:
 
 async def _run_command(command: str, event: dict[str, object], epoch: int) -> None:
     """Names reach `command` only as JSON on its standard input, never through the shell."""
+    environment = {
+        name: value
+        for name, value in os.environ.items()
+        if not (name.startswith("CHANMESH_") and name.endswith("_TOKEN"))
+    }
     process = await asyncio.create_subprocess_shell(
-        command, stdin=asyncio.subprocess.PIPE, env={**os.environ, "CHANMESH_EPOCH": str(epoch)}
+        command, stdin=asyncio.subprocess.PIPE, env={**environment, "CHANMESH_EPOCH": str(epoch)}
     )
     await process.communicate(msgspec.json.encode(event) + b"\n")
     if process.returncode:
