@@ -160,13 +160,21 @@ class AgentClient:
         document: Document | Mapping[str, object] | None = None,
         patch: Mapping[str, object] | None = None,
         local: bool = False,
+        disclose: bool = False,
         timeout_s: float = POLL_TIMEOUT_S,
     ) -> WhatIfResult:
-        """Return what saving either `document` or `patch` would do. With `local`, no neighbour is asked."""
+        """Return what saving either `document` or `patch` would do. With `local`, no neighbour is asked.
+
+        Without `disclose`, none is asked either if that would have `WhatIfResult.disclosures`.
+        """
         body = {
             name: value for name, value in (("document", document), ("patch", patch)) if value is not None
         }
-        query = {"local": str(local).lower(), "timeout": _format_timeout(timeout_s)}
+        query = {
+            "local": str(local).lower(),
+            "disclose": str(disclose).lower(),
+            "timeout": _format_timeout(timeout_s),
+        }
         result, _ = await self._send_request(
             "POST", "what-if", WhatIfResult, query=query, body=body, timeout_s=REQUEST_TIMEOUT_S + timeout_s
         )
@@ -296,9 +304,8 @@ class AgentClient:
             self._session = create_session()
         if self._find_url is not None:
             self.url = self._find_url()
-        if body is not None:
-            content_type = "application/merge-patch+json" if method == "PATCH" else "application/json"
-            headers = {"Content-Type": content_type, **(headers or {})}
+        if method == "PATCH":
+            headers = {"Content-Type": "application/merge-patch+json", **(headers or {})}
         try:
             reply = await send_signed_request(
                 self._session,

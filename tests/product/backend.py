@@ -41,6 +41,7 @@ class MemoryBackend:
         self.explanation = None
         self.in_force = 0, self.document
         self.what_if = None
+        self.what_if_flags = []
         self.neighbour_constraints = []
         self.consent_changes = []
         self.retunings = []
@@ -83,7 +84,8 @@ class MemoryBackend:
     async def get_document_in_force(self):
         return self.in_force
 
-    async def run_what_if(self, edit, is_local, timeout_s):
+    async def run_what_if(self, edit, is_local, timeout_s, is_disclosing=False):
+        self.what_if_flags.append((is_local, is_disclosing))
         document = edit.apply(self.document)
         return self.what_if or answer_locally(document, {}, self.results[-1].channels or {}, 1, self.revision)
 

@@ -1,6 +1,8 @@
 """The operator's page in a browser."""
 
 # ruff: noqa: F811, RUF001
+import time
+
 import pytest
 from msgspec.structs import replace
 from selenium.webdriver.common.by import By
@@ -28,6 +30,7 @@ from tests.product.browser import (  # noqa: F401
     shared_browser,
     wait_for_text,
 )
+from tests.product.live import poll_until
 
 LONG_NAME = "harbour_water_tower_north_east_sector_uhf_0"
 CHINESE_NAME = "金海港集装箱码头三号泊位水塔东北方向第一扇区专网基站"
@@ -274,3 +277,66 @@ def test_hub_with_3000_neighbours_is_sorted_and_searchable(browser, url, backend
     type_text(browser, "#search", "OP2999")
     assert read_text(browser, "#neighbours tbody") == "op2999 online"
     assert read_text(browser, "#neighbour-constraints tbody").startswith("k op2999/east north")
+
+
+def click_point(browser, point, click_count):
+    for kind in ("mousePressed", "mouseReleased"):
+        event = {"type": kind, **point, "button": "left", "clickCount": click_count}
+        browser.execute_cdp_cmd("Input.dispatchMouseEvent", event)
+
+
+@pytest.mark.parametrize("click_count", [1, 2])
+def test_second_click_does_not_accept_the_row_that_moved_under_it(browser, url, backend, click_count):
+    requests = [create_request("ash", "k1"), create_request("elm", "k1")]
+    backend.status_fields = {"consent_requests": requests}
+
+    def commit_acceptance():
+        requests.pop(0)
+        backend.decide_epoch({"north": 1, "core": 4})
+
+    backend.after_write = commit_acceptance
+    open_page(browser, url)
+    rectangle = find_button(browser, "requests", "Accept", "ash").rect
+    point = {"x": rectangle["x"] + rectangle["width"] / 2, "y": rectangle["y"] + rectangle["height"] / 2}
+    # The page's clock stands still, so that a slow machine does not separate the clicks.
+    browser.execute_script("window.time = 1e6; performance.now = () => window.time")
+    click_point(browser, point, 1)
+    poll_until(lambda: "ash" not in read_text(browser, "#requests"))
+    click_point(browser, point, click_count)
+    time.sleep(0.5)
+    assert list(backend.document.accepted) == ["ash/k1"]
+    browser.execute_script("window.time += 1000")
+    click_point(browser, point, 1)
+    wait_for_text(browser, "#notices", "Accepting k1 of elm: saved")
+
+
+def test_what_if_answer_expires_with_a_save_an_edit_of_the_form_or_time(browser, url, backend):
+    backend.status_fields = {"consent_requests": (create_request("elm", "k9"),)}
+    open_page(browser, url)
+    press_button(browser, "requests", "Try")
+    find_button(browser, "what-if-answer", "Save")
+    press_button(browser, "requests", "Decline")
+    wait_for_text(browser, "#what-if-answer", "out of date")
+    assert not browser.find_elements(By.CSS_SELECTOR, "#what-if-answer button")
+
+    type_text(browser, "[name=cell]", "mast")
+    type_text(browser, "[name=channels]", "8\n")
+    find_button(browser, "what-if-answer", "Save")
+    browser.find_element(By.CSS_SELECTOR, "[name=channels]").send_keys(",9")
+    assert not read_text(browser, "#what-if-answer")
+
+    browser.find_element(By.CSS_SELECTOR, "[name=channels]").send_keys("\n")
+    find_button(browser, "what-if-answer", "Save")
+    browser.execute_script("const getTime = Date.now; Date.now = () => getTime() + 120000")
+    wait_for_text(browser, "#what-if-answer", "out of date")
+
+
+def test_asking_the_neighbours_confirms_what_that_discloses(browser, url, backend):
+    backend.status_fields = {"consent_requests": (create_request("elm", "k9"),)}
+    backend.what_if = WhatIfResult("undecided", reason="no fit", disclosures=("elm channels of 'north'",))
+    open_page(browser, url)
+    press_button(browser, "requests", "Try")
+    for is_accepted in (False, True):
+        press_button(browser, "what-if-answer", "Ask the neighbours")
+        assert "Asking shows elm channels of 'north'." in answer_dialog(browser, is_accepted)
+    poll_until(lambda: backend.what_if_flags == [(True, False), (False, True)])

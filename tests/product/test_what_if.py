@@ -129,3 +129,24 @@ def test_what_if_that_needs_a_locked_or_offline_neighbour_says_so(operators):
     assert read_versions(operators) == versions
     birch.stop_agent()
     assert "depends on birch" in alder.run_command("set x --locked 2 --dry-run", exit_code=4)
+
+
+@pytest.mark.parametrize("change", ["accept", "share", "add constraint"])
+def test_what_if_that_adds_consent_or_shares_a_cell_is_local_until_confirmed(live, monkeypatch, change):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1, 2, 3]}})
+    birch = live.add_operator("birch", cells={"y": {"channels": [7, 12], "current": 7}})
+    birch.run_command("add constraint k y alder/x --type offset --distance 10 --wait", exit_code=5)
+    line = {
+        "accept": "accept birch",
+        "share": "share x birch",
+        "add constraint": "add constraint own x birch/y --type offset --distance 10",
+    }[change]
+    sent = []
+    with monkeypatch.context() as patches:
+        patches.setattr(alder.host, "send_peer", lambda *message: sent.append(message))
+        output = alder.run_command(f"{line} --dry-run --timeout 1", exit_code=4)
+        patches.setattr("chanmesh.cli.operator.changes.is_interactive", lambda: True)
+        prompt = alder.run_command(f"{line} --dry-run --timeout 1", 4, "n\n")
+    assert not sent and not birch.read_json("status")["what_ifs"]
+    assert "shows birch channels of 'x', which is not shared with it" in output and "Ask them?" in prompt
+    assert "Fits if 1 neighbour retunes" in alder.run_command(f"{line} --dry-run --disclose")

@@ -202,9 +202,14 @@ class AgentService:
 
     # What-ifs
 
-    async def run_what_if(self, edit: Edit, is_local: bool, timeout_s: float) -> WhatIfResult:
-        """Return what saving `edit` would do. Without `is_local`, it may ask the neighbours."""
-        from chanmesh.agent.what_if import answer_locally  # Imported on demand, to save memory.
+    async def run_what_if(
+        self, edit: Edit, is_local: bool, timeout_s: float, is_disclosing: bool = False
+    ) -> WhatIfResult:
+        """Return what saving `edit` would do. Without `is_local`, it may ask the neighbours.
+
+        Only with `is_disclosing` may that show them more than the saved document does.
+        """
+        from chanmesh.agent.what_if import answer_locally, list_disclosures  # On demand, to save memory.
 
         deadline = asyncio.get_running_loop().time() + timeout_s
         async with self._local_what_if_lock:
@@ -212,7 +217,10 @@ class AgentService:
             document, changes = self._check_edit(core, edit)
             state = dict(core.links), _get_committed_values(core), core.applied_epoch, core.saved_revision
             result = await asyncio.to_thread(answer_locally, document, *state, _describe_stale_links(core))
-        if result.status == "undecided" and not is_local:
+        if result.status == "undecided" and not is_disclosing:
+            disclosures = list_disclosures(self._runner.get_core().declarations, document)
+            result = replace(result, disclosures=disclosures)
+        if result.status == "undecided" and not (is_local or result.disclosures):
             result = replace(await self._ask_neighbours(document, deadline), unbound=result.unbound)
         return replace(result, consent_changes=tuple(changes))
 

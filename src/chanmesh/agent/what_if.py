@@ -1,6 +1,6 @@
 """The local answer to a what-if. It reads only the committed state, so it sends nothing."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
@@ -8,6 +8,7 @@ from chanmesh.core.agent import Link
 from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.model.channel_sets import ChannelSet, has_channel, unite_sets
+from chanmesh.model.consent import MAX_DESCRIBED_CHANGE_COUNT
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.feasibility import Contradiction, find_start_values, solve_document
@@ -33,6 +34,32 @@ def _apply_links(index: DeclarationIndex, links: Mapping[str, Link]) -> tuple[di
         domain = index.document.cells[cell].domain
         domains[cell] = [channel for channel in domain if not has_channel(excluded, channel)]
     return domains, unbound
+
+
+def _describe_disclosures(saved: DeclarationIndex, document: Document) -> Iterator[str]:
+    index = saved.derive_index(document)
+    for peer in sorted(index.find_changed_peers(saved)):
+        old, new = saved.get_declaration(peer), index.get_declaration(peer)
+        for cell in new.cells:
+            if cell not in old.cells:
+                yield f"{peer} channels of {cell!r}, which is not shared with it"
+            elif cell in old.restricted and cell not in new.restricted:
+                yield f"{peer} more channels of {cell!r}, under standing consent"
+        for noun, before, after in (
+            ("your constraint", old.constraints, new.constraints),
+            ("that you would accept its constraint", old.accepted, new.accepted),
+            ("that you would decline its constraint", old.declined, new.declined),
+        ):
+            known = dict(before)
+            yield from (f"{peer} {noun} {name!r}" for name, entry in after if known.get(name) != entry)
+
+
+def list_disclosures(saved: DeclarationIndex, document: Document) -> tuple[str, ...]:
+    """Return what a search with `document` would show the neighbours, and `saved` does not."""
+    clauses = list(_describe_disclosures(saved, document))
+    if (hidden_count := len(clauses) - MAX_DESCRIBED_CHANGE_COUNT) > 0:
+        clauses[MAX_DESCRIBED_CHANGE_COUNT:] = [f"{hidden_count} more such entries"]
+    return tuple(clauses)
 
 
 def add_retunings(result: WhatIfResult, document: Document, values: Mapping[str, int]) -> WhatIfResult:

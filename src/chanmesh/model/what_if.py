@@ -28,6 +28,13 @@ class WhatIfResult(Struct, frozen=True, omit_defaults=True):
     """The agent answered alone and sent nothing."""
     consent_changes: tuple[ConsentChange, ...] = ()
     """The effects on consent that a save would have to confirm."""
+    disclosures: tuple[str, ...] = ()
+    """With a local `undecided`: what asking would show beyond the saved document, so needs confirmation.
+
+    Each is a clause that continues "asking shows ...".
+    """
+    declarers: tuple[str, ...] = ()
+    """With a local `fits`: the neighbours that move first, in place of `retuned`, if they can."""
 
 
 class NeighbourWhatIf(Struct, frozen=True):

@@ -42,7 +42,9 @@ class Backend(Protocol):
     async def edit_document(self, edit: Edit, if_match: int | None, idempotency: Idempotency | None) -> int:
         """Return the new revision once it is durable."""
 
-    async def run_what_if(self, edit: Edit, is_local: bool, timeout_s: float) -> WhatIfResult: ...
+    async def run_what_if(
+        self, edit: Edit, is_local: bool, timeout_s: float, is_disclosing: bool
+    ) -> WhatIfResult: ...
 
     async def read_assignment(
         self, *, epoch: int | None, after: int | None, revision: int | None, timeout_s: float | None

@@ -116,10 +116,11 @@ async def revert_document(request: web.Request, operator: str, service: Backend)
 
 
 async def run_what_if(request: web.Request, operator: str, service: Backend) -> web.Response:
-    check_query(request, ("local", "timeout"))
+    check_query(request, ("local", "disclose", "timeout"))
     is_local, timeout_s = parse_flag(request, "local"), parse_timeout(request) or DEFAULT_WHAT_IF_TIMEOUT_S
+    is_disclosing = parse_flag(request, "disclose")
     edit = await (await read_write_request(request)).parse_body(partial(_parse_what_if, operator))
-    return create_json_response(await service.run_what_if(edit, is_local, timeout_s))
+    return create_json_response(await service.run_what_if(edit, is_local, timeout_s, is_disclosing))
 
 
 async def convert_channels(request: web.Request, operator: str, service: Backend) -> web.Response:

@@ -137,6 +137,7 @@ def _describe_writes() -> dict[str, Json]:
 def _describe_what_if(timeout: Json) -> Json:
     query = [
         _describe_parameter("query", "local", _FLAG, "Ask no neighbour."),
+        _describe_parameter("query", "disclose", _FLAG, "Confirm the disclosures of asking the neighbours."),
         _describe_parameter("query", "timeout", timeout, "Seconds to search; default 30."),
     ]
     properties = {

@@ -49,6 +49,7 @@ class ChangeOptions:
     timeout_s: float
     is_dry_run: bool
     is_local: bool
+    is_disclosing: bool
     is_forced: bool
     if_revision: int | None
     is_json: bool
@@ -67,6 +68,12 @@ def add_change_options(command: Command) -> Command:
     )
     @click.option("--local", "is_local", is_flag=True, help="With --dry-run, ask no neighbour.")
     @click.option(
+        "--disclose",
+        "is_disclosing",
+        is_flag=True,
+        help="With --dry-run, ask neighbours even if that shows them an unsaved constraint, consent or cell.",
+    )
+    @click.option(
         "--force",
         "--yes",
         "-y",
@@ -82,8 +89,10 @@ def add_change_options(command: Command) -> Command:
         if arguments["is_dry_run"] and timeout_source is ParameterSource.DEFAULT:
             arguments["timeout_s"] = POLL_TIMEOUT_S
         options = ChangeOptions(**{name: arguments.pop(name) for name in ChangeOptions.__dataclass_fields__})
-        if options.is_local and not options.is_dry_run:
-            raise click.UsageError("--local applies only to --dry-run")
+        if (options.is_local or options.is_disclosing) and not options.is_dry_run:
+            raise click.UsageError(
+                f"{'--local' if options.is_local else '--disclose'} applies only to --dry-run"
+            )
         return command(*positional, options=options, **arguments)
 
     return run_command
@@ -171,12 +180,18 @@ async def _save_change(
 
 
 async def _try_change(client: AgentClient, change: _Change, options: ChangeOptions) -> ExitCode:
-    answer = await client.run_what_if(
+    run_what_if = functools.partial(
+        client.run_what_if,
         document=asdict(change.new) if change.is_replacement else None,
         patch=None if change.is_replacement else change.patch,
         local=options.is_local,
         timeout_s=min(options.timeout_s, limits.MAX_POLL_TIMEOUT_S),
     )
+    answer = await run_what_if(disclose=options.is_disclosing)
+    if answer.disclosures and is_interactive() and not options.is_local:
+        question = f"Asking the neighbours shows {'; '.join(answer.disclosures)}. Ask them?"
+        if click.confirm(escape_controls(question), err=True):
+            answer = await run_what_if(disclose=True)
     if options.is_json:
         summary = {"operator": client.operator, "revision": change.revision, "saved": False}
         print_json({**summary, "patch": change.patch, "what_if": answer})

@@ -72,6 +72,9 @@ def print_involved_entries(explanation: Explanation, plan: BandPlan | None) -> N
 def print_what_if(answer: WhatIfResult, added_cells: Iterable[str], plan: BandPlan | None) -> None:
     if answer.status == "undecided":
         output.print_line(f"Undecided: {answer.reason}.")
+        if answer.disclosures:
+            shown = "; ".join(answer.disclosures)
+            output.print_line(f"Asking the neighbours shows {shown}. Pass --disclose to ask them.")
     elif answer.status == "unsatisfiable":
         click.echo(f"Unsatisfiable{': the document contradicts itself' if answer.is_local else ''}.")
         if answer.explanation is not None:
@@ -85,5 +88,8 @@ def print_what_if(answer: WhatIfResult, added_cells: Iterable[str], plan: BandPl
         output.print_channel_changes(
             {cell: (None, assignment.get(cell)) for cell in added_cells} | answer.retuned, plan
         )
+    if answer.declarers:
+        declarers = output.format_names(answer.declarers)
+        output.print_line(f"Whoever declares a constraint moves first, so {declarers} may move instead.")
     if answer.unbound:
         output.print_line(f"Left out until a neighbour consents: {output.format_names(answer.unbound)}.")

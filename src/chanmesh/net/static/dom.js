@@ -10,8 +10,32 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+// A button that has just moved under the pointer is not the one that the user aimed at.
+const CLICK_DELAY_MS = 700;
+const arrivalTimes = new WeakMap();
+let pointer = null;
+
+for (const type of ["pointermove", "pointerdown"]) {
+  document.addEventListener(type, ({ clientX, clientY }) => (pointer = [clientX, clientY]));
+}
+
+const findPointedButton = () => pointer && document.elementFromPoint(...pointer)?.closest("button");
+
+// Run `update`, which may move buttons.
+export function updateLayout(update) {
+  const previous = findPointedButton();
+  update();
+  const button = findPointedButton();
+  if (button && button !== previous) arrivalTimes.set(button, performance.now());
+}
+
+// `detail` is the number of clicks in quick succession, or 0 for the keyboard.
 export function createButton(label, handleClick) {
-  return Object.assign(createElement("button", "", label), { type: "button", onclick: handleClick });
+  const onclick = ({ detail, currentTarget }) => {
+    const isSettled = performance.now() - (arrivalTimes.get(currentTarget) ?? -Infinity) > CLICK_DELAY_MS;
+    if (detail === 0 || (detail === 1 && isSettled)) handleClick();
+  };
+  return Object.assign(createElement("button", "", label), { type: "button", onclick });
 }
 
 export const createText = (text, className) => createElement("span", className, text);

@@ -1,6 +1,6 @@
 // Signs in and out, polls the server, and decides when the shown state is stale.
 
-import { findElement, renderContent } from "./dom.js";
+import { findElement, renderContent, updateLayout } from "./dom.js";
 import { formatTime } from "./format.js";
 import { clearNotices, showNotice } from "./notices.js";
 
@@ -60,7 +60,7 @@ class Session {
 
   renderState() {
     if (!this.#state) return;
-    this.#page.renderState(this.#state, this.#isStale, this);
+    updateLayout(() => this.#page.renderState(this.#state, this.#isStale, this));
     findElement("main").hidden = false;
   }
 

@@ -10,9 +10,12 @@ import { createExplanation } from "./explanation.js";
 import { LARGE_REQUEST } from "./state.js";
 
 const SEARCH_TIMEOUT_S = 30;
+const MAX_ANSWER_AGE_MS = 120000;
 
-// The latest what-if of each session: { change, answer, error }, each absent until it is known.
+// The latest what-if of each session: { basis, change, answer, answeredAt, error }, each absent until it is known.
 const whatIfs = new WeakMap();
+// For each session, the shown state that an answer depends on: { revision, key }.
+const bases = new WeakMap();
 
 function setWhatIf(session, whatIf) {
   whatIfs.set(session, whatIf);
@@ -20,8 +23,8 @@ function setWhatIf(session, whatIf) {
 }
 
 // `change` is a change as in changes.js, or a promise of one.
-export async function tryChange(session, change, isLocal = true) {
-  const whatIf = { isLocal };
+export async function tryChange(session, change, isLocal = true, isDisclosing = false) {
+  const whatIf = { isLocal, basis: bases.get(session) };
   setWhatIf(session, whatIf);
   try {
     const { resource, body } = (whatIf.change = await change);
@@ -29,8 +32,10 @@ export async function tryChange(session, change, isLocal = true) {
       body: `{"${resource === "consent" ? "consent" : "patch"}": ${body}}`,
       ...LARGE_REQUEST,
     };
-    const query = `local=${isLocal}&timeout=${SEARCH_TIMEOUT_S}`;
+    const query = `local=${isLocal}&disclose=${isDisclosing}&timeout=${SEARCH_TIMEOUT_S}`;
     whatIf.answer = (await session.client.sendRequest("POST", `what-if?${query}`, request)).body;
+    whatIf.answeredAt = Date.now();
+    setTimeout(requestRender, MAX_ANSWER_AGE_MS);
   } catch (error) {
     whatIf.error = error.message;
   }
@@ -38,17 +43,16 @@ export async function tryChange(session, change, isLocal = true) {
   findElement("#what-if-answer").scrollIntoView({ block: "nearest" });
 }
 
-async function readForm(form, client, revision) {
+async function readForm(form, client) {
   const [cell, text, patch] = ["cell", "channels", "patch"].map((name) => form.elements[name].value.trim());
   if (patch ? cell || text : !cell || !text)
     throw new Error("expected either a cell and its channels, or a patch");
   // The patch is sent as typed, so that the agent refuses a duplicate key.
-  if (patch) return buildPatchChange("The patch", patch, revision);
+  if (patch) return buildPatchChange("The patch", patch);
   const { body } = await client.sendRequest("POST", "channels", { body: JSON.stringify({ text }) });
   return buildPatchChange(
     `Cell ${cell} with the channels ${text}`,
     JSON.stringify({ cells: { [cell]: body } }),
-    revision,
   );
 }
 
@@ -84,18 +88,28 @@ function createAnswer(whatIf, state, session) {
   const { change, answer, error, isLocal } = whatIf;
   if (error) return [createNote(`The change was not tried: ${error}.`, "failure")];
   if (!answer) return [createNote(isLocal ? "Checking…" : "Asking the neighbours…")];
+  if (whatIf.basis.key !== bases.get(session).key || Date.now() - whatIf.answeredAt >= MAX_ANSWER_AGE_MS) {
+    return [createNote(`${change.description}: the answer is out of date. Try the change again.`, "warning")];
+  }
   const discardAnswer = () => setWhatIf(session, null);
   const saveTriedChange = () => {
     if (answer.assignment || confirm(`This change is ${answer.status}. Save it?`)) {
-      saveChange(session, change, discardAnswer);
+      saveChange(session, { ...change, revision: whatIf.basis.revision }, discardAnswer);
     }
   };
-  const askNeighbours = () => tryChange(session, change, false);
+  const askNeighbours = () => {
+    const warnings = (answer.disclosures ?? []).map((text) => `Asking shows ${text}.`);
+    if (!warnings.length || confirm(`${warnings.join("\n")}\n\nAsk the neighbours?`)) {
+      tryChange(session, change, false, warnings.length > 0);
+    }
+  };
   return [
     createVerdict(whatIf),
     ...(answer.explanation
       ? createExplanation(answer.explanation, state.plan)
       : [createMoves(answer, state)]),
+    answer.declarers &&
+      createNote(`Whoever declares a constraint moves first, so ${formatNames(answer.declarers)} may move instead.`),
     answer.unbound &&
       createNote(`Left out until a neighbour consents: ${formatNames(answer.unbound)}.`, "warning"),
     ...(answer.consent_changes ?? []).map(({ message }) => createNote(`This change ${message}.`, "warning")),
@@ -111,10 +125,15 @@ function createAnswer(whatIf, state, session) {
 }
 
 export function renderWhatIf(state, session) {
-  findElement("#what-if form").onsubmit = (event) => {
+  const { saved, status } = state;
+  const key = JSON.stringify([saved.revision, status.solved_revision, status.retuned_epoch, state.plan]);
+  bases.set(session, { revision: saved.revision, key });
+  const form = findElement("#what-if form");
+  form.onsubmit = (event) => {
     event.preventDefault();
-    tryChange(session, readForm(event.target, session.client, state.saved.revision));
+    tryChange(session, readForm(form, session.client));
   };
+  form.oninput = () => whatIfs.get(session) && setWhatIf(session, null);
   const whatIf = whatIfs.get(session);
   renderContent("what-if-answer", ...(whatIf ? createAnswer(whatIf, state, session) : []));
 }

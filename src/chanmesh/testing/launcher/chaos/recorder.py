@@ -134,7 +134,7 @@ class Recorder:
 
     async def run_what_if(self, operator: str, patch: JsonObject, is_satisfiable: bool) -> None:
         event = WhatIf(**self._start_request(operator), patch=patch, is_satisfiable=is_satisfiable)
-        request = self.clients[operator].run_what_if(patch=patch, timeout_s=WHAT_IF_TIMEOUT_S)
+        request = self.clients[operator].run_what_if(patch=patch, disclose=True, timeout_s=WHAT_IF_TIMEOUT_S)
         event.result = msgspec.to_builtins(await self._await_reply(event, request))
         self._append_event(event)
 
