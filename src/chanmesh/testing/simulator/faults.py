@@ -58,10 +58,12 @@ class FaultInjector:
         """Apply one enabled fault. A fault that needs an agent gets a random running one."""
         running = [driver for driver in self._cluster.agents.values() if driver.is_running]
         if running:
-            fault, driver = self._random.choice(self._enabled), self._random.choice(running)
-            self._recorder.log(f"FAULT {fault.__name__} {driver.operator}")
-            self._cluster.counters[f"{fault.__name__}_count"] += 1
-            fault(driver)
+            self.apply_fault(self._random.choice(self._enabled), self._random.choice(running))
+
+    def apply_fault(self, fault: Callable[[AgentDriver], None], driver: AgentDriver) -> None:
+        self._recorder.log(f"FAULT {fault.__name__} {driver.operator}")
+        self._cluster.counters[f"{fault.__name__}_count"] += 1
+        fault(driver)
 
     def take_backups(self) -> None:
         for operator, driver in self._cluster.agents.items():
