@@ -73,6 +73,7 @@ class Cluster:
     def revoke_member(self, operator: str) -> None:
         """Remove a member whose agent is stopped. Deleting it from `removed_operators` enrols it again."""
         self.removed_operators.append(operator)
+        self.observer.on_revocation(operator)
         if self.leader.is_running:
             self.leader.remove_member(operator)
 

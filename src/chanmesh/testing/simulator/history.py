@@ -1,5 +1,6 @@
 """What one simulated run did and answered: the only input of the checkers."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -9,6 +10,8 @@ from chanmesh.model.result import Result
 from chanmesh.model.what_if import WhatIfResult
 from chanmesh.search.messages import Nogood
 from chanmesh.search.wire_types import Codebook
+
+Cell = tuple[str, str]
 
 
 class SavedRevision(NamedTuple):
@@ -25,10 +28,18 @@ class Epoch(NamedTuple):
     time: float
     in_force: dict[str, SavedRevision]
     refuted: dict[str, SavedRevision]
-    resets: tuple[str, ...]
-    """The members that left, or rejoined without their links."""
+    committed: dict[str, dict[str, int]]
+    """The channels of the votes that it commits. Their agents may lose them before they report them."""
     is_first_solve: bool
     """The first solve of a test cluster is refuted, and every member's revision with it."""
+
+
+class OperatorState(NamedTuple):
+    """A revision in force with its channels, as `epoch` committed them or its agent gave them."""
+
+    epoch: Epoch
+    revision: SavedRevision
+    channels: dict[str, int]
 
 
 @dataclass(slots=True)
@@ -43,6 +54,10 @@ class Attempt:
     """Those that were sent or logged."""
     codebooks: dict[tuple[str, bytes], Codebook] = field(default_factory=dict)
     """By (owner, handle)."""
+    linked_channels: dict[Cell, set[int]] = field(default_factory=dict)
+    """The channels that the participants' committed links held for their neighbours' cells."""
+    sent_channels: dict[Cell, set[int]] = field(default_factory=dict)
+    """The tentative channels that the participants sent."""
 
 
 class Read(NamedTuple):
@@ -141,7 +156,30 @@ class History:
     """A test cluster's registry silently went back to before its first epoch."""
     lost_disks: dict[str, list[float]] = field(default_factory=dict)
     """The times at which each operator's disk was replaced by an old or empty one."""
+    registry_losses: list[float] = field(default_factory=list)
+    revocations: dict[str, list[float]] = field(default_factory=dict)
 
     @property
     def has_lost_disk(self) -> bool:
         return bool(self.lost_disks)
+
+    def was_disk_lost(self, operator: str, since: float, until: float) -> bool:
+        return any(since <= time <= until for time in self.lost_disks.get(operator, ()))
+
+    def was_revoked(self, operator: str, since: float, until: float) -> bool:
+        return any(since <= time <= until for time in self.revocations.get(operator, ()))
+
+    def was_registry_lost(self, since: float, until: float) -> bool:
+        return any(since <= time <= until for time in self.registry_losses)
+
+    def iterate_states(self, operator: str, last: Epoch) -> Iterator[OperatorState]:
+        """Yield the known states of `operator` from epoch `last` backwards, up to its revocation."""
+        for epoch in reversed(self.epochs):
+            if epoch.number > last.number or operator not in epoch.in_force:
+                continue
+            if self.was_revoked(operator, epoch.time, last.time) and operator not in last.in_force:
+                return
+            answers = self.results.get((operator, epoch.number), ())
+            reported = next((answer.channels for answer in answers if answer.channels is not None), None)
+            if (channels := epoch.committed.get(operator, reported)) is not None:
+                yield OperatorState(epoch, epoch.in_force[operator], channels)

@@ -18,5 +18,8 @@ class Observer:
     def on_send(self, sender: str, receiver: str, payload: bytes) -> None:
         """`payload` was put on the wire."""
 
+    def on_revocation(self, operator: str) -> None:
+        """The cooperative revoked `operator`. The registry records that later."""
+
     def on_registry_write(self, rows: Mapping[str, bytes]) -> None:
         """The registry committed a transaction, and now holds `rows`."""

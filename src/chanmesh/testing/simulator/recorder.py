@@ -6,21 +6,21 @@ from msgspec import msgpack
 
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.agent.link.state import derive_literal_key
+from chanmesh.core.agent.link.state import derive_literal_key, map_values
 from chanmesh.core.agent.storage import rows as agent_rows
-from chanmesh.core.io import AgentOutput, format_number
-from chanmesh.core.leader.rows import HEADER_KEY, MemberRecord, RegistryHeader
+from chanmesh.core.io import AgentOutput
+from chanmesh.core.leader.rows import HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
-from chanmesh.protocol.control import AgentMessage, LeaderMessage, Revision
+from chanmesh.protocol.control import AgentMessage, LeaderMessage, LogEntry, Revision
 from chanmesh.protocol.peer import Frame, PeerMessage
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.search.messages import Backtrack
 from chanmesh.search.spaces.messages import SpaceNogoods, SpaceValues
 from chanmesh.search.wire_types import Codebook
 from chanmesh.testing.simulator.agent_driver import AgentDriver
-from chanmesh.testing.simulator.history import Attempt, Epoch, History, SavedRevision
+from chanmesh.testing.simulator.history import Attempt, Cell, Epoch, History, SavedRevision
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.scheduler import Scheduler
@@ -50,6 +50,11 @@ def _add_codebook(attempt: Attempt, codebook: Codebook) -> None:
         attempt.codebooks[key] = codebook
 
 
+def _add_channels(channels: dict[Cell, set[int]], operator: str, values: Mapping[str, int]) -> None:
+    for cell, channel in values.items():
+        channels.setdefault((operator, cell), set()).add(channel)
+
+
 class Recorder(Observer):
     def __init__(self, scheduler: Scheduler, trace: Trace | None = None) -> None:
         self.history = History()
@@ -63,7 +68,8 @@ class Recorder(Observer):
         self._attempts: dict[int, Attempt] = {}
         self._attempt_documents: dict[tuple[int, str], Document] = {}
         self._secrets: dict[bytes, DeclarationIndex] = {}
-        self._last_epoch = self._loss_count = 0
+        self._vote_channels: dict[bytes, dict[str, int]] = {}
+        self._last_epoch = 0
 
     def log(self, text: str) -> None:
         if self._trace is not None:
@@ -84,7 +90,7 @@ class Recorder(Observer):
 
     def record_registry_loss(self, rows: Mapping[str, bytes]) -> None:
         """The registry went back to `rows`."""
-        self._loss_count += 1
+        self.history.registry_losses.append(self._scheduler.now)
         header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader) if rows else None
         self._last_epoch = header.epoch if header else 0
         self.history.has_lost_first_solve = header is not None and (header.hold, header.epoch) == ("first", 0)
@@ -113,6 +119,9 @@ class Recorder(Observer):
                 attempt.nogoods[derivation.nogood] = None
                 for codebook in derivation.codebooks:
                     _add_codebook(attempt, codebook)
+            elif table == "vote" and data:
+                if (values := msgpack.decode(data, type=agent_rows.Candidate).values) is not None:
+                    self._vote_channels[bytes.fromhex(name)] = values
             elif key == agent_rows.HEADER_KEY and data:
                 self._record_link_keys(driver.operator, msgpack.decode(data, type=agent_rows.Header).secret)
         if self._applied_epochs.get(driver.operator) != driver.agent.applied_epoch:
@@ -130,9 +139,14 @@ class Recorder(Observer):
             if self._attempt_documents.get((attempt_id.number, operator)) is not document:
                 self._attempt_documents[attempt_id.number, operator] = document
                 attempt.documents.setdefault(operator, []).append(convert_document(document))
+            for peer, link in driver.agent.links.items():
+                _add_channels(attempt.linked_channels, peer, map_values(link.peer))
         for _, message in output.peer_messages:
-            for item in message.items if isinstance(message, Frame) else ():
-                attempt = self._attempts[message.attempt.number]
+            if not isinstance(message, Frame) or not (message.items or message.values):
+                continue
+            attempt = self._attempts[message.attempt.number]
+            _add_channels(attempt.sent_channels, operator, message.values or {})
+            for item in message.items:
                 if isinstance(item, Backtrack):
                     attempt.nogoods[item.nogood] = None
                 elif isinstance(item, SpaceNogoods):
@@ -155,6 +169,9 @@ class Recorder(Observer):
             message = decode_message(sender, receiver, payload)
             self.log(f"{sender or 'leader'} -> {receiver or 'leader'}: {message}")
 
+    def on_revocation(self, operator: str) -> None:
+        self.history.revocations.setdefault(operator, []).append(self._scheduler.now)
+
     def on_registry_write(self, rows: Mapping[str, bytes]) -> None:
         header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader)
         if header.epoch not in (self._last_epoch, header.base_epoch):
@@ -172,18 +189,27 @@ class Recorder(Observer):
             name: self._revisions[row.in_force] for name, row in records.items() if row.in_force.number
         }
         refuted = {name: self._revisions[row.refuted] for name, row in records.items() if row.refuted.number}
-        resets = tuple(msgpack.decode(rows.get(f"reset/{format_number(header.epoch)}", b"\x90")))
+        committed = {
+            name: self._vote_channels[vote_id]
+            for name in in_force
+            if records[name].state_epoch == header.epoch
+            and (data := rows.get(format_log_key(name, header.epoch)))
+            for vote_id in msgpack.decode(data, type=LogEntry).votes
+            if vote_id in self._vote_channels
+        }
         self.history.epochs.append(
             Epoch(
                 header.epoch,
-                (header.cluster_id, self._loss_count),
+                (header.cluster_id, len(self.history.registry_losses)),
                 self._scheduler.now,
                 in_force,
                 refuted,
-                resets,
+                committed,
                 header.hold == "first",
             )
         )
         numbers = [{name: revision.number for name, revision in each.items()} for each in (in_force, refuted)]
-        self.log(f"epoch {header.epoch} has {numbers[0]} in force, refutes {numbers[1]} and resets {resets}")
+        self.log(
+            f"epoch {header.epoch} has {numbers[0]} in force, refutes {numbers[1]} and commits {committed}"
+        )
         self.on_epoch()

@@ -131,7 +131,10 @@ def _find_fixed_channels(
     earlier = [epoch for epoch in history.epochs if epoch.number <= attempt.last_epoch]
     fixed = []
     for operator in nogood.offline:
-        if any(epoch.resets or epoch.history_id != earlier[0].history_id for epoch in earlier):
+        if any(
+            history.has_lost_disk or history.revocations or epoch.history_id != earlier[0].history_id
+            for epoch in earlier
+        ):
             return None
         if operator in attempt.documents or attempt.documents.keys() & history.lost_disks:
             return None

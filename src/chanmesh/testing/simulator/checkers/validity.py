@@ -1,6 +1,7 @@
 """P1: the channels in force satisfy the revisions in force, and each status says what is left out."""
 
-from collections.abc import Hashable, Iterator, Mapping
+from collections.abc import Hashable, Iterator
+from math import inf
 
 from chanmesh.checkers.problem import Problem, build_problem, get_neighbour, get_terms
 from chanmesh.checkers.verify import check_relations
@@ -9,41 +10,66 @@ from chanmesh.testing.simulator.history import Epoch, History
 
 
 def check_validity(history: History) -> Iterator[str]:
-    rejoined: set[str] = set()
     for epoch in history.epochs:
-        rejoined.update(epoch.resets)
-        results = {
-            operator: answers[0]
-            for operator in epoch.in_force
-            if (answers := history.results.get((operator, epoch.number)))
-            # A refuted member that has lost its disk does not know its channels.
-            and not (
-                answers[0].channels is None and operator in history.lost_disks and operator in epoch.refuted
-            )
-        }
-        for violation in _check_epoch(epoch, results, rejoined):
+        for violation in _check_epoch(epoch, history):
             yield f"epoch {epoch.number}: {violation}"
 
 
-def _check_epoch(epoch: Epoch, results: Mapping[str, Result], rejoined: set[str]) -> Iterator[str]:
-    """`results` may lack an operator that lost its disk. Relations with its cells are then skipped."""
+def _find_channels(history: History, operator: str, epoch: Epoch) -> dict[str, int] | None:
+    """Return None unless the registry's present history has committed them, or their agent gave them."""
+    state = next(history.iterate_states(operator, epoch), None)
+    is_known = state and (state.epoch.history_id, state.revision) == (
+        epoch.history_id,
+        epoch.in_force[operator],
+    )
+    return state.channels if state and is_known else None
+
+
+def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
     problem = build_problem(revision.document for revision in epoch.in_force.values())
     whole = build_problem(each.document for each in (epoch.in_force | epoch.refuted).values())
-    for operator, result in results.items():
-        if (result.channels or {}).keys() != epoch.in_force[operator].document["cells"].keys():
-            yield f"{operator} reports {result.channels}, which are not the cells of its revision in force"
-        if any(rejoined.isdisjoint((operator, peer)) for peer in result.unverified):
-            yield f"{operator} has unverified links to {result.unverified}, but neither end lost its disk"
-        if operator not in epoch.refuted:
-            yield from _check_status(epoch, result, problem, whole)
-    channels = [
-        (results[operator].channels or {}).get(cell) if operator in results else None
-        for operator, cell in problem.cells
-    ]
+    assignments = {operator: _find_channels(history, operator, epoch) for operator in epoch.in_force}
+    for operator, revision in epoch.in_force.items():
+        if (assignment := assignments[operator]) is not None and (
+            assignment.keys() != revision.document["cells"].keys()
+        ):
+            yield f"{operator} has {assignment}, which are not the cells of its revision in force"
+        for result in history.results.get((operator, epoch.number), ())[:1]:
+            yield from _check_channels(history, epoch, result, assignment)
+            for peer in result.unverified:
+                if not _has_lost_state(history, epoch, (operator, peer)):
+                    yield f"{operator} has an unverified link to {peer}, but no state was lost"
+            if operator not in epoch.refuted:
+                yield from _check_status(epoch, result, problem, whole)
+    channels = [(assignments[operator] or {}).get(cell) for operator, cell in problem.cells]
     for (operator, cell), domain, channel in zip(problem.cells, problem.domains, channels, strict=True):
         if channel is not None and channel not in domain:
             yield f"{operator}/{cell} has channel {channel}, which is not in its domain"
     yield from check_relations(problem, channels)
+
+
+def _check_channels(
+    history: History, epoch: Epoch, result: Result, assignment: dict[str, int] | None
+) -> Iterator[str]:
+    """Only its disk holds the channels of an operator's private cells, so they can be lost with it."""
+    operator = result.operator
+    if result.channels is None:
+        saved_at = min(time for time, each in history.saves[operator] if each == epoch.in_force[operator])
+        if operator not in epoch.refuted or not history.was_disk_lost(operator, saved_at, inf):
+            yield f"{operator} reports no channels for its revision in force"
+        return
+    earlier = next((each for each in history.iterate_states(operator, epoch) if each.epoch != epoch), None)
+    if operator not in epoch.committed and earlier and earlier.epoch.history_id == epoch.history_id:
+        assignment = earlier.channels
+    if result.channels != assignment:
+        yield f"{operator} reports {result.channels}, but the epochs have committed {assignment}"
+
+
+def _has_lost_state(history: History, epoch: Epoch, ends: tuple[str, str]) -> bool:
+    return history.was_registry_lost(0.0, epoch.time) or any(
+        history.was_disk_lost(name, 0.0, epoch.time) or history.was_revoked(name, 0.0, epoch.time)
+        for name in ends
+    )
 
 
 def _check_status(epoch: Epoch, result: Result, problem: Problem, whole: Problem) -> Iterator[str]:
