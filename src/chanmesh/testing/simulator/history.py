@@ -48,6 +48,8 @@ class Attempt:
     first_epoch: int
     """The oldest epoch that a participant had applied."""
     last_epoch: int
+    last_time: float = 0.0
+    """The last step of a participant."""
     documents: dict[str, list[JsonObject]] = field(default_factory=dict)
     """Those with which each operator took part. An epoch can replace one while the attempt runs."""
     nogoods: dict[Nogood, None] = field(default_factory=dict)

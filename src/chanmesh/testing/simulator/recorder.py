@@ -136,6 +136,7 @@ class Recorder(Observer):
                 self.history.attempts[attempt_id.tag] = attempt
             attempt.first_epoch = min(attempt.first_epoch, epoch)
             attempt.last_epoch = max(attempt.last_epoch, epoch)
+            attempt.last_time = self._scheduler.now
             if self._attempt_documents.get((attempt_id.number, operator)) is not document:
                 self._attempt_documents[attempt_id.number, operator] = document
                 attempt.documents.setdefault(operator, []).append(convert_document(document))

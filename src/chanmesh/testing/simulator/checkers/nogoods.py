@@ -3,6 +3,8 @@
 An epoch can replace a participant's document, and a participant uses a committed link until it hears of the
 tentative one. A nogood can combine steps from before and after, so the problem is the conjunction of all
 those versions. It is exact for an attempt during which nothing is relaxed.
+
+A nogood that names offline operators assumes the channels that the participants' links held for them.
 """
 
 from bisect import bisect_right
@@ -12,7 +14,7 @@ from itertools import combinations, product
 from pysat.solvers import Solver
 
 from chanmesh.checkers.central_sat import Encoder
-from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_domain
+from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_domain, is_shared
 from chanmesh.search.derivation import open_literal
 from chanmesh.search.messages import Nogood, SealedLiteral
 from chanmesh.search.wire_types import decode_coded_token
@@ -21,9 +23,10 @@ from chanmesh.testing.simulator.checkers.counting_claims import (
     index_variables_by_alias,
     iterate_violations,
 )
-from chanmesh.testing.simulator.history import Attempt, Epoch, History
+from chanmesh.testing.simulator.history import Attempt, Cell, Epoch, History
 
-Cell = tuple[str, str]
+_CONTRADICTION = [1, -1]
+"""Stands for a premise with a channel that the conjunction's domain lacks."""
 
 
 def check_nogoods(history: History) -> Iterator[str]:
@@ -34,9 +37,23 @@ def check_nogoods(history: History) -> Iterator[str]:
             yield from _check_attempt(tag, attempt, history.epochs[max(first - 1, 0) : last], history)
 
 
-def _build_conjunction(attempt: Attempt, epochs: Sequence[Epoch]) -> Problem:
+def _list_offline_documents(attempt: Attempt, history: History) -> list[JsonObject]:
+    """A link outlasts a lost registry, so its end can be of a revision that only a lost epoch has."""
+    offline = sorted({name for nogood in attempt.nogoods for name in nogood.offline})
+    earlier = [epoch for epoch in history.epochs if epoch.number <= attempt.last_epoch]
+    last_epochs = {epoch.history_id: epoch for epoch in earlier if epoch.history_id != earlier[-1].history_id}
+    return [
+        epoch.in_force[name].document
+        for epoch in last_epochs.values()
+        for name in offline
+        if name in epoch.in_force
+    ]
+
+
+def _build_conjunction(attempt: Attempt, epochs: Sequence[Epoch], history: History) -> Problem:
     versions: dict[str, list[JsonObject]] = {}
     committed = [revision.document for epoch in epochs for revision in epoch.in_force.values()]
+    committed += _list_offline_documents(attempt, history)
     tentative = [document for documents in attempt.documents.values() for document in documents]
     for document in tentative + committed:
         if document not in versions.setdefault(document["operator"], []):
@@ -65,7 +82,7 @@ def _build_conjunction(attempt: Attempt, epochs: Sequence[Epoch]) -> Problem:
 
 
 def _check_attempt(tag: bytes, attempt: Attempt, epochs: Sequence[Epoch], history: History) -> Iterator[str]:
-    problem = _build_conjunction(attempt, epochs)
+    problem = _build_conjunction(attempt, epochs, history)
     if not all(problem.domains):
         return
     encoder = Encoder(problem)
@@ -79,18 +96,20 @@ def _check_attempt(tag: bytes, attempt: Attempt, epochs: Sequence[Epoch], histor
     with Solver(name="minisat22", bootstrap_with=clauses) as solver:
         first_selector = 1 + max((abs(literal) for clause in clauses for literal in clause), default=0)
         for selector, nogood in enumerate(attempt.nogoods, first_selector):
-            fixed = _find_fixed_channels(nogood, attempt, epochs, history)
-            if fixed is None or any(channel not in variables[cell] for cell, channel in fixed):
-                continue
             name = f"nogood {nogood.id.hex()} of {nogood.author} in attempt {int.from_bytes(tag[8:])}"
             if any(opened[literal] is None for term in nogood.terms for literal in term):
                 yield f"{name} has a literal about an unknown cell"
                 return
             for term in nogood.terms:
                 solver.add_clause([-selector, *(each for literal in term for each in opened[literal] or ())])
-            excluded = [[selector]] if nogood.claim is None else iterate_violations(nogood.claim, aliases)
-            assumptions = [variables[cell][channel] for cell, channel in fixed]
-            if any(solver.solve(assumptions + each) for each in excluded):
+            claim = nogood.claim
+            if all(
+                any(
+                    solver.solve(premise + each)
+                    for each in ([[selector]] if claim is None else iterate_violations(claim, aliases))
+                )
+                for premise in _iterate_premises(nogood, attempt, variables, epochs, history)
+            ):
                 yield f"{name} excludes a solution"
                 return
 
@@ -120,30 +139,31 @@ def _find_variables(
     return None
 
 
-def _find_fixed_channels(
-    nogood: Nogood, attempt: Attempt, epochs: Sequence[Epoch], history: History
-) -> list[tuple[Cell, int]] | None:
-    """Return the committed channels of the offline operators of `nogood`, or None if they are not on record.
+def _iterate_premises(
+    nogood: Nogood,
+    attempt: Attempt,
+    variables: Mapping[Cell, Variables],
+    epochs: Sequence[Epoch],
+    history: History,
+) -> Iterator[list[int]]:
+    """Yield the channels that `nogood` may assume for its offline operators, as variables that are true.
 
-    After a lost link or registry, an agent assumes whatever it remembers. If the operator took part after
-    all, a premise can name its tentative channel.
+    If such an operator took part after all, a sealed literal can name a channel that it sent instead. A
+    participant that lost its link to one assumes that its own end keeps its channels.
     """
-    earlier = [epoch for epoch in history.epochs if epoch.number <= attempt.last_epoch]
-    fixed = []
-    for operator in nogood.offline:
-        if any(
-            history.has_lost_disk or history.revocations or epoch.history_id != earlier[0].history_id
-            for epoch in earlier
-        ):
-            return None
-        if operator in attempt.documents or attempt.documents.keys() & history.lost_disks:
-            return None
-        if not epochs or epochs[-1].number != attempt.last_epoch:
-            return None
-        for epoch in epochs:
-            if not (answers := history.results.get((operator, epoch.number))):
-                return None
-            if answers[0].channels is None and operator in history.lost_disks:
-                return None  # Its neighbours still assume the channels that it has lost.
-            fixed += [((operator, cell), channel) for cell, channel in (answers[0].channels or {}).items()]
-    return fixed
+    options: dict[Cell, list[int]] = {}
+    for channels in (attempt.linked_channels, attempt.sent_channels):
+        for cell in variables:
+            if cell[0] in nogood.offline and cell in channels:
+                options.setdefault(cell, []).extend(sorted(channels[cell]))
+    for operator, epoch in product(attempt.documents if nogood.offline else (), epochs):
+        state = next(history.iterate_states(operator, epoch), None)
+        if state and history.was_disk_lost(operator, 0.0, attempt.last_time):
+            for name, channel in state.channels.items():
+                if (operator, name) in variables and any(
+                    is_shared(state.revision.document, name, peer) for peer in nogood.offline
+                ):
+                    options.setdefault((operator, name), []).append(channel)
+    literals = ([variables[cell].get(each, 0) for each in dict.fromkeys(options[cell])] for cell in options)
+    for premise in product(*literals):
+        yield list(premise) if all(premise) else _CONTRADICTION
