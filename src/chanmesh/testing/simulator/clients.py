@@ -25,6 +25,8 @@ class Clients:
         """Each operator's own copy of its document."""
         self._acknowledged: dict[str, SavedRevision] = {}
         self._unacknowledged: dict[str, list[SavedRevision]] = {}
+        self._replaced: set[str] = set()
+        """The operators whose present disk has acknowledged a whole document."""
         recorder.on_start = self._record_restart
 
     def save_document(self, data: JsonObject) -> None:
@@ -34,16 +36,19 @@ class Clients:
         self._submit_document(document, [], is_replacement=self._cluster.random.random() < 0.3)
 
     def supply_lost_document(self, operator: str) -> None:
-        """Do what the agent's status asks for, if anything."""
+        """Do what the agent's status asks for, unless it has acknowledged a replacement on this disk."""
         driver = self._get_responsive_driver(operator)
-        if driver is not None and (
-            not driver.agent.saved_revision or driver.agent.get_status().lost_revisions
+        if (
+            driver is not None
+            and operator not in self._replaced
+            and (not driver.agent.saved_revision or driver.agent.get_status().lost_revisions)
         ):
             self._submit_document(self._files[operator], [], is_replacement=True)
 
     def forget_saves(self, operator: str) -> None:
         """The operator's disk was replaced, so its acknowledgements no longer bind the agent."""
         self._recorder.history.lost_disks.setdefault(operator, []).append(self._cluster.scheduler.now)
+        self._replaced.discard(operator)
         self._acknowledged.pop(operator, None)
         self._unacknowledged.pop(operator, None)
 
@@ -112,7 +117,7 @@ class Clients:
             try:
                 number = driver.save_document(
                     document,
-                    lambda: self._record_acknowledgement(operator, revision, replies),
+                    lambda: self._record_acknowledgement(operator, revision, replies, is_replacement),
                     is_replacement,
                 )
             except (ConflictError, UndecidedError):
@@ -124,8 +129,12 @@ class Clients:
         retry = partial(self._submit_document, document, replies, is_replacement=True)
         self._cluster.scheduler.call_later(_RETRY_INTERVAL_S, retry)
 
-    def _record_acknowledgement(self, operator: str, revision: SavedRevision, replies: list[int]) -> None:
+    def _record_acknowledgement(
+        self, operator: str, revision: SavedRevision, replies: list[int], is_replacement: bool
+    ) -> None:
         replies.append(revision.number)
+        if is_replacement:
+            self._replaced.add(operator)
         self._acknowledged[operator] = revision
         saves = self._unacknowledged[operator]
         saves[:] = [save for save in saves if save.number > revision.number]
