@@ -25,8 +25,6 @@ from chanmesh.testing.simulator.tuning import draw_options
 
 SETTLE_TIMEOUT_S = 600.0
 """Simulated seconds that a healed cooperative gets for a verdict. The network keeps losing messages."""
-THROTTLED_SETTLE_TIMEOUT_S = 1800.0
-"""The same for a seed that lowers `max_frame_rate` to a few frames a second."""
 QUIET_PERIOD_S = 60.0
 MAX_EVENT_COUNT = 1_000_000
 
@@ -63,8 +61,6 @@ class SeedRun:
         options = draw_options(tuning, timing, agent_options)
         self.recorder.log(f"{options}")
         self.cluster = Cluster(scheduler, random, self.network, *options, self.recorder)
-        is_throttled = self.cluster.agent_options.max_frame_rate < agent_options.max_frame_rate
-        self._timeout_s = THROTTLED_SETTLE_TIMEOUT_S if is_throttled else SETTLE_TIMEOUT_S
         self._clients = Clients(self.cluster, self.recorder)
         self._faults = None
         if has_faults:
@@ -139,7 +135,7 @@ class SeedRun:
         self, find_violations: Callable[[Snapshot], Iterable[str]]
     ) -> tuple[Snapshot, bool]:
         """Return the first snapshot without violations and True, or the last before the timeout and False."""
-        deadline, interval_s = self._scheduler.now + self._timeout_s, 2.0
+        deadline, interval_s = self._scheduler.now + SETTLE_TIMEOUT_S, 2.0
         while True:
             self._events.perform_manual_steps()
             self._run_for(interval_s)
@@ -210,8 +206,8 @@ class SeedRun:
     def _probe_what_if(self, before: Snapshot, may_time_out: bool) -> None:
         document = self._generator.create_edit(self._plan.choice(list(self.cluster.agents))).document
         assert document is not None
-        results = self._clients.ask_what_if(document, self._timeout_s)
-        self._run_for(self._timeout_s, lambda: bool(results))
+        results = self._clients.ask_what_if(document, SETTLE_TIMEOUT_S)
+        self._run_for(SETTLE_TIMEOUT_S, lambda: bool(results))
         self._run_for(QUIET_PERIOD_S / 4)
         after, _ = self._wait_for_snapshot(check_snapshot)
         self._clients.save_document(document)
