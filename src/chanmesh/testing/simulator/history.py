@@ -154,8 +154,6 @@ class History:
     """Attempts that the leader retried for silence, although nothing was lost and nobody left."""
     unexplained_recovery_count: int = 0
     """Agents and registries that found their state behind, although no disk was replaced."""
-    has_lost_first_solve: bool = False
-    """A test cluster's registry silently went back to before its first epoch."""
     lost_disks: dict[str, list[float]] = field(default_factory=dict)
     """The times at which each operator's disk was replaced by an old or empty one."""
     registry_losses: list[float] = field(default_factory=list)

@@ -93,7 +93,6 @@ class Recorder(Observer):
         self.history.registry_losses.append(self._scheduler.now)
         header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader) if rows else None
         self._last_epoch = header.epoch if header else 0
-        self.history.has_lost_first_solve = header is not None and (header.hold, header.epoch) == ("first", 0)
 
     # Events
 

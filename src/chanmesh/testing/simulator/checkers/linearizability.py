@@ -65,7 +65,7 @@ def _check_reads(history: History) -> Iterator[str]:
         result = read.result
         earlier = [epoch.number for epoch in history.epochs if epoch.time < read.started_at]
         earlier += [other.result.epoch for other in history.reads if other.ended_at < read.started_at]
-        if result.epoch < max(earlier, default=0) and (result.epoch or not history.has_lost_first_solve):
+        if result.epoch < max(earlier, default=0):
             yield f"a read from {read.started_at} s returned {result} after epoch {max(earlier)}"
         if result.status != "pending" and result.revision < read.acknowledged_revision:
             yield f"a read returned {result} after revision {read.acknowledged_revision} was acknowledged"
