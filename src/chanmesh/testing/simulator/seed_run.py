@@ -149,7 +149,7 @@ class SeedRun:
         """Wait for the right verdict and then for a quiet period. Return None on a timeout."""
         snapshot, is_settled = self._wait_for_snapshot(self._find_unsettled)
         self.history.settled.append(snapshot)
-        if any(check_snapshot(snapshot)) or any(check_audit(snapshot, self.history)):
+        if any(check_snapshot(snapshot)) or any(check_audit(snapshot)):
             return None
         if not is_settled:
             raise LivelockError("attempts continue although every saved revision is covered")
@@ -161,15 +161,13 @@ class SeedRun:
     def _repeat_audit(self) -> Snapshot | None:
         """Each refutation was audited within its attempt. This round has only the stored rows."""
         self.recorder.log("AUDIT")
-        if self.history.has_lost_disk:
-            self.history.explanations.clear()  # Only this round restores an explanation that a disk lost.
         self.cluster.leader.leader.request_audit()
         self.cluster.leader.request_step()
         return self._wait_for_quiescence()
 
     def _find_unsettled(self, snapshot: Snapshot) -> Iterable[str]:
         yield from check_snapshot(snapshot)
-        yield from check_audit(snapshot, self.history)
+        yield from check_audit(snapshot)
         registry = dict(self.cluster.registry)
         self._run_for(QUIET_PERIOD_S / 4)
         leader = self.cluster.leader

@@ -1,7 +1,4 @@
-"""P10: the refutation of the last epoch passes its audit, and the explanations form a contradiction.
-
-The audit may fail, but not hang, after a lost disk.
-"""
+"""P10: the refutation of the last epoch passes its audit, and the explanations form a contradiction."""
 
 from collections.abc import Iterator, Sequence
 
@@ -18,7 +15,7 @@ _CHANNEL_MARGIN = 32
 
 def check_audits(history: History) -> Iterator[str]:
     for snapshot in history.settled:
-        yield from check_audit(snapshot, history)
+        yield from check_audit(snapshot)
     for explanations in history.explanations:
         if not _is_contradiction(explanations):
             yield f"the explanations of epoch {explanations[0].epoch} have a solution"
@@ -47,8 +44,6 @@ def _is_contradiction(explanations: Sequence[Explanation]) -> bool:
     return solve_with_cadical(build_problem(documents.values())).status == "unsatisfiable"
 
 
-def check_audit(snapshot: Snapshot, history: History) -> Iterator[str]:
-    if snapshot.audit_state in (None, "verified"):
-        return
-    if snapshot.audit_state == "running" or not history.has_lost_disk:
+def check_audit(snapshot: Snapshot) -> Iterator[str]:
+    if snapshot.audit_state not in (None, "verified"):
         yield f"the audit of the last epoch is {snapshot.audit_state}"
