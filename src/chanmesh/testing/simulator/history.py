@@ -115,6 +115,7 @@ class WhatIf(NamedTuple):
     after: Snapshot
     after_save: Snapshot
     may_time_out: bool
+    """The network lost or delayed messages."""
 
 
 class TimedRequest(NamedTuple):

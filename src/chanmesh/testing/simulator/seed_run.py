@@ -202,10 +202,12 @@ class SeedRun:
         self.cluster.agents[offline].start()
 
     def _probe_what_if(self, before: Snapshot, may_time_out: bool) -> None:
+        """The save must meet no peer timeout, after which it moves an own cell instead of that peer's."""
         document = self._generator.create_edit(self._plan.choice(list(self.cluster.agents))).document
         assert document is not None
         results = self._clients.ask_what_if(document, SETTLE_TIMEOUT_S)
         self._run_for(SETTLE_TIMEOUT_S, lambda: bool(results))
+        self.network.loss_probability = self.network.late_probability = 0.0
         self._run_for(QUIET_PERIOD_S / 4)
         after, _ = self._wait_for_snapshot(check_snapshot)
         self._clients.save_document(document)

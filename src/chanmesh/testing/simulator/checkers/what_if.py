@@ -31,8 +31,7 @@ def _check_what_if(what_if: WhatIf) -> Iterator[str]:
     ):
         yield "its assignment is invalid"
     retuned = [name for name in channels if after_save.results[name].channels != channels[name]]
-    # After a peer timeout, the save moves an own cell in place of that neighbour's.
-    if bool(retuned) != (result.status == "retunes_neighbours") and (retuned or not may_time_out):
+    if bool(retuned) != (result.status == "retunes_neighbours"):
         yield f"the save retuned {retuned}"
 
 
