@@ -65,11 +65,8 @@ class Clients:
             except UndecidedError:
                 self._cluster.counters["refused_read_count"] += 1
                 return
-            self._recorder.log(f"read from {started_at}: {result}")
             revision = acknowledged.number if acknowledged else 0
-            self._recorder.history.reads.append(Read(started_at, scheduler.now, result, revision))
-            if result.status != "pending":
-                self._recorder.record_result(result)
+            self._recorder.record_read(Read(started_at, scheduler.now, result, revision))
             if on_result is not None:
                 on_result(result)
 

@@ -72,6 +72,13 @@ class Read(NamedTuple):
     """The operator's last acknowledged revision when the read started, or 0 if its disk lost that."""
 
 
+class Refusal(NamedTuple):
+    """An agent did not answer for the epoch of `read` by number, although it had reported it."""
+
+    time: float
+    read: Read
+
+
 class Restart(NamedTuple):
     """An agent started on the disk that it had before."""
 
@@ -143,6 +150,8 @@ class History:
     results: dict[tuple[str, int], list[Result]] = field(default_factory=dict)
     """(operator, epoch) to each distinct answer that the operator's agent gave for the epoch."""
     reads: list[Read] = field(default_factory=list)
+    refusals: list[Refusal] = field(default_factory=list)
+    """Without those of epochs that more than `history_length` changes have displaced."""
     restarts: list[Restart] = field(default_factory=list)
     settled: list[Snapshot] = field(default_factory=list)
     """Taken with every agent up and connected, when the results were final or the timeout had passed."""

@@ -20,7 +20,7 @@ from chanmesh.search.messages import Backtrack
 from chanmesh.search.spaces.messages import SpaceNogoods, SpaceValues
 from chanmesh.search.wire_types import Codebook
 from chanmesh.testing.simulator.agent_driver import AgentDriver
-from chanmesh.testing.simulator.history import Attempt, Cell, Epoch, History, SavedRevision
+from chanmesh.testing.simulator.history import Attempt, Cell, Epoch, History, Read, Refusal, SavedRevision
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.scheduler import Scheduler
@@ -69,6 +69,7 @@ class Recorder(Observer):
         self._attempt_documents: dict[tuple[int, str], Document] = {}
         self._secrets: dict[bytes, DeclarationIndex] = {}
         self._vote_channels: dict[bytes, dict[str, int]] = {}
+        self._reported: dict[tuple[str, int], Read] = {}
         self._last_epoch = 0
 
     def log(self, text: str) -> None:
@@ -81,12 +82,27 @@ class Recorder(Observer):
             self.log(f"{result}")
             answers.append(result)
 
+    def record_read(self, read: Read) -> None:
+        self.log(f"read from {read.started_at}: {read.result}")
+        self.history.reads.append(read)
+        if read.result.status != "pending":
+            self.record_result(read.result)
+            self._reported[read.result.operator, read.result.epoch] = read
+
     def read_past_epochs(self, driver: AgentDriver) -> None:
+        is_full = len(list(driver.store.scan("history/"))) >= driver.cluster.agent_options.history_length - 1
+        has_answered = False
         for epoch in self.history.epochs:
+            if epoch.number > driver.agent.applied_epoch:
+                return  # The API catches up before it answers.
             try:
                 self.record_result(driver.agent.get_result(epoch.number))
+                has_answered = True
             except EpochUnavailableError:
-                continue
+                if (read := self._reported.pop((driver.operator, epoch.number), None)) and (
+                    has_answered or not is_full
+                ):
+                    self.history.refusals.append(Refusal(self._scheduler.now, read))
 
     def record_registry_loss(self, rows: Mapping[str, bytes]) -> None:
         """The registry went back to `rows`."""
