@@ -26,6 +26,8 @@ from chanmesh.testing.workloads.files import read_changes, read_scenario, write_
 _OUTPUT_FILE = click.Path(dir_okay=False, writable=True, path_type=Path)
 _POSITIVE = NumberRange(0, 1e9, min_open=True)
 
+_SEED_MODES = ("faults", "losses", "liveness")
+
 
 @click.command(context_settings={"show_default": True})
 @click.argument("scenario", type=EXISTING_FILE, required=False)
@@ -57,6 +59,7 @@ _POSITIVE = NumberRange(0, 1e9, min_open=True)
 @click.option("--search-option", multiple=True, metavar="NAME=VALUE", help="Override one search option.")
 @click.option("--seeds", metavar="FIRST..LAST", help="Check the promises on random instances instead.")
 @click.option("--faults", is_flag=True, help="With --seeds: inject crashes, partitions and lost disks.")
+@click.option("--losses", is_flag=True, help="With --seeds: lose disks and the registry beside outages.")
 @click.option("--liveness", is_flag=True, help="With --seeds: keep faults, and time unrelated changes.")
 @click.option("--processes", type=click.IntRange(1), help="With --seeds.  [default: all cores]")
 @click.option("--trace", is_flag=True, help="With --seeds: print every event and message.")
@@ -71,12 +74,12 @@ def simulate_command(
     base = SEARCH_PRESETS[search]
     options = AgentOptions(search=parse_search_options(base, search_option))
     if scenario is not None and seeds is None:
-        _reject_flags({"faults", "liveness", "processes", "trace"}, "SCENARIO")
+        _reject_flags({*_SEED_MODES, "processes", "trace"}, "SCENARIO")
         _run_scenario(scenario, options, flags)
     elif seeds is not None and scenario is None:
-        _reject_flags(flags.keys() - {"faults", "liveness", "processes", "trace", "report"}, "--seeds")
+        _reject_flags(flags.keys() - {*_SEED_MODES, "processes", "trace", "report"}, "--seeds")
         if flags["liveness"]:
-            _reject_flags({"faults"}, "--liveness")
+            _reject_flags({"faults", "losses"}, "--liveness")
         _run_seeds(parse_seed_range(seeds), options, flags)
     else:
         raise click.UsageError("expected either SCENARIO or --seeds")
@@ -162,17 +165,18 @@ def _run_seeds(seeds: range, agent_options: AgentOptions, flags: dict[str, Any])
     with Console(stderr=True).status("starting") as display:
         summary = run_seeds(
             seeds,
-            flags["faults"] or flags["liveness"],
+            any(flags[name] for name in _SEED_MODES),
             agent_options,
             process_count,
             trace,
             lambda count: display.update(f"{count} of {len(seeds)} seeds"),
             flags["liveness"],
+            flags["losses"],
         )
     _print_report(summary.build_report(), flags["report"])
     if summary.failures:
         seed, message = next(iter(summary.failures.items()))
-        mode = "".join(f" --{name}" for name in ("faults", "liveness") if flags[name])
+        mode = "".join(f" --{name}" for name in _SEED_MODES if flags[name])
         command = f"chanmesh simulate --seeds {seed}{mode} --trace"
         raise ChanmeshError(f"{len(summary.failures)} seeds failed. `{command}` reproduces this: {message}")
 

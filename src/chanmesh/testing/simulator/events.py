@@ -4,7 +4,7 @@ from random import Random
 
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster
-from chanmesh.testing.simulator.faults import MAX_FAULT_DURATION_S, FaultInjector
+from chanmesh.testing.simulator.faults import FaultInjector
 from chanmesh.testing.simulator.instances import Edit, InstanceGenerator
 from chanmesh.testing.simulator.recorder import Recorder
 
@@ -53,7 +53,7 @@ class EventPlan:
         for _ in range(plan.choice([1, 3, 6, 12, 20])):
             offset_s = plan.choice([-4.0, 0.1, 0.5, 0.5, 3.0]) * plan.random()
             self._call_at(plan.choice(self._times) + offset_s, faults.inject_fault)
-        return self._time + 4.0 + MAX_FAULT_DURATION_S
+        return self._time + 4.0 + faults.max_duration_s
 
     def _schedule_changes(self) -> None:
         plan = self._plan
@@ -130,3 +130,23 @@ class EventPlan:
         if driver.is_running and random.random() < 0.1:
             driver.agent.set_following(random.random() < 0.5)
             driver.request_step()
+
+
+class LossEventPlan(EventPlan):
+    """The loss mix adds standing contradictions and later changes, and each operator watches its feed."""
+
+    def schedule_events(self, faults: FaultInjector | None) -> float:
+        self._recorder.on_new_channels = self._read_soon
+        return super().schedule_events(faults)
+
+    def _schedule_changes(self) -> None:
+        super()._schedule_changes()
+        plan, generator = self._plan, self._generator
+        for _ in range(plan.randint(1, 4)):
+            edits = generator.create_contradiction() if plan.random() < 0.4 else [generator.create_edit()]
+            self._advance_time(plan.choice([0.3, 6.0, 30.0]))
+            for edit in edits:
+                self._call_at(self._advance_time(plan.choice([0.02, 2.0])), self._apply_edit, edit)
+
+    def _read_soon(self, operator: str) -> None:
+        self._cluster.scheduler.call_later(0.0, self._clients.read_latest, operator)

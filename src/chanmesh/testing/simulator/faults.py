@@ -16,9 +16,14 @@ from chanmesh.testing.simulator.store import SimulatedStore
 
 MAX_FAULT_DURATION_S = 40.0
 """Every fault has healed this long after it began."""
+MAX_OUTAGE_S = 150.0
+"""The same for the outages of the loss mix, which outlast every timeout of recovery."""
 
 
 class FaultInjector:
+    max_duration_s = MAX_FAULT_DURATION_S
+    _max_registry_loss_count = 1
+
     def __init__(
         self, cluster: Cluster, network: LossyNetwork, clients: Clients, recorder: Recorder, random: Random
     ) -> None:
@@ -30,7 +35,6 @@ class FaultInjector:
         self._call_later = cluster.scheduler.call_later
         self._agent_backups: dict[str, list[dict[str, bytes]]] = {}
         self._registry_backups: list[dict[str, bytes]] = []
-        self._has_lost_registry = False
         probabilities: dict[Callable[[AgentDriver], None], float] = {
             self.crash_agent: 0.6,
             self.crash_agent_in_write: 0.5,
@@ -239,11 +243,11 @@ class FaultInjector:
         self._cluster.leader.fails_next_write = True
 
     def lose_registry(self, driver: AgentDriver) -> None:
-        """Once per run, the registry comes back empty, silently old, or restored from a backup."""
+        """The registry comes back empty, silently old, or restored from a backup."""
         cluster = self._cluster
-        if self._has_lost_registry or not cluster.leader.is_running or not self._registry_backups:
+        has_quota = len(self._recorder.history.registry_losses) < self._max_registry_loss_count
+        if not (has_quota and cluster.leader.is_running and self._registry_backups):
             return
-        self._has_lost_registry = True
         self.crash_leader(driver)
         kind = self._random.choice(["empty", "old", "restored"])
         cluster.counters[f"{kind}_registry_count"] += 1
@@ -252,3 +256,28 @@ class FaultInjector:
         self._recorder.record_registry_loss(cluster.registry)
         if kind != "old":  # A replica notices an empty registry by its own marker of the last epoch.
             cluster.registry[RESTORED_KEY] = b""
+
+
+class LossInjector(FaultInjector):
+    """The loss mix: most faults lose a disk or the registry, also while members stay offline for long."""
+
+    max_duration_s = MAX_OUTAGE_S + MAX_FAULT_DURATION_S
+    _max_registry_loss_count = 3
+
+    def inject_fault(self) -> None:
+        random = self._random
+        running = [driver for driver in self._cluster.agents.values() if driver.is_running]
+        if not running or random.random() < 0.3:
+            super().inject_fault()
+            return
+        disk_faults = [self.erase_disk, self.restore_old_disk, self.restore_backup]
+        faults = [random.choice(disk_faults), self.start_outage, self.lose_registry]
+        for fault in random.sample(faults, random.choice([1, 1, 2, 3])):
+            self._call_later(random.choice([0.0, 0.3, 3.0]) * random.random(), self._apply_to_any, fault)
+
+    def _apply_to_any(self, fault: Callable[[AgentDriver], None]) -> None:
+        if running := [driver for driver in self._cluster.agents.values() if driver.is_running]:
+            self.apply_fault(fault, self._random.choice(running))
+
+    def start_outage(self, driver: AgentDriver) -> None:
+        self._stop_agent(driver, self._random.choice([10.0, 30.0, MAX_OUTAGE_S]) * self._random.random())

@@ -28,7 +28,14 @@ class InstanceGenerator:
     With `is_colouring`, it starts from a graph 3-colouring over more operators, which needs a deep search.
     """
 
-    def __init__(self, random: Random, is_colouring: bool = False, has_locks: bool = False) -> None:
+    def __init__(
+        self,
+        random: Random,
+        is_colouring: bool = False,
+        has_locks: bool = False,
+        has_directions: bool = False,
+    ) -> None:
+        self._has_directions = has_directions
         self._has_locks = has_locks
         self._is_colouring = is_colouring
         self._random = random
@@ -80,6 +87,26 @@ class InstanceGenerator:
             edit = Edit("rotate", operator, merge_patch(self.documents[operator], patch))
             batches[shift].append(self._record_edit(edit))
         return batches
+
+    def create_contradiction(self) -> list[Edit]:
+        """Return an edit with a private contradiction, or edits of two operators that conflict in the end."""
+        first, second = self._random.sample(list(self.documents), 2)
+        cell, other = self._create_name("c"), self._create_name("c")
+        pinned, free = {"channels": self._channels[:1], "shared_with": []}, {"channels": self._channels[:2]}
+        relation = {"type": "separation", "cells": [cell, other], "distance": 1}
+        patches = [(first, {"cells": {cell: pinned, other: pinned}, "rules": {f"r{cell}": relation}})]
+        if self._random.random() < 0.6:
+            constraints = {f"k{cell}": relation | {"cells": [cell, f"{second}/{other}"]}}
+            patches = [
+                (second, {"cells": {other: free | {"shared_with": [first]}}}),
+                (first, {"cells": {cell: pinned | free}, "constraints": constraints}),
+                (first, {"cells": {cell: pinned}}),
+                (second, {"cells": {other: pinned | {"shared_with": [first]}}}),
+            ]
+        return [
+            self._record_edit(Edit("contradict", operator, merge_patch(self.documents[operator], patch)))
+            for operator, patch in patches
+        ]
 
     def _record_edit(self, edit: Edit) -> Edit:
         if edit.operator in self.documents:
@@ -144,6 +171,8 @@ class InstanceGenerator:
                 relation["distance"] = random.choice([1, 1, 1, 1, 2, 2, 3])
             case "offset":
                 relation["distance"] = abs(random.choice(channels) - random.choice(channels))
+                if self._has_directions and relation["distance"] and random.random() < 0.5:
+                    relation["direction"] = random.choice(["above", "below"])
             case "intermodulation":
                 relation["distance"] = self._field_random.choice([1, 1, 2])
                 relation["transmitters"] = self._field_random.choice([2, 3])

@@ -60,6 +60,7 @@ class Recorder(Observer):
         self.history = History()
         self.on_start: Callable[[AgentDriver], None] = lambda driver: None
         self.on_epoch: Callable[[], None] = lambda: None
+        self.on_new_channels: Callable[[str], None] = lambda operator: None
         self.is_awaiting_first_solve = False
         self._scheduler = scheduler
         self._trace = trace
@@ -70,6 +71,7 @@ class Recorder(Observer):
         self._secrets: dict[bytes, DeclarationIndex] = {}
         self._vote_channels: dict[bytes, dict[str, int]] = {}
         self._reported: dict[tuple[str, int], Read] = {}
+        self._last_channels: dict[str, dict[str, int] | None] = {}
         self._last_epoch = 0
 
     def log(self, text: str) -> None:
@@ -81,6 +83,9 @@ class Recorder(Observer):
         if result not in answers:
             self.log(f"{result}")
             answers.append(result)
+            if result.channels != self._last_channels.get(result.operator):
+                self._last_channels[result.operator] = result.channels
+                self.on_new_channels(result.operator)
 
     def record_read(self, read: Read) -> None:
         self.log(f"read from {read.started_at}: {read.result}")
@@ -107,7 +112,7 @@ class Recorder(Observer):
     def record_registry_loss(self, rows: Mapping[str, bytes]) -> None:
         """The registry went back to `rows`."""
         self.history.registry_losses.append(self._scheduler.now)
-        header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader) if rows else None
+        header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader) if HEADER_KEY in rows else None
         self._last_epoch = header.epoch if header else 0
 
     # Events

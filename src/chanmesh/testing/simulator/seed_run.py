@@ -13,8 +13,8 @@ from chanmesh.testing.simulator.checkers.completeness import check_snapshot
 from chanmesh.testing.simulator.clients import Clients, get_saved_revision
 from chanmesh.testing.simulator.cluster import Cluster, Timing
 from chanmesh.testing.simulator.counters import collect_counters
-from chanmesh.testing.simulator.events import EventPlan
-from chanmesh.testing.simulator.faults import FaultInjector
+from chanmesh.testing.simulator.events import EventPlan, LossEventPlan
+from chanmesh.testing.simulator.faults import FaultInjector, LossInjector
 from chanmesh.testing.simulator.history import Probe, Snapshot, WhatIf
 from chanmesh.testing.simulator.instances import InstanceGenerator
 from chanmesh.testing.simulator.network import LossyNetwork
@@ -35,15 +35,25 @@ class LivelockError(Exception):
 
 class SeedRun:
     def __init__(
-        self, seed: int, has_faults: bool, agent_options: AgentOptions, trace: Trace | None = None
+        self,
+        seed: int,
+        has_faults: bool,
+        agent_options: AgentOptions,
+        trace: Trace | None = None,
+        has_losses: bool = False,
     ) -> None:
+        """`has_losses` selects the loss mix, whose seeds draw other instances and faults."""
+        mix = "losses" if has_losses else has_faults
         # The plan has its own generator, so that a seed keeps its instance when the protocol changes.
-        self._plan = plan = Random(f"{seed} {has_faults}")
-        tuning = Random(f"{seed} {has_faults} tuning")
+        self._plan = plan = Random(f"{seed} {mix}")
+        tuning = Random(f"{seed} {mix} tuning")
         self._scheduler = scheduler = Scheduler()
         random = Random(plan.getrandbits(64))
         self._generator = InstanceGenerator(
-            Random(plan.getrandbits(64)), is_colouring=tuning.random() < 0.1, has_locks=tuning.random() < 0.25
+            Random(plan.getrandbits(64)),
+            is_colouring=tuning.random() < 0.1,
+            has_locks=tuning.random() < 0.25,
+            has_directions=has_losses,
         )
         self.network = LossyNetwork(
             scheduler,
@@ -65,10 +75,12 @@ class SeedRun:
         self._faults = None
         if has_faults:
             fault_random = Random(plan.getrandbits(64))
-            self._faults = FaultInjector(
+            self._faults = (LossInjector if has_losses else FaultInjector)(
                 self.cluster, self.network, self._clients, self.recorder, fault_random
             )
-        self._events = EventPlan(self.cluster, self._clients, self.recorder, self._generator, plan)
+        self._events = (LossEventPlan if has_losses else EventPlan)(
+            self.cluster, self._clients, self.recorder, self._generator, plan
+        )
 
     def run(self) -> None:
         self.recorder.on_epoch = self._events.read_after_decision

@@ -72,8 +72,10 @@ def run_seed(
     agent_options: AgentOptions = DEFAULT_AGENT_OPTIONS,
     trace: Trace | None = None,
     is_liveness: bool = False,
+    has_losses: bool = False,
 ) -> SeedOutcome:
-    run = (LivenessRun if is_liveness else SeedRun)(seed, has_faults, agent_options, trace)
+    arguments = (seed, has_faults, agent_options, trace)
+    run = LivenessRun(*arguments) if is_liveness else SeedRun(*arguments, has_losses)
     errors = []
     try:
         run.run()
@@ -97,10 +99,16 @@ def run_seeds(
     trace: Trace | None = None,
     on_progress: Callable[[int], None] = lambda seed_count: None,
     is_liveness: bool = False,
+    has_losses: bool = False,
 ) -> Summary:
     summary, started_at = Summary(), perf_counter()
     run = partial(
-        run_seed, has_faults=has_faults, agent_options=agent_options, trace=trace, is_liveness=is_liveness
+        run_seed,
+        has_faults=has_faults,
+        agent_options=agent_options,
+        trace=trace,
+        is_liveness=is_liveness,
+        has_losses=has_losses,
     )
     with ExitStack() as stack:
         outcomes: Iterable[SeedOutcome] = map(run, seeds)
