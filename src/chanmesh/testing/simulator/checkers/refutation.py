@@ -36,13 +36,11 @@ def _are_saves_satisfiable(history: History, epoch: Epoch) -> bool:
 
 def _list_latest(history: History, epoch: Epoch, operator: str) -> list[SavedRevision]:
     """Return the saves of `operator` before `epoch`, from the newest that a read has told the leader of."""
-    numbers = {each.number for each in history.epochs if each.history_id == epoch.history_id}
     reads = [
-        read
-        for read in history.reads
-        if read.result.operator == operator and read.ended_at < epoch.time and read.result.epoch in numbers
+        read for read in history.reads if read.result.operator == operator and read.ended_at < epoch.time
     ]
-    number = reads[-1].acknowledged_revision if reads and operator not in history.lost_disks else 0
+    is_known = reads and not history.was_disk_lost(operator, 0.0, epoch.time)
+    number = reads[-1].acknowledged_revision if is_known else 0
     return [each for time, each in history.saves[operator] if time < epoch.time and each.number >= number]
 
 
