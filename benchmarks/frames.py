@@ -53,9 +53,10 @@ class TickingSearch(SearchEngine):
         if self.values is None:
             output = super().step(now)
             return SearchOutput(wake_at=now if self.values else output.wake_at)
-        output = SearchOutput()
+        output = SearchOutput(is_batching=True)
         if now >= self._tick_at:
-            self._tick_at, item = now + self.tick_s, LiteralValues(0, 0, os.urandom(ITEM_BYTES))
+            self._tick_at = (now // self.tick_s + 1.001) * self.tick_s
+            item = LiteralValues(0, 0, os.urandom(ITEM_BYTES))
             output.items = [(peer, "tick", item) for peer in self._peers]
         output.wake_at = self._tick_at
         return output

@@ -22,7 +22,7 @@ from chanmesh.agent.scheduler import Job, Scheduler
 from chanmesh.agent.store import StorageError, Store
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent import Agent
-from chanmesh.core.io import AgentOutput
+from chanmesh.core.io import AgentOutput, is_batched
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError
 from chanmesh.limits import MAX_INBOX_BYTES, MAX_INBOX_MESSAGE_COUNT
@@ -76,7 +76,7 @@ class AgentRunner:
         """None before the first step, between a failure and the restart, and after `close`."""
         self.inbox: deque[tuple[str, bytes]] = deque()
         self._inbox_bytes = 0
-        self._is_batching = False
+        self._batched_attempts: list[int] = []
         self._store = store
         self._runtime = runtime
         self._step_job = Job(self._step)
@@ -130,7 +130,7 @@ class AgentRunner:
         self.inbox.append((sender, payload))
         self._inbox_bytes += len(payload)
         is_full = self._inbox_bytes >= MAX_STEP_BYTES or len(self.inbox) >= URGENT_MESSAGE_COUNT
-        if is_full or not self._is_batching:
+        if is_full or not (self._batched_attempts and is_batched(payload, self._batched_attempts)):
             self._runtime.scheduler.enqueue(self._step_job, is_full)
 
     def receive_control(self, message: LeaderMessage) -> None:
@@ -247,7 +247,7 @@ class AgentRunner:
             self._handle_failure(error)
             return
         runtime.metrics["step_count"] += 1
-        self._is_batching = output.is_batching
+        self._batched_attempts = output.batched_attempts
         if self.inbox or (output.wake_at is not None and output.wake_at <= now):
             runtime.scheduler.enqueue(self._step_job, is_urgent=bool(self.inbox))
         else:

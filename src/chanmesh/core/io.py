@@ -8,13 +8,14 @@ An overloaded driver has two hints, which affect only timing: `step(now, has_bac
 more peer messages, and the constructor's `request_vote`, the only call from an agent into its driver.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import Protocol
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct
+from msgspec.msgpack import Decoder
 
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
-from chanmesh.protocol.peer import PeerMessage
+from chanmesh.protocol.peer import AttemptId, PeerMessage
 
 
 def format_number(number: int) -> str:
@@ -48,8 +49,24 @@ class AgentOutput(Struct, gc=False):
     """New neighbours: the driver resolves them and reports their presence from now on."""
     wake_at: float | None = None
     """When to step again without an event. It replaces the previous timer."""
-    is_batching: bool = False
-    """Peer messages need no step before `wake_at`, so the driver may let them accumulate until then."""
+    batched_attempts: list[int] = []
+    """The attempts whose peer messages need no step before `wake_at`. See `is_batched`."""
+
+
+class _PeerMessageStart(Struct, array_like=True, gc=False):
+    tag: int
+    attempt: AttemptId
+
+
+_decode_start = Decoder(_PeerMessageStart).decode
+
+
+def is_batched(payload: bytes, batched_attempts: Container[int]) -> bool:
+    """Return whether the driver may hold the encoded peer message `payload` until its next step."""
+    try:
+        return _decode_start(payload).attempt.number in batched_attempts
+    except (DecodeError, ValueError, RecursionError):
+        return False
 
 
 class LeaderOutput(Struct, gc=False):

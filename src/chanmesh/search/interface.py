@@ -64,6 +64,8 @@ class SearchOutput:
     refutation: Refutation | None = None
     wake_at: float | None = None
     """When to step again without new input. `now` continues a bounded slice of local solving."""
+    is_batching: bool = False
+    """Input needs no step before `wake_at`, which is a tick. That saves a step for each frame."""
 
 
 class Search(Protocol):

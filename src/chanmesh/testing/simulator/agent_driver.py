@@ -10,7 +10,7 @@ from msgspec import msgpack
 
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent import Agent
-from chanmesh.core.io import AgentOutput
+from chanmesh.core.io import AgentOutput, is_batched
 from chanmesh.model.document import Document
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
 from chanmesh.protocol.peer import PeerMessage
@@ -51,7 +51,8 @@ class AgentDriver(Process):
         self.control_message_count = 0
         self._earlier_counters: Counter[str] = Counter()
         self._watched: dict[str, None] = {}
-        self._is_batching = self._is_vote_granted = False
+        self._is_vote_granted = False
+        self._batched_attempts: list[int] = []
         self._failed_write_count = 0
         self._inbox: list[tuple[str, bytes]] = []
         self._saves: list[Callable[[], None]] = []
@@ -67,7 +68,7 @@ class AgentDriver(Process):
             self._request_vote,
             has_failed_write=has_failed_write,
         )
-        self.is_running, self._is_batching = True, False
+        self.is_running, self._batched_attempts = True, []
         cluster.observer.on_agent_start(self)
         self.request_step()
         if self.session is None:
@@ -182,7 +183,7 @@ class AgentDriver(Process):
     def deliver(self, sender: str, payload: bytes) -> None:
         if self.is_running:
             self._inbox.append((sender, payload))
-            if sender == COORDINATOR or not self._is_batching:
+            if sender == COORDINATOR or not is_batched(payload, self._batched_attempts):
                 self.request_step()
 
     def _request_vote(self) -> bool:
@@ -216,7 +217,7 @@ class AgentDriver(Process):
         if self._inbox:
             self.request_step()
         self._set_timer(output.wake_at)
-        self._is_batching = output.is_batching
+        self._batched_attempts = output.batched_attempts
         if output.watched:
             self._watched.update(dict.fromkeys(output.watched))
             cluster.watch_presence(self, output.watched)

@@ -25,6 +25,7 @@ class SearchRun:
     ) -> None:
         self.search = adapter.search
         self.wake_at = now
+        self.is_batching = False
         self._context = context
         self._attempt = attempt
         self._overlay = overlay
@@ -84,6 +85,7 @@ class SearchRun:
     def step(self, now: float) -> SearchOutput:
         output = self.search.step(now)
         self.wake_at = inf if output.wake_at is None else output.wake_at
+        self.is_batching = output.is_batching
         self._unwritten.update(output.writes)
         for peer, cell, channels in output.disclosed:
             for channel in channels:

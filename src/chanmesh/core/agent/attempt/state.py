@@ -51,6 +51,8 @@ class AttemptState:
         self.voted_values: Mapping[str, int] | None = None
         self.is_vote_postponed = False
         """The driver has refused a vote, and steps the agent again when it grants one."""
+        self.is_batching = False
+        """Frames need no step before `wake_at`."""
         self.abort: Abort | None = None
         self.empty_nogood_id: bytes | None = None
         self._context = context
@@ -198,8 +200,10 @@ class AttemptState:
         self._propagate_changes()
         self.wake_at = inf if self.abort or self._is_refuted else self._advance_search(now, output)
         run, exchange = self._run, self._exchange
-        if self.id.is_global and run is not None and self._overlay.values is None and now < run.wake_at < inf:
-            output.is_batching = True
+        has_timer = run is not None and now < run.wake_at < inf
+        is_delayed = has_timer and self.id.is_global and self._overlay.values is None
+        self.is_batching = is_delayed or (has_timer and run is not None and run.is_batching)
+        if is_delayed:
             return  # The search delays its first values, and the handshakes wait for them.
         if exchange.has_outgoing:
             frames = exchange.take_frames(now, run.search.priority if run else (), run.fixed if run else ())

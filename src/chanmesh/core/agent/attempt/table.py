@@ -156,4 +156,9 @@ class AttemptTable:
         if old is not None and not self._has_skipped_old:
             old.step(now, output, has_backlog)
             self.open[old.id.number] = self.open.pop(old.id.number)
-        return min([state.wake_at for state in self.open.values()], default=inf)
+        wake_at = inf
+        for number, state in self.open.items():
+            wake_at = min(wake_at, state.wake_at)
+            if state.is_batching:
+                output.batched_attempts.append(number)
+        return wake_at
