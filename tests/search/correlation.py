@@ -35,7 +35,8 @@ class Observer:
             verdict = network.run(at := at + 0.1)
             for operator, engine in network.engines.items():
                 self._observe_candidate(operator, engine)
-                self._observe_spaces(operator, engine)
+                for region in engine._attempt._list_regions():
+                    self._observe_spaces(operator, region)
             if verdict != "timeout" or at >= timeout_s:
                 return verdict
 
@@ -62,7 +63,7 @@ class Observer:
                         candidates -= {each for each in candidates if has_channel(conflicts, each)}
 
     def _observe_candidate(self, operator, engine):
-        exchange, problem = engine._attempt._backtracking._exchange, engine._problem
+        exchange, problem = engine._attempt.backtracking._exchange, engine._problem
         if exchange is None:
             return
         views = {operator: engine.values} | {name: peer.view for name, peer in problem.peers.items()}
@@ -72,7 +73,7 @@ class Observer:
             for cell, channel in (view or {}).items()
         }
         for owner, literals in exchange.store.literals.items():
-            scope = self._network.engines[owner.name]._attempt._scope
+            scope = self._network.engines[owner.name]._attempt.scope
             for token in [token for token, literal in literals.items() if literal.is_true]:
                 if (mask := scope.keyring.open_token(token)).bit_count() == 1:
                     cell = scope.get_bit_index().find_cell(mask.bit_length() - 1)
@@ -80,9 +81,8 @@ class Observer:
                         value = (token, cell.get_channel(mask >> cell.offset))
                         self._exclude_channels((operator, (owner.name, cell.name), value), readable, 1)
 
-    def _observe_spaces(self, operator, engine):
-        region = engine._attempt._spaces._region
-        variables = list(region._table._variables.values()) if region else []
+    def _observe_spaces(self, operator, region):
+        variables = list(region.spaces._table._variables.values())
         readable = {
             (each.owner, each.codebook.cell): list(zip(each.codebook.channels, each.values, strict=False))
             for each in variables
@@ -90,7 +90,12 @@ class Observer:
         }
         for variable in variables:
             if variable.values and not variable.codebook:
-                members = self._network.engines[variable.owner]._attempt._spaces._region._table._members
+                owned = self._network.engines[variable.owner]._attempt._list_regions()
+                members = {
+                    key: member for each in owned for key, member in each.spaces._table._members.items()
+                }
+                if variable.handle not in members:
+                    continue
                 codebook = members[variable.handle].variable.codebook
                 for channel, spaces in zip(codebook.channels, variable.values, strict=False):
                     key = (operator, (variable.owner, codebook.cell), (variable.handle, channel))

@@ -2,7 +2,6 @@
 
 import heapq
 from collections import Counter, defaultdict
-from dataclasses import replace
 from hashlib import blake2b
 from itertools import count
 from random import Random
@@ -12,16 +11,18 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import AttemptContext
-from chanmesh.search.options import SearchOptions, SpaceOptions
+from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
 
 ATTEMPT_TAG = b"attempt"
 HOP_S = 0.05
-BACKTRACKING_ONLY = SearchOptions(
-    has_counting=False, spaces=SpaceOptions(count=0), local_search=SearchOptions.textbook().local_search
-)
-EAGER_SPACES = replace(
-    BACKTRACKING_ONLY,
-    spaces=SpaceOptions(count=64, delay_s=0, min_dead_end_count=1, fallback_delay_s=0, ramp_round_count=1),
+BACKTRACKING_ONLY = SearchOptions(has_counting=False, scheduler=SearchOptions.textbook().scheduler)
+EAGER_SPACES = SearchOptions(
+    has_counting=False,
+    scheduler=SchedulerOptions(
+        stall_dead_end_count=1, stall_tick_count=0, global_stall_tick_count=0, min_conflicts_tick_count=0
+    ),
+    regions=RegionOptions(space_delay_s=0),
+    spaces=SpaceOptions(count=64, max_count=128),
 )
 
 
@@ -66,6 +67,7 @@ class SearchNetwork:
         self._sequence = count()
         self._arrivals = {}
         self._step_times = {}
+        self._is_batching = {}
         self._published = {}
         self._inconsistent = set(self.sharings)
         self._value_frame_count = 0
@@ -195,7 +197,8 @@ class SearchNetwork:
             self._inconsistent.add(operator)
             engine.set_view(sender, view)
         engine.receive(sender, priority, items)
-        self.schedule_step(operator)
+        if not self._is_batching.get(operator):
+            self.schedule_step(operator)
 
     def _step_engine(self, operator):
         engine, sharing, rows = self.engines[operator], self.sharings[operator], self.rows[operator]
@@ -210,6 +213,7 @@ class SearchNetwork:
             self._inconsistent.discard(operator)
         else:
             self._inconsistent.add(operator)
+        self._is_batching[operator] = output.is_batching
         if output.wake_at is not None:
             self.schedule_step(operator, output.wake_at)
         items, moved_peers = {}, {}

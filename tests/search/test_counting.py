@@ -15,7 +15,7 @@ from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.counting.messages import CountingReply, CountingRequest, Stage
 from chanmesh.search.messages import SearchItem
-from chanmesh.search.options import SearchOptions
+from chanmesh.search.options import SchedulerOptions, SearchOptions
 from chanmesh.search.wire_types import ALIAS_BYTES, CellClaim, CountingClaim, Footprint, Nogood
 from chanmesh.testing.simulator.checkers.counting_claims import index_variables_by_alias, iterate_violations
 from tests.search.network import ATTEMPT_TAG, SearchNetwork
@@ -33,7 +33,8 @@ from tests.search.random_instances import (
     solve_centrally,
 )
 
-EAGER = replace(SearchOptions.textbook(), has_counting=True, counting_delay_s=0.0)
+COUNTING_AT_ONCE = SchedulerOptions(stall_activity=0, stall_tick_count=10**6, global_stall_tick_count=10**6)
+EAGER = replace(SearchOptions.textbook(), has_counting=True, counting_delay_s=0.0, scheduler=COUNTING_AT_ONCE)
 
 
 def record_items(network):

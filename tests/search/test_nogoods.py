@@ -7,7 +7,7 @@ from chanmesh.search.abt.messages import LiteralValues
 from chanmesh.search.abt.nogood_rows import decode_nogood_row
 from chanmesh.search.abt.store import Literal
 from chanmesh.search.abt.subscriptions import Subscriber
-from chanmesh.search.options import SearchOptions, SpaceOptions
+from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import Peer
 from tests.search.network import SearchNetwork
 from tests.search.random_instances import (
@@ -31,7 +31,9 @@ def test_nogoods_are_implied_and_give_the_central_verdict(build_instance, option
 
 
 def test_eviction_bounds_the_stored_nogoods_and_keeps_completeness():
-    options = SearchOptions(max_unpinned_nogoods=4, spaces=SpaceOptions(count=0), has_counting=False)
+    options = SearchOptions(
+        max_unpinned_nogoods=4, scheduler=SearchOptions.textbook().scheduler, has_counting=False
+    )
     network = SearchNetwork(build_clique(list("abcdef"), 5), options).start()
     stored_counts, deadline_s = [], 0.0
     while network.run(deadline_s := deadline_s + 0.1) == "timeout" and deadline_s < 600:

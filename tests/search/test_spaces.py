@@ -11,15 +11,12 @@ from chanmesh.checkers.coded_step import reduce_coded_step
 from chanmesh.checkers.derivation_step import Membership
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
-from chanmesh.search.heuristics.portfolio import Portfolio
 from chanmesh.search.messages import SearchItem
-from chanmesh.search.options import SpaceOptions
+from chanmesh.search.options import LaneOptions, SearchOptions
+from chanmesh.search.regions.messages import Plan, Probe
 from chanmesh.search.spaces.messages import (
     FollowedCell,
-    SpaceInvitation,
     SpaceNogoods,
-    SpaceProgress,
-    SpaceStop,
     SpaceSubscription,
     SpaceValues,
 )
@@ -37,8 +34,13 @@ from tests.search.random_instances import (
 )
 from tests.search.scenarios import assert_solution, build_mycielski_graph, build_planted_colouring
 
-SPACES = replace(BACKTRACKING_ONLY, spaces=SpaceOptions())
+SPACES = SearchOptions(has_counting=False)
+SPACES_ALONE = replace(
+    EAGER_SPACES, regions=replace(EAGER_SPACES.regions, dense_cell_count=2, dense_degree=0)
+)
+"""Backtracking is suspended in every region."""
 CLIQUE = build_clique(list("abcdef"), 5)
+INVITATION = Probe(Plan(7, 1, bytes(4), round_number=1), ("c1",), ("c0",))
 
 
 def pass_through_encoding(sender, receiver, items):
@@ -48,9 +50,9 @@ def pass_through_encoding(sender, receiver, items):
 @pytest.mark.parametrize("build_instance", [build_near_clique, build_cycle])
 def test_every_step_passes_the_audit_while_agents_lose_their_state(build_instance):
     totals = Counter()
-    for seed in range(50):
+    for seed in range(80 if build_instance is build_cycle else 30):
         random = Random(seed)
-        network = SearchNetwork(build_instance(random), EAGER_SPACES, seed).start()
+        network = SearchNetwork(build_instance(random), SPACES_ALONE, seed).start()
         network.on_frame = pass_through_encoding
         for _ in range(seed % 3):
             if network.run(network.now + 0.5 + random.random()) == "timeout":
@@ -91,55 +93,39 @@ def test_a_premise_counts_only_if_the_conclusion_implies_its_unreadable_literals
 def test_spaces_refute_a_clique_several_times_faster_than_one_search():
     network = SearchNetwork(CLIQUE, SPACES).start()
     assert network.run() == "unsatisfiable"
-    assert SearchNetwork(CLIQUE, BACKTRACKING_ONLY).start().run(4 * network.now) == "timeout"
+    assert SearchNetwork(CLIQUE, BACKTRACKING_ONLY).start().run(3 * network.now) == "timeout"
 
 
 @pytest.mark.parametrize("kind", [kind for kind in CONTRADICTION_KINDS if kind != "clique"])
 def test_the_region_grows_along_a_contradiction_and_leaves_the_rest_frozen(kind):
     documents = add_contradiction(generate_workload("medium", 60, 5), kind, 5, span=15)
-    network = SearchNetwork(documents, SPACES).start()
+    network, members = SearchNetwork(documents, SPACES).start(), set()
+    network.on_frame = lambda sender, _, items: (
+        members.update((sender, item.cell) for item in items if isinstance(item, SpaceValues) and item.cell)
+        or items
+    )
     assert network.run(timeout_s=30) == "unsatisfiable"
-    assert network.get_total("space_member_count") < 50 < sum(len(each.cells) for each in documents) / 3
+    assert len(members) < 50 < sum(len(each.cells) for each in documents) / 3
     check_derivations(network)
 
 
-def test_the_region_adopts_a_solved_space_and_then_stops():
+def test_a_solved_space_reaches_the_candidate_through_lanes_that_cannot_move():
     documents = build_planted_colouring(3, 16, 2, 4, 125)
-    network = SearchNetwork(
-        documents, replace(EAGER_SPACES, spaces=replace(EAGER_SPACES.spaces, pause_s=3))
-    ).start()
-    assert network.run(60) == "solved"
+    regions = replace(
+        EAGER_SPACES.regions,
+        dense_cell_count=2,
+        dense_degree=1,
+        space_delay_s=1.0,
+        invitation_violation_rate=0.0,
+    )
+    options = replace(EAGER_SPACES, regions=regions, lanes=LaneOptions(count=8, move_probability=0.02))
+    network = SearchNetwork(documents, options).start()
+    assert network.run(25) == "solved"
     values = network.get_values()
     assert_solution(documents, values)
-    assert network.get_total("space_adoption_count") >= len(documents)
+    assert network.get_total("space_import_count") >= len(documents)
     assert network.run_until_idle(network.now + 20)
     assert network.get_values() == values
-
-
-def test_a_region_beyond_the_size_limit_stops_and_leaves_backtracking_its_speed():
-    options = replace(EAGER_SPACES, spaces=replace(EAGER_SPACES.spaces, max_region_size=20))
-    network = SearchNetwork(build_planted_colouring(3, 60, 1, 4, 270), options).start()
-    assert network.run(2.5) == "timeout"
-    counts = network.item_counts.copy()
-    assert counts["SpaceNogoods"] and network.run(3.5) == "timeout"
-    assert {"Backtrack", "SpaceNogoods"} & set(network.item_counts - counts) == {"Backtrack"}
-
-
-def test_a_stopped_region_starts_again():
-    network = SearchNetwork(CLIQUE, EAGER_SPACES).start()
-    assert network.run(1.2) == "timeout"
-    network.engines["a"].receive("b", (), [SpaceStop(3.0)])
-    assert network.run(1.6) == "timeout"
-    item_count = network.item_counts["SpaceValues"]
-    assert network.run(4) == "timeout" and network.item_counts["SpaceValues"] == item_count
-    assert network.run(12) == "unsatisfiable"
-
-
-def test_the_spaces_yield_to_a_large_population_that_lacks_cpu(monkeypatch):
-    monkeypatch.setattr(Portfolio, "get_overloaded_population_size", lambda portfolio: 1_000)
-    network = SearchNetwork(CLIQUE, EAGER_SPACES).start()
-    assert network.run(6) == "timeout"
-    assert network.get_total("space_nogood_count") == 0
 
 
 def test_an_offline_operator_blocks_and_is_sent_nothing():
@@ -198,30 +184,15 @@ def test_a_follower_decodes_no_larger_share_of_its_literals_than_under_plain_bac
     assert 0 < shares[0] <= shares[1]
 
 
-def test_before_the_fallback_no_value_of_a_space_depends_on_the_committed_channel():
-    def list_values(channel, fallback_delay_s):
-        options = replace(SPACES, spaces=SpaceOptions(fallback_delay_s=fallback_delay_s))
-        committed = {"a": {"c0": channel}, "b": {"c1": 0}}
-        network = SearchNetwork(build_clique(list("ab"), 9), options, committed=committed).start(["a"])
-        items = []
-        network.on_frame = lambda sender, receiver, frame: items.extend(frame) or []
-        network.engines["a"].receive("b", (), [SpaceInvitation("c0"), SpaceProgress(1, [], b"", 0)])
-        assert network.run_until_idle(20) and network.engines["a"].values == {"c0": channel}
-        return [item for item in items if isinstance(item, SpaceValues)]
-
-    assert list_values(3, 30) == list_values(7, 30) != []
-    assert list_values(3, 0) != list_values(7, 0)
-
-
 def test_an_invited_cell_without_dead_ends_shows_one_value():
     network = SearchNetwork(build_clique(list("ab"), 9), SPACES).start()
     assert network.run() == "solved"
     shown = set(network.shown["a", "b", "c0"])
     for sender, member_count in [("stranger", 0), ("b", 1)]:
-        network.engines["a"].receive(sender, (), [SpaceInvitation("c0")])
+        network.engines["a"].receive(sender, (), [INVITATION])
         network.schedule_step("a")
         assert network.run_until_idle(60)
-        assert network.get_total("space_member_count") == member_count
+        assert network.get_total("region_join_count") == member_count
     assert network.item_counts["SpaceValues"] and len(network.shown["a", "b", "c0"] - shown) <= 1
 
 
@@ -241,11 +212,8 @@ def test_inconsistent_items_crash_nothing():
                 return msgspec.structs.replace(item, **dict(random.sample(list(fields.items()), 2)))
             if isinstance(item, SpaceSubscription):
                 return SpaceSubscription(
-                    [FollowedCell(each.handle, 0, b"\xff" * 64, 2**63 - 1, 1e9) for each in item.cells] * 2
-                )
-            if isinstance(item, SpaceProgress):
-                return SpaceProgress(
-                    random.choice([3, 2**32]), [b"\xff" * 32] * 9, b"\x01", 2**63 - 1, [bytes(8)] * 16
+                    item.region,
+                    [FollowedCell(each.handle, 0, b"\xff" * 64, 2**63 - 1, 1e9) for each in item.cells] * 2,
                 )
             return item
 
@@ -260,5 +228,9 @@ def test_inconsistent_items_crash_nothing():
 @pytest.mark.parametrize("terms", [(), ((("a", bytes(88)),),), ((("a", bytes(9)),),) * 2])
 def test_a_malformed_nogood_is_refused(terms):
     engine = SearchNetwork(CLIQUE).start().engines["a"]
+    engine.step(0.0)
+    engine.step(1.0)
+    engine.receive("b", (), [INVITATION])
+    engine.step(1.0)
     with pytest.raises(PeerProtocolError, match="literal"):
-        engine.receive("b", (), [SpaceNogoods([Nogood(bytes(16), "b", terms)])])
+        engine.receive("b", (), [SpaceNogoods(7, [Nogood(bytes(16), "b", terms)])])

@@ -15,7 +15,7 @@ from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.model.parsing import parse_document
 from chanmesh.protocol.peer import Frame
 from chanmesh.search.messages import Backtrack
-from chanmesh.search.options import LocalSearchOptions, SearchOptions, SpaceOptions
+from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
 from chanmesh.search.sealing import LiteralCipher
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.local import LocalCluster
@@ -32,8 +32,15 @@ PRIVATE_CHANNEL = 1_864_297_531
 EAGER_SEARCH = SearchOptions(
     dead_ends_per_channel=1,
     counting_delay_s=0.0,
-    local_search=LocalSearchOptions(start_activity=0.5, min_weight=0),
-    spaces=SpaceOptions(count=8, min_dead_end_count=1, delay_s=0.0),
+    scheduler=SchedulerOptions(
+        stall_activity=0.2,
+        stall_dead_end_count=1,
+        stall_tick_count=0,
+        global_stall_tick_count=0,
+        min_conflicts_tick_count=2,
+    ),
+    regions=RegionOptions(space_delay_s=0.0),
+    spaces=SpaceOptions(count=8, max_count=8),
 )
 
 

@@ -2,13 +2,14 @@
 
 from collections.abc import Mapping, Sequence
 
+from chanmesh.errors import PeerProtocolError
 from chanmesh.model.document import Document
-from chanmesh.search.attempt import AttemptSearch
 from chanmesh.search.interface import AttemptContext, BoundConstraint, Priority, SearchOutput
 from chanmesh.search.messages import SearchItem
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.priority import compute_weight
 from chanmesh.search.problem import LocalProblem
+from chanmesh.search.scheduler import Scheduler
 from chanmesh.search.scope import AttemptScope
 
 _COUNTER_NAMES = (
@@ -18,16 +19,17 @@ _COUNTER_NAMES = (
     "dead_end_count",
     "evicted_nogood_count",
     "forwarded_nogood_count",
-    "lane_join_count",
+    "min_conflicts_tick_count",
     "move_count",
     "nogood_count",
-    "population_join_count",
     "promotion_count",
+    "region_count",
+    "region_join_count",
     "solver_call_count",
     "solver_count",
-    "space_adoption_count",
-    "space_member_count",
+    "space_import_count",
     "space_nogood_count",
+    "wave_timeout_count",
 )
 
 
@@ -42,11 +44,11 @@ class SearchEngine:
         self._weight = 1
         self._is_rebased = False
         """Whether `values` predates the last rebase."""
-        self._attempt: AttemptSearch | None = None
+        self._attempt: Scheduler | None = None
 
     @property
     def priority(self) -> Priority:
-        return (0, self._weight) if self._attempt is None else self._attempt.priority
+        return (0, self._weight) if self._attempt is None else self._attempt.scope.priority
 
     @property
     def is_consistent(self) -> bool:
@@ -82,7 +84,7 @@ class SearchEngine:
 
     def begin_attempt(self, context: AttemptContext, now: float) -> None:
         self.end_attempt()
-        self._attempt = AttemptSearch(
+        self._attempt = Scheduler(
             AttemptScope(
                 self._operator, self._problem, self._weight, context, self._options, self.counters, self._seed
             )
@@ -90,26 +92,30 @@ class SearchEngine:
 
     def end_attempt(self) -> None:
         if self._attempt is not None:
-            self._attempt.close()
+            self._attempt.scope.close()
         self._attempt = self.values = None
 
     def receive(self, peer: str, priority: Priority, items: Sequence[SearchItem]) -> None:
-        if self._attempt is not None:
-            self._attempt.receive(peer, priority, items)
+        if self._attempt is None:
+            return
+        if peer == self._operator:
+            raise PeerProtocolError(f"the sender of a frame is {peer}, the receiver itself")
+        self._attempt.receive_frame(self._attempt.scope.learn_priority(peer, priority), items)
 
     def reset_peer(self, peer: str) -> None:
         if self._attempt is not None:
-            self._attempt.reset_peer(peer)
+            self._attempt.reset_peer(self._attempt.scope.learn_priority(peer, ()))
 
     def step(self, now: float) -> SearchOutput:
         if self._attempt is None:
             return SearchOutput()
-        output = self._attempt.step(now)
-        if self._attempt.has_moved or self._is_rebased or self.values is None:
+        if not self._attempt.scope.is_refuted:
+            self._attempt.step(now)
+        if self._attempt.backtracking.moved_cells or self._is_rebased or self.values is None:
             self._is_rebased = False
             channels = self._problem.get_channels()
             if len(channels) < len(self._problem.cells):
                 self.values = None
             elif channels != self.values:
                 self.values = channels
-        return output
+        return self._attempt.scope.outbox.take_output()

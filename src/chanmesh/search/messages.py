@@ -2,10 +2,12 @@
 
 from chanmesh.search.abt.messages import Backtrack, BacktrackingItem
 from chanmesh.search.counting.messages import CountingItem
-from chanmesh.search.heuristics.messages import HeuristicItem
+from chanmesh.search.local_search.messages import LaneValues
+from chanmesh.search.regions.messages import Echo, Probe
 from chanmesh.search.spaces.messages import SpaceItem
 from chanmesh.search.wire_types import Nogood, NogoodId, SealedLiteral
 
-__all__ = ["Backtrack", "Nogood", "NogoodId", "SealedLiteral", "SearchItem"]
+__all__ = ["Backtrack", "Nogood", "NogoodId", "RegionItem", "SealedLiteral", "SearchItem"]
 
-SearchItem = BacktrackingItem | HeuristicItem | CountingItem | SpaceItem
+RegionItem = LaneValues | SpaceItem | Probe | Echo
+SearchItem = BacktrackingItem | CountingItem | RegionItem

@@ -7,9 +7,8 @@ from msgspec import Meta, Struct
 from chanmesh import limits
 from chanmesh.search.wire_types import MAX_CODE_COUNT, CellName, Channel, Counter, Handle, Nogood
 
-MAX_SPACE_COUNT = 256
+MAX_SPACE_COUNT = 4_096
 SPACE_SET_BYTES = MAX_SPACE_COUNT // 8
-SAMPLE_SIZE = 16
 MAX_ROUND_NUMBER = 2**32
 MAX_ACTIVITY = 1e9
 
@@ -18,8 +17,9 @@ SpaceSet = Annotated[bytes, Meta(max_length=SPACE_SET_BYTES)]
 
 
 class SpaceValues(Struct, frozen=True, array_like=True, tag=60, gc=False):
-    """The values of one member cell of the sender. A non-neighbour is sent the first three fields."""
+    """The values of one member cell of the sender. A non-neighbour is sent the first four fields."""
 
+    region: Counter
     handle: Handle
     rank: Counter
     """0 says that the sender has no such member."""
@@ -35,6 +35,7 @@ class SpaceValues(Struct, frozen=True, array_like=True, tag=60, gc=False):
 class SpaceNogoods(Struct, frozen=True, array_like=True, tag=61, gc=False):
     """Nogoods over coded literals whose lowest cell is the receiver's."""
 
+    region: Counter
     nogoods: list[Nogood]
 
 
@@ -52,34 +53,11 @@ class FollowedCell(Struct, frozen=True, array_like=True, gc=False):
 class SpaceSubscription(Struct, frozen=True, array_like=True, tag=62, gc=False):
     """Replaces the receiver's member cells that the sender follows."""
 
+    region: Counter
     cells: Annotated[list[FollowedCell], Meta(max_length=limits.MAX_SUBSCRIPTION_COUNT)]
 
 
-class SpaceInvitation(Struct, frozen=True, array_like=True, tag=63, gc=False):
-    """The candidate value of the receiver's `cell` conflicts with a space that is otherwise solved."""
-
-    cell: CellName
-
-
-class SpaceProgress(Struct, frozen=True, array_like=True, tag=64, gc=False):
-    round_number: Annotated[int, Meta(ge=0, le=MAX_ROUND_NUMBER)]
-    """It advances while the candidate of any member has a conflict."""
-    stable: Annotated[list[SpaceSet], Meta(max_length=64)]
-    """Entry i has the spaces in which all members within i hops have kept their values."""
-    selected: SpaceSet
-    agreement_radius: Counter
-    """Every agent that is fewer than this many hops away can adopt the space `selected`."""
-    lowest_handles: Annotated[list[Handle], Meta(max_length=SAMPLE_SIZE)] = []
-    """The lowest in the region. Handles are uniformly random, so they give an estimate of its size."""
-
-
-class SpaceStop(Struct, frozen=True, array_like=True, tag=65, gc=False):
-    """The region is too large. Its agents drop their spaces, and start none for `duration_s`."""
-
-    duration_s: Annotated[float, Meta(ge=0, le=3_600)]
-
-
-SpaceItem = SpaceStop | SpaceValues | SpaceNogoods | SpaceSubscription | SpaceInvitation | SpaceProgress
+SpaceItem = SpaceValues | SpaceNogoods | SpaceSubscription
 
 
 def encode_spaces(spaces: int) -> bytes:

@@ -3,10 +3,11 @@
 from collections.abc import Collection, Iterable, Sequence
 
 from chanmesh.errors import PeerProtocolError
+from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.member import Member
 from chanmesh.search.spaces.messages import SpaceNogoods
 from chanmesh.search.spaces.reasons import Reason
+from chanmesh.search.spaces.region_cell import RegionCell
 from chanmesh.search.spaces.variable import Literal
 from chanmesh.search.spaces.variable_table import VariableTable
 from chanmesh.search.wire_types import Nogood
@@ -20,13 +21,13 @@ class NogoodRouter:
 
     def receive_nogoods(self, nogoods: Iterable[Nogood]) -> None:
         for nogood in nogoods:
-            literals = list(map(self._table.get_literal, nogood.terms))
+            literals = list(map(self._table.get_or_create_literal, nogood.terms))
             if not literals or len({literal.variable for literal in literals}) < len(literals):
                 raise PeerProtocolError(f"nogood {nogood.id.hex()} has no literal, or two about one cell")
-            if len(self._pending) < self._scope.options.spaces.max_nogood_count:
+            if len(self._pending) < MAX_CACHE_SIZE:
                 self._pending.append((nogood, literals))
 
-    def add_resolvent(self, member: Member, literals: list[Literal], reasons: list[Reason]) -> None:
+    def add_resolvent(self, member: RegionCell, literals: list[Literal], reasons: list[Reason]) -> None:
         """Log the nogood over `literals` that `reasons` give by resolution on `member`."""
         relations = [reason.relation for reason in reasons if reason.relation is not None]
         readable = [member.variable, *[relation.variable for relation in relations]]
@@ -42,14 +43,14 @@ class NogoodRouter:
         )
         self._scope.counters["space_nogood_count"] += 1
         self._scope.disclosure.record_cell_nogoods(member.cell, 1)
-        weight = 0.5 ** len(literals)
-        member.variable.activity += self._scope.options.spaces.author_activity_factor * weight * member.period
+        weight = self._scope.options.spaces.activity_base ** len(literals)
+        member.variable.activity += 2 * weight * member.period
         for literal in literals:
             literal.variable.activity += weight
             literal.variable.nogood_count += 1
         self._pending.append((nogood, literals))
 
-    def route_nogoods(self, members: Collection[Member], clock: int) -> bool:
+    def route_nogoods(self, members: Collection[RegionCell], clock: int) -> bool:
         """Store or send the new nogoods, and those that a new order moves. Return whether any was stored."""
         scope, table = self._scope, self._table
         if table.has_new_ranks:
@@ -77,10 +78,10 @@ class NogoodRouter:
         self._pending = []
         for owner, nogoods in outgoing.items():
             if not (peer := scope.learn_priority(owner, ())).is_offline:
-                scope.outbox.send_item(peer, nogoods[0].id, SpaceNogoods(nogoods))
+                scope.outbox.send_item(peer, nogoods[0].id, SpaceNogoods(table.region, nogoods))
         return has_stored
 
-    def _release_reasons(self, member: Member) -> None:
+    def _release_reasons(self, member: RegionCell) -> None:
         """Remove the reasons of which `member` is no longer the lowest cell, and route their nogoods anew."""
         table, kept = self._table, []
         for variable in table.removed:
@@ -90,5 +91,7 @@ class NogoodRouter:
             if not 0 < reason.rank < member.variable.rank:
                 kept.append(reason)
             elif reason.nogood is not None:
-                self._pending.append((reason.nogood, list(map(table.get_literal, reason.nogood.terms))))
+                self._pending.append(
+                    (reason.nogood, list(map(table.get_or_create_literal, reason.nogood.terms)))
+                )
         member.reasons = kept

@@ -5,10 +5,11 @@ A violation becomes a reason over member cells alone, so a private cell never ha
 
 from collections.abc import Mapping
 
+from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.problem import Cell
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.member import Member
 from chanmesh.search.spaces.reasons import Reason
+from chanmesh.search.spaces.region_cell import RegionCell
 
 
 def _exclude_others(masks: Mapping[Cell, int]) -> int:
@@ -19,7 +20,7 @@ def _exclude_others(masks: Mapping[Cell, int]) -> int:
 class OwnRules:
     """Valid until the members or the document change."""
 
-    def __init__(self, scope: AttemptScope, members: Mapping[Cell, Member]) -> None:
+    def __init__(self, scope: AttemptScope, members: Mapping[Cell, RegionCell]) -> None:
         self._scope = scope
         self._members = {
             cell: member
@@ -28,9 +29,11 @@ class OwnRules:
         }
         self._feasible: set[int] = set()
         self._last_space = 1
-        self.unchecked = (1 << scope.options.spaces.count) - 1 if self._members else 0
+        self.unchecked = 0
+        for member in self._members.values():
+            self.unchecked |= member.variable.assigned
 
-    def record_change(self, member: Member, spaces: int) -> None:
+    def record_change(self, member: RegionCell, spaces: int) -> None:
         if member.cell in self._members:
             self.unchecked |= spaces & member.variable.assigned
 
@@ -61,7 +64,7 @@ class OwnRules:
                 )
                 has_reason = True
             else:
-                if len(self._feasible) > self._scope.options.spaces.max_nogood_count:
+                if len(self._feasible) > MAX_CACHE_SIZE:
                     self._feasible.clear()
                 self._feasible.add(excluded)
         return has_reason
@@ -80,27 +83,23 @@ class OwnRules:
         lowest, *others = [
             member for member in members if masks[member.cell] != member.cell.full_mask
         ] or members
-        literals = [member.variable.get_literal(member.convert_mask(masks[member.cell])) for member in others]
+        literals = [
+            member.variable.get_or_create_literal(member.convert_mask(masks[member.cell]))
+            for member in others
+        ]
         lowest.reasons.append(Reason(masks[lowest.cell], literals))
         lowest.reasons[-1].last_used = clock
         for member in members:
             member.siblings.update({other.variable: None for other in members})
 
-    def complete_values(self, values: Mapping[Cell, int]) -> tuple[dict[Cell, int], list[Cell]]:
-        """Return values of all own cells that extend `values` and keep every other shared cell's candidate.
-
-        If there are none, return instead the shared cells that are in the way.
-        """
-        cells = list(self._scope.problem.cells.values())
+    def complete_values(self, values: Mapping[Cell, int]) -> Mapping[Cell, int]:
+        """Return values of the own cells that extend `values`. Others keep their candidate if they can."""
         if not self._members:
-            return dict(values), []
+            return values
+        cells = list(self._scope.problem.cells.values())
         kept = {cell: cell.value for cell in cells if cell.value and cell not in values}
-        blockers = []
         while (result := self._scope.get_solver().probe(_exclude_others({**kept, **values}), cells)).core:
-            core = [cell for cell in kept if result.core >> cell.offset & cell.full_mask]
-            if not core:
+            if not (core := [cell for cell in kept if result.core >> cell.offset & cell.full_mask]):
                 break
-            del kept[cell := min(core, key=lambda each: len(each.arcs))]
-            if cell.arcs:
-                blockers.append(cell)
-        return {} if blockers else {cell: mask & -mask for cell, mask in result.values.items()}, blockers
+            del kept[min(core, key=lambda each: len(each.arcs))]
+        return {cell: mask & -mask for cell, mask in result.values.items()} | dict(values)

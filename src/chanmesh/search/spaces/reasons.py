@@ -33,7 +33,7 @@ class Relation:
             for compute_mask in self.functions:
                 mask |= compute_mask(channel)
             self.reasons.append(
-                Reason(mask, [self.variable.get_literal(1 << len(self.reasons))], relation=self)
+                Reason(mask, [self.variable.get_or_create_literal(1 << len(self.reasons))], relation=self)
             )
             self._codes = {}
 
@@ -123,4 +123,4 @@ def resolve_reasons(reasons: list[Reason], full_mask: int) -> list[Literal]:
         if (relation := reason.relation) is not None and (share := reason.mask & remaining):
             remaining ^= share
             codes[relation.variable] = codes.get(relation.variable, -1) & relation.find_excluding_codes(share)
-    return [variable.get_literal(codes[variable]) for variable in sorted(codes, key=_get_rank)]
+    return [variable.get_or_create_literal(codes[variable]) for variable in sorted(codes, key=_get_rank)]

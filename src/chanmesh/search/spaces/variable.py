@@ -63,7 +63,7 @@ class Variable:
         self.code_count = 0
         """An upper bound of the codes in `literals`."""
 
-    def get_literal(self, codes: int) -> Literal:
+    def get_or_create_literal(self, codes: int) -> Literal:
         literal = self.literals.get(codes)
         if literal is None:
             literal = self.literals[codes] = Literal(self, codes)

@@ -10,7 +10,6 @@ from chanmesh import limits
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.member import Member
 from chanmesh.search.spaces.messages import (
     MAX_ACTIVITY,
     FollowedCell,
@@ -18,12 +17,15 @@ from chanmesh.search.spaces.messages import (
     SpaceValues,
     encode_spaces,
 )
+from chanmesh.search.spaces.region_cell import RegionCell
 from chanmesh.search.spaces.variable import Literal, Variable
 from chanmesh.search.wire_types import Codebook, SealedTerm, decode_bitmap, decode_coded_token, encode_bitmap
 
 
 class VariableTable:
-    def __init__(self, scope: AttemptScope) -> None:
+    def __init__(self, scope: AttemptScope, region: int) -> None:
+        self.region = region
+        self.max_update_period = scope.options.spaces.max_update_period
         self.neighbours: dict[tuple[str, str], Variable] = {}
         """The other operators' member cells that are shared with this one, by (owner, cell)."""
         self.has_new_neighbours = False
@@ -37,13 +39,13 @@ class VariableTable:
         self._followed: dict[str, dict[Variable, int]] = {}
         """By owner: the lowest rank of an own member that depends on each variable."""
         self._unsent_owners: dict[str, None] = {}
-        self._members: dict[bytes, Member] = {}
-        self._followers: dict[Member, dict[Peer, FollowedCell]] = {}
-        self._outdated: dict[Member, dict[Peer, int]] = {}
+        self._members: dict[bytes, RegionCell] = {}
+        self._followers: dict[RegionCell, dict[Peer, FollowedCell]] = {}
+        self._outdated: dict[RegionCell, dict[Peer, int]] = {}
         """The agents that must be sent a member's values, each with the tick at which that is due."""
-        self._sent_code_counts: dict[tuple[Member, Peer], int] = {}
+        self._sent_code_counts: dict[tuple[RegionCell, Peer], int] = {}
 
-    def get_variable(self, owner: str, handle: bytes) -> Variable:
+    def get_or_create_variable(self, owner: str, handle: bytes) -> Variable:
         variable = self._variables.get((owner, handle))
         if variable is None:
             if len(self._variables) >= limits.MAX_NOGOOD_TERM_COUNT:
@@ -53,34 +55,35 @@ class VariableTable:
                 self.removed.add(variable)  # Until `add_member`: it may be from before a restart.
         return variable
 
-    def get_literal(self, term: SealedTerm) -> Literal:
+    def get_or_create_literal(self, term: SealedTerm) -> Literal:
         literal = self._literals.get(term)
         if literal is None:
             if len(term) != 1 or (decoded := decode_coded_token(term[0][1])) is None:
                 raise PeerProtocolError("a term of SpaceNogoods is not one coded literal")
-            literal = self._literals[term] = self.get_variable(term[0][0], decoded[0]).get_literal(decoded[1])
+            literal = self._literals[term] = self.get_or_create_variable(
+                term[0][0], decoded[0]
+            ).get_or_create_literal(decoded[1])
         return literal
 
-    def add_member(self, member: Member) -> None:
+    def add_member(self, member: RegionCell, neighbours: Iterable[Peer]) -> None:
         self._members[member.variable.handle] = member
         self.removed.discard(member.variable)
         self._followers[member], self.has_new_neighbours = {}, True
-        self._outdated[member] = {arc.peer: 0 for arc in member.cell.arcs}
+        self._outdated[member] = dict.fromkeys(neighbours, 0)
 
-    def remove_member(self, member: Member) -> None:
+    def remove_member(self, member: RegionCell) -> None:
         del self._members[member.variable.handle], self._followers[member], self._outdated[member]
         self.removed.add(member.variable)
         self.has_new_ranks = True
 
-    def announce_members(self, peer: Peer) -> bool:
-        """Send `peer` the members that it has constraints with, and return whether there are any."""
+    def announce_members(self, peer: Peer) -> None:
+        """Send `peer` the members that it has constraints with."""
         members = [member for member in self._outdated if any(arc.cell is member.cell for arc in peer.arcs)]
         for member in members:
             self._outdated[member][peer] = 0
-        return bool(members)
 
     def receive_values(self, sender: Peer, item: SpaceValues) -> None:
-        variable = self.get_variable(sender.name, item.handle)
+        variable = self.get_or_create_variable(sender.name, item.handle)
         if not item.rank:
             self.removed.add(variable)
             self.neighbours = {key: each for key, each in self.neighbours.items() if each is not variable}
@@ -119,7 +122,7 @@ class VariableTable:
         previous = {member: followers.pop(sender, None) for member, followers in self._followers.items()}
         for entry in item.cells:
             if (member := self._members.get(entry.handle)) is None:
-                self._scope.outbox.send_item(sender, entry.handle, SpaceValues(entry.handle, 0))
+                self._scope.outbox.send_item(sender, entry.handle, SpaceValues(self.region, entry.handle, 0))
                 continue
             member.variable.activity = min(member.variable.activity + entry.activity, MAX_ACTIVITY)
             self._scope.disclosure.record_cell_nogoods(member.cell, entry.nogood_count)
@@ -167,10 +170,9 @@ class VariableTable:
 
     def _compute_period(self, rank: int, higher_rank: int) -> int:
         """Return the ticks between two updates of a cell of `rank`: an inactive cell rarely has a use."""
-        options = self._scope.options.spaces
-        return max(1, min(options.max_update_period, higher_rank // (options.period_rank_ratio * rank + 1)))
+        return max(1, min(self.max_update_period, higher_rank // (3 * rank + 1)))
 
-    def send_items(self, changed_members: Iterable[Member], tick: int) -> bool:
+    def send_items(self, changed_members: Iterable[RegionCell], tick: int) -> bool:
         """Send the subscriptions and values that are due. Return whether any values have to wait."""
         scope = self._scope
         for owner in self._unsent_owners:
@@ -188,7 +190,9 @@ class VariableTable:
             for variable in followed:
                 variable.nogood_count, variable.activity = 0, 0.0
             if not (peer := scope.learn_priority(owner, ())).is_offline:
-                scope.outbox.send_item(peer, "space-subscription", SpaceSubscription(entries))
+                scope.outbox.send_item(
+                    peer, ("subscription", self.region), SpaceSubscription(self.region, entries)
+                )
         self._unsent_owners = {}
         for member in changed_members:
             rank, outdated = member.variable.rank, self._outdated[member]
@@ -202,11 +206,12 @@ class VariableTable:
                     del outdated[peer]
         return any(self._outdated.values())
 
-    def _send_values(self, member: Member, receivers: Iterable[Peer]) -> None:
+    def _send_values(self, member: RegionCell, receivers: Iterable[Peer]) -> None:
         scope, variable, codebook = self._scope, member.variable, member.variable.codebook
         assert codebook is not None
         values, dead_ends = list(map(encode_spaces, variable.values)), encode_spaces(variable.dead_ends)
         readable = SpaceValues(
+            self.region,
             variable.handle,
             variable.rank,
             values,
@@ -230,5 +235,5 @@ class VariableTable:
                     for code, spaces in enumerate(values[: codes.bit_length()])
                 ]
                 scope.outbox.send_item(
-                    peer, variable.handle, SpaceValues(variable.handle, variable.rank, named)
+                    peer, variable.handle, SpaceValues(self.region, variable.handle, variable.rank, named)
                 )

@@ -5,11 +5,18 @@ from random import Random
 from typing import Any, TypeVar
 
 from chanmesh.core.options import AgentOptions, LeaderOptions
-from chanmesh.search.options import LocalSearchOptions, SearchOptions, SpaceOptions
+from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
 from chanmesh.testing.simulator.cluster import Timing
 
 Options = TypeVar(
-    "Options", AgentOptions, LeaderOptions, SearchOptions, LocalSearchOptions, SpaceOptions, Timing
+    "Options",
+    AgentOptions,
+    LeaderOptions,
+    SearchOptions,
+    SchedulerOptions,
+    RegionOptions,
+    SpaceOptions,
+    Timing,
 )
 
 _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
@@ -23,8 +30,15 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "has_counting": [False],
         "counting_delay_s": [0.0],
     },
-    SpaceOptions: {"delay_s": [0.0], "min_dead_end_count": [1], "count": [0, 8, 8]},
-    LocalSearchOptions: {"start_activity": [0.5], "min_weight": [0]},
+    SchedulerOptions: {
+        "stall_activity": [0.2],
+        "stall_dead_end_count": [1],
+        "stall_tick_count": [0],
+        "global_stall_tick_count": [0],
+        "min_conflicts_tick_count": [0, 2],
+    },
+    RegionOptions: {"space_delay_s": [0.0], "size_limit": [4], "failure_timeout_s": [1.0]},
+    SpaceOptions: {"count": [0, 8, 8]},
     AgentOptions: {
         "history_length": [3],
         "ack_delay_s": [0.0],
@@ -56,7 +70,8 @@ def draw_options(
 
     search = dataclasses.replace(
         vary_options(base.search),
-        local_search=vary_options(base.search.local_search),
+        scheduler=vary_options(base.search.scheduler),
+        regions=vary_options(base.search.regions),
         spaces=vary_options(base.search.spaces),
     )
     agent_options = dataclasses.replace(vary_options(base), search=search)

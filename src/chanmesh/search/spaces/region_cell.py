@@ -6,12 +6,13 @@ the spaces in which all its higher neighbours have one, or in which a single cha
 
 from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
+from itertools import compress
 from math import sqrt
 from random import Random
 
-from chanmesh.search.options import SpaceOptions
+from chanmesh.search.options import MAX_CACHE_SIZE, SpaceOptions
 from chanmesh.search.problem import Cell, iterate_bits
-from chanmesh.search.spaces.messages import MAX_ACTIVITY, MAX_SPACE_COUNT
+from chanmesh.search.spaces.messages import MAX_ACTIVITY
 from chanmesh.search.spaces.reasons import Reason, Relation, choose_reasons, resolve_reasons
 from chanmesh.search.spaces.variable import Literal, Variable
 from chanmesh.search.wire_types import MAX_CODE_COUNT, Codebook
@@ -19,6 +20,8 @@ from chanmesh.search.wire_types import MAX_CODE_COUNT, Codebook
 _TIE_BREAK_BITS = 20
 _ACTIVITY_SCALE = 2**12
 """With `MAX_ACTIVITY` and the tie break, a rank fits 63 bits."""
+_BIT_TABLES = [bytes([byte >> bit & 1 for byte in range(256)]) for bit in range(8)]
+"""For `bytes.translate`: table i maps a byte to its bit i."""
 
 
 def _intersect_literals(literals: Sequence[Literal], spaces: int) -> int:
@@ -27,25 +30,22 @@ def _intersect_literals(literals: Sequence[Literal], spaces: int) -> int:
     return spaces
 
 
-class Member:
+class RegionCell:
     def __init__(self, cell: Cell, variable: Variable, options: SpaceOptions, random: Random) -> None:
         self.cell = cell
         self.channels = cell.channels
-        """The domain under which it joined. A rebase that replaces it ends the membership."""
         self.variable = variable
         self.relations: dict[Variable, Relation] = {}
         self.siblings: dict[Variable, None] = {}
         """The own members that it is tied to through other cells or wider rules."""
-        self.reasons: list[Reason] = []
+        self.reasons = [
+            Reason(arc.mask, (), offline=(arc.peer.name,)) for arc in cell.arcs if arc.peer.is_offline
+        ]
         """Those that do not come from `relations`."""
         self.indices: list[int] = []
         """The index in the domain of each code."""
-        self.costs: list[int] = []
-        """For each channel, how many other cells it displaces from their initial channels."""
-        self.conservative_spaces = 0
-        """Those that prefer the initial channel, and then the cheapest. No other depends on the candidate."""
-        self.is_tight = False
-        """Whether higher cells have ever left it fewer than three channels in most spaces."""
+        self._frozen_mask = 0
+        """The channels that conflict with frozen cells. It takes one only where no other is free."""
         self.round_count = 0
         self.period = 1
         """The least number of ticks between two updates."""
@@ -61,15 +61,21 @@ class Member:
         self._outstanding: list[list[Literal]] = []
         """The nogoods that it has sent and that are still violated."""
         self._derived: set[tuple[Literal, ...]] = set()
-        self._unexplained = self._restarted = self._code_limit = 0
+        self._unexplained = self._code_limit = 0
+        self._is_restart_due = False
+        """Whether all spaces choose anew once the cell may take a further channel."""
         self._masks: dict[int, int] = {}
         variable.codebook = Codebook(variable.owner, variable.handle, cell.name, ())
         self._restart_count = 0
         self._update_rank(self._draw_initial_activity())
 
+    def set_space_count(self, space_count: int) -> None:
+        """Search the first `space_count` spaces from the next update on."""
+        self._all_spaces = (1 << space_count) - 1
+
     def _draw_initial_activity(self) -> float:
         """The random factor also hides the size of the domain, by which the score is divided."""
-        degree = min(len(self.cell.arcs) + len(self.cell.rules), self._options.max_initial_degree)
+        degree = min(len(self.cell.arcs) + len(self.cell.rules), 40)  # A hub's cell is not ranked first.
         return self._options.initial_activity * degree * self._random.uniform(1, 2)
 
     def _update_rank(self, activity: float) -> None:
@@ -83,7 +89,7 @@ class Member:
         variable.rank = 1 + score << _TIE_BREAK_BITS | int.from_bytes(variable.handle) % 2**_TIE_BREAK_BITS
         variable.activity = activity * self._options.activity_decay_factor
 
-    def begin_round(self, round_number: int, promising_space: int) -> None:
+    def begin_round(self, round_number: int) -> None:
         """Take a new rank, evict unused reasons, and derive again the nogoods that a holder may have lost."""
         options = self._options
         self.round_count += 1
@@ -97,32 +103,37 @@ class Member:
         self.reasons = [
             reason
             for reason in self.reasons
-            if reason.last_used >= round_number - options.max_nogood_age
-            or len(reason.literals) < options.short_nogood_length
+            if reason.last_used >= round_number - options.max_nogood_age or len(reason.literals) < 4
         ]
-        if len(self.reasons) > options.max_nogood_count:
+        if len(self.reasons) > MAX_CACHE_SIZE:
             self.reasons.sort(key=lambda reason: len(reason.literals) - reason.last_used)
-            del self.reasons[options.max_nogood_count :]
-        if self._code_limit < len(self.channels):
-            self._restarted = (
-                self._all_spaces & ~promising_space
-            )  # It chose among fewer channels than it may now.
+            del self.reasons[MAX_CACHE_SIZE:]
+        self._is_restart_due = self._code_limit < len(self.channels)
 
     def link_variables(
-        self, neighbours: Mapping[tuple[str, str], Variable], members: Mapping[Cell, "Member"]
+        self, neighbours: Mapping[tuple[str, str], Variable], members: Mapping[Cell, "RegionCell"]
     ) -> None:
         """Replace `relations` by those to other operators' `neighbours` and to the own `members`."""
         cell, relations = self.cell, self.relations
         relations.clear()
+        self._frozen_mask = 0
         for arc in cell.arcs:
             if (variable := neighbours.get((arc.peer.name, arc.peer_cell))) is not None:
                 relations.setdefault(variable, Relation(variable, arc.peer)).functions.append(
                     arc.compute_mask
                 )
+            else:
+                self._frozen_mask |= arc.mask
         for rule_index, (_, index, cells) in enumerate(cell.rules):
             if len(cells) == 2 and (other := members.get(cells[1 - index])) is not None:
                 relation = relations.setdefault(other.variable, Relation(other.variable, None))
                 relation.functions.append(partial(cell.get_rule_mask, rule_index))
+            elif (
+                len(cells) == 2
+                and cells[1 - index].arcs
+                and (channel := cells[1 - index].channel) is not None
+            ):
+                self._frozen_mask |= cell.get_rule_mask(rule_index, channel)
 
     def convert_codes(self, codes: int) -> int:
         """Return the mask of the channels of `codes`."""
@@ -172,21 +183,14 @@ class Member:
                     reason.update_rank()
                 active.append((spaces, reason))
         free = self._compute_free_spaces()
-        has_one = has_two = has_three = 0
+        has_one = has_two = 0
         for spaces in free:
-            has_three |= has_two & spaces
             has_two |= has_one & spaces
             has_one |= spaces
-        self.is_tight |= bool(active) and 2 * has_three.bit_count() < self._options.count
         assigned = has_one & (ready | ~has_two)
-        keepable = assigned & ~self._restarted
-        if self.cell.initial_value:
-            # A conservative space returns to the initial channel as soon as that is free.
-            index = self.cell.initial_value.bit_length() - 1
-            retuned = ~variable.values[self.indices.index(index)] if index in self.indices else -1
-            keepable &= ~(self.conservative_spaces & retuned & free[index])
-        if self._restarted:
-            self._restarted, self._code_limit = 0, max(code_limit, len(self.indices))
+        keepable = assigned
+        if self._is_restart_due and code_limit > self._code_limit:
+            keepable, self._is_restart_due, self._code_limit = 0, False, max(code_limit, len(self.indices))
         values = [
             spaces & free[index] & keepable
             for index, spaces in zip(self.indices, variable.values, strict=True)
@@ -216,31 +220,23 @@ class Member:
         return [self._all_spaces & ~spaces for spaces in blocked]
 
     def _choose_values(self, values: list[int], pending: int, free: list[int], code_limit: int) -> None:
-        """Give each of the `pending` spaces a free channel: a cheap one if it is conservative, else any."""
-        cell, random = self.cell, self._random
-        if cell.initial_value:
-            pending ^= self._assign_spaces(
-                values, cell.initial_value.bit_length() - 1, pending & self.conservative_spaces, free
-            )
+        """Give each `pending` space a random free channel, if possible one that no frozen cell blocks."""
+        random, known = self._random, self.convert_codes(-1)
         indices = [index for index, spaces in enumerate(free) if spaces & pending]
         random.shuffle(indices)
-        known = self.convert_codes(-1)
-        # Each pass offers every channel to a fraction 2^-n of the remaining spaces.
-        for spaces, order, exponents in (
-            (pending & self.conservative_spaces, sorted(indices, key=self.costs.__getitem__), (1, 0)),
-            (pending & ~self.conservative_spaces, indices, (3, 1, 0)),
-        ):
-            for exponent in exponents:
-                for index in order if spaces else ():
-                    if (offered := spaces & free[index]) and (
-                        known >> index & 1 or known.bit_count() < code_limit
-                    ):
-                        known |= 1 << index
-                        for _ in range(exponent):
-                            offered &= random.getrandbits(MAX_SPACE_COUNT)
-                        spaces ^= self._assign_spaces(values, index, offered, free)
-            for index in order if spaces else ():
-                spaces ^= self._assign_spaces(values, index, spaces, free)
+        unblocked = [index for index in indices if not self._frozen_mask >> index & 1]
+        # Each pass offers every channel to a fraction 2^-exponent of the remaining spaces.
+        for exponent, order in ((3, unblocked), (1, unblocked), (0, unblocked), (1, indices), (0, indices)):
+            for index in order if pending else ():
+                if (offered := pending & free[index]) and (
+                    known >> index & 1 or known.bit_count() < code_limit
+                ):
+                    known |= 1 << index
+                    for _ in range(exponent):
+                        offered &= random.getrandbits(pending.bit_length())
+                    pending ^= self._assign_spaces(values, index, offered, free)
+        for index in indices if pending else ():
+            pending ^= self._assign_spaces(values, index, pending, free)
 
     def _assign_spaces(self, values: list[int], index: int, spaces: int, free: list[int]) -> int:
         """Give the channel at `index` to those of `spaces` in which it is free, and return them."""
@@ -265,11 +261,14 @@ class Member:
                 spaces &= ~violated
         self._outstanding = outstanding
         active = [pair for pair in self._active if pair[0] & spaces and pair[1].mask] if spaces else []
+        # `matrix` has one row of bits for each of `candidates`, so a slice reads one space in all of them.
+        row_size = (spaces.bit_length() + 7) // 8
+        matrix = b"".join([(where & spaces).to_bytes(row_size, "little") for where, _ in active])
+        candidates = [reason for _, reason in active]
         while spaces:
-            space = spaces & -spaces
-            reasons = choose_reasons(
-                [reason for where, reason in active if where & space], self.cell.full_mask
-            )
+            index = spaces.bit_length() - 1
+            space, column = 1 << index, matrix[index // 8 :: row_size].translate(_BIT_TABLES[index % 8])
+            reasons = choose_reasons(list(compress(candidates, column)), self.cell.full_mask)
             literals = resolve_reasons(reasons, self.cell.full_mask)
             spaces &= ~(space | _intersect_literals(literals, spaces))
             outstanding.append(literals)

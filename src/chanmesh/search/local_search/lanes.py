@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chanmesh.search.options import LocalSearchOptions
+from chanmesh.search.options import LaneOptions
 
 Indices = NDArray[np.intp]
 Costs = NDArray[np.float32]
@@ -21,6 +21,8 @@ Costs = NDArray[np.float32]
 FREE_ROW = 0
 """The row of an edge that no channel violates."""
 _MIN_NOISE = np.float32(1e-30)
+_MAX_TUPLE_WEIGHT = 1e5
+"""It keeps the sums of an echo within 32 bits."""
 
 
 class MoveRules(NamedTuple):
@@ -29,11 +31,8 @@ class MoveRules(NamedTuple):
     channel_costs: Costs
     initial: int | None
     """The index of a channel that the cell returns to wherever that is free."""
-    is_protected: bool
-    """Whether it moves only to free channels."""
     allow_values: Callable[[Indices], NDArray[np.bool_] | bool]
     """Returns which of the given values it may take."""
-    raises_tuple_weights: bool = False
 
 
 class Partner(NamedTuple):
@@ -54,7 +53,7 @@ class Lanes:
         channel_count: int,
         edge_count: int,
         value: int,
-        options: LocalSearchOptions,
+        options: LaneOptions,
         random: np.random.Generator,
     ) -> None:
         """Start with one lane, in which the cell has the channel at index `value`."""
@@ -73,6 +72,8 @@ class Lanes:
         """By lane: whether the cell has just moved, and leaves its conflict to the neighbour for one tick."""
         self.costs: Costs = np.zeros(1, np.float32)
         """By lane: the sum over the steps. It is positive if any step began with a conflict."""
+        self.violation_rates = np.zeros(edge_count)
+        """By edge: the sum over the steps of the fraction of the lanes that chose to violate it."""
         self.has_work = True
         """False if the next step would find no conflict and make no move."""
 
@@ -108,14 +109,9 @@ class Lanes:
         self.costs = self.costs.take(sources)
         self.has_work = True
 
-    def keep_first_lane(self) -> None:
-        """Drop the other lanes, and all weights."""
-        self.resample(np.zeros(1, np.intp))
-        self._table = np.sign(self._table)
-        self._weights[:] = 1
-
-    def raise_weight(self, edge_index: int, weight: float) -> None:
-        self._weights[edge_index] = np.maximum(self._weights[edge_index], weight)
+    def find_violations(self) -> NDArray[np.bool_]:
+        """Return, by edge and lane, whether the values violate the edge."""
+        return self._table.take(self._rows * self._channel_count + self.values) > 0
 
     def step(self, rules: MoveRules, partner: Partner | None) -> None:
         """Move in the lanes with a conflict. Afterwards `has_work` says whether there were any."""
@@ -155,10 +151,8 @@ class Lanes:
             costs += np.take_along_axis(partner_costs, answers, axis=1)
             channel_costs = channel_costs + partner.rules.channel_costs.take(answers)
         chosen = (costs + channel_costs + self._draw_noise(costs)).argmin(axis=1)
-        self._raise_weights(lanes, rows * self._channel_count + chosen, rules.raises_tuple_weights)
+        self._raise_weights(lanes, rows * self._channel_count + chosen)
         is_accepted = np.full(len(lanes), rules.allow_values(chosen))
-        if rules.is_protected:
-            is_accepted &= costs[positions, chosen] == 0
         if partner is not None:
             is_accepted &= partner.rules.allow_values(answers[positions, chosen])
             partner.lanes._assign_values(lanes, answers[positions, chosen], is_accepted)
@@ -173,25 +167,19 @@ class Lanes:
     def _draw_noise(self, costs: Costs) -> Costs:
         options = self._options
         noise: Costs = np.log(self._random.standard_exponential(costs.shape, np.float32) + _MIN_NOISE)
-        if len(self.values) == 1:
-            noise *= options.single_lane_temperature
-        else:
-            total_costs = np.add.reduce(costs, axis=1, keepdims=True)
-            noise *= options.temperature + options.relative_temperature / self._channel_count * total_costs
+        total_costs = np.add.reduce(costs, axis=1, keepdims=True)
+        noise *= options.temperature + options.relative_temperature / self._channel_count * total_costs
         return noise
 
-    def _raise_weights(self, lanes: Indices, tuples: Indices, raises_tuple_weights: bool) -> None:
+    def _raise_weights(self, lanes: Indices, tuples: Indices) -> None:
         """`tuples` has a flat index into the table for each edge and each of `lanes`."""
         options, weights = self._options, self._weights.take(lanes, axis=1)
         violations = self._table.take(tuples)
         is_violated = violations > 0
-        increment = options.single_lane_weight_increment
-        if len(self.values) > 1:
-            increment = options.weight_increment
-            self.costs[lanes] += np.add.reduce(violations * weights)
-        if raises_tuple_weights:
-            self._raise_tuple_weights(tuples[is_violated])
-        weights += (1 - weights) * options.weight_decay + is_violated * np.float32(increment)
+        self.costs[lanes] += np.add.reduce(violations * weights)
+        self.violation_rates += np.add.reduce(is_violated, axis=1) / len(self.values)
+        self._raise_tuple_weights(tuples[is_violated])
+        weights += (1 - weights) * options.weight_decay + is_violated * np.float32(options.weight_increment)
         self._weights[:, lanes] = weights
 
     def _raise_tuple_weights(self, tuples: Indices) -> None:
@@ -204,4 +192,4 @@ class Lanes:
             + np.minimum(rates, options.max_tuple_weight_rate) * weights**options.tuple_weight_exponent
         )
         table += (np.sign(table) - table) * options.tuple_weight_decay
-        np.minimum(table, options.max_tuple_weight, out=table)
+        np.minimum(table, _MAX_TUPLE_WEIGHT, out=table)

@@ -5,9 +5,9 @@ from itertools import islice, repeat
 
 import numpy as np
 
-from chanmesh.search.heuristics.lanes import Indices, Lanes
-from chanmesh.search.heuristics.messages import LaneValues
-from chanmesh.search.heuristics.neighbours import LaneEdge
+from chanmesh.search.local_search.edges import LaneEdge
+from chanmesh.search.local_search.lanes import Indices, Lanes
+from chanmesh.search.local_search.messages import LaneValues
 from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.problem import Cell
 

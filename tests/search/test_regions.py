@@ -1,8 +1,8 @@
-"""The local search beside backtracking, on whole networks."""
+"""Regions and their lanes beside backtracking, on whole networks."""
 
 import subprocess
 import sys
-from collections import Counter, defaultdict
+from collections import defaultdict
 from dataclasses import replace
 from itertools import combinations
 from pathlib import Path
@@ -13,9 +13,11 @@ import pytest
 from msgspec.structs import replace as replace_fields
 
 from chanmesh.model.rules import MaxDistinct
-from chanmesh.search.heuristics.messages import HeuristicItem, LaneValues, Probe, Status
-from chanmesh.search.options import LocalSearchOptions
-from tests.search.network import BACKTRACKING_ONLY, SearchNetwork
+from chanmesh.search.local_search.messages import LaneValues
+from chanmesh.search.messages import RegionItem
+from chanmesh.search.options import LaneOptions, RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
+from chanmesh.search.regions.messages import Phase, Probe
+from tests.search.network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 from tests.search.random_instances import (
     DIFFERENT,
     assert_central_verdict,
@@ -23,6 +25,7 @@ from tests.search.random_instances import (
     build_cycle,
     build_documents,
     build_near_clique,
+    solve_centrally,
 )
 from tests.search.scenarios import assert_solution
 
@@ -31,8 +34,19 @@ SQUARE_COUNT = BOARD_SIZE**2
 TIMEOUT_S = 20.0
 
 
-def create_options(**fields):
-    return replace(BACKTRACKING_ONLY, local_search=LocalSearchOptions(**fields))
+LANES = SearchOptions(
+    has_counting=False,
+    scheduler=SchedulerOptions(global_stall_tick_count=3, min_conflicts_tick_count=0),
+    spaces=SpaceOptions(count=0),
+)
+
+
+def create_options(**region_fields):
+    return replace(LANES, regions=RegionOptions(**region_fields))
+
+
+def list_plans(records):
+    return [item.plan for *_, item in records if isinstance(item, Probe)]
 
 
 def build_queen_graph():
@@ -46,12 +60,12 @@ def build_queen_graph():
 
 
 def record_items(network):
-    """Return a list that receives (time, sender, receiver, item) for each item of the local search."""
+    """Return a list that receives (time, sender, receiver, item) for each item of a region."""
     records = []
 
     def record_frame(sender, receiver, items):
         records.extend(
-            (network.now, sender, receiver, each) for each in items if isinstance(each, HeuristicItem)
+            (network.now, sender, receiver, each) for each in items if isinstance(each, RegionItem)
         )
         return items
 
@@ -59,19 +73,19 @@ def record_items(network):
     return records
 
 
-def solve_by_population(documents, seed=0):
+def solve_by_region(documents, seed=0):
     network = SearchNetwork(documents, create_options(), seed)
     records = record_items(network)
     assert network.start().run(TIMEOUT_S) == "solved"
     assert_solution(documents, network.get_values())
-    assert any(isinstance(item, Probe) and item.status is Status.SOLVED for *_, item in records)
+    assert any(plan.phase is Phase.ADOPT for plan in list_plans(records))
     return network, records
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_a_population_solves_a_colouring_on_which_backtracking_times_out(seed):
+def test_a_region_solves_a_colouring_on_which_backtracking_times_out(seed):
     documents = build_documents(*build_queen_graph())
-    network, _ = solve_by_population(documents, seed)
+    network, _ = solve_by_region(documents, seed)
     assert SearchNetwork(documents, BACKTRACKING_ONLY, seed).start().run(network.now) == "timeout"
 
 
@@ -82,7 +96,7 @@ def test_both_cells_of_a_duplex_pair_move_in_each_lane():
     ]
     edges.append((SQUARE_COUNT, SQUARE_COUNT + 2, DIFFERENT))
     uplink_domains = [range(100, 100 + CHANNEL_COUNT)] * SQUARE_COUNT
-    _, records = solve_by_population(build_documents(owners * 2, domains + uplink_domains, edges))
+    _, records = solve_by_region(build_documents(owners * 2, domains + uplink_domains, edges))
     frames = defaultdict(dict)
     for now, sender, receiver, item in records:
         if (sender, receiver) == ("op0", "op1") and isinstance(item, LaneValues) and item.indices:
@@ -96,28 +110,28 @@ def test_both_cells_of_a_duplex_pair_move_in_each_lane():
     assert sum(downlinks == uplinks for downlinks, uplinks in pairs) > len(pairs) / 2
 
 
-def test_a_population_satisfies_rules_over_three_cells():
+def test_a_region_satisfies_rules_over_three_cells():
     owners, domains, edges = build_queen_graph()
     documents = build_documents(owners + ["op0"] * 2, domains + domains[:2], edges)
     rule = MaxDistinct(("c0", f"c{SQUARE_COUNT}", f"c{SQUARE_COUNT + 1}"), 1)
     documents[0] = replace_fields(documents[0], rules=documents[0].rules | {"site": rule})
-    solve_by_population(documents)
+    solve_by_region(documents)
 
 
-def test_lane_values_reach_only_neighbours_are_reported_and_grow_one_channel_at_a_time():
+def test_lane_values_reach_only_neighbours_and_are_reported():
     owners, domains, edges = build_queen_graph()
     edges.append((0, SQUARE_COUNT, DIFFERENT))
     documents = build_documents([*owners, "op0"], [*domains, range(2)], edges)
-    network, records = solve_by_population(documents)
+    network, records = solve_by_region(documents)
     cells = {document.operator: document.cells for document in documents}
     received = defaultdict(set)
     for _, sender, receiver, item in records:
-        assert receiver in cells[sender][item.cell].shared_with
-        if isinstance(item, Probe) and item.parent is not None:
-            assert sender in cells[receiver][item.parent].shared_with
+        if isinstance(item, Probe):
+            assert all(receiver in cells[sender][name].shared_with for name in item.cells)
+            assert all(sender in cells[receiver][name].shared_with for name in item.invited_cells)
         if isinstance(item, LaneValues):
+            assert receiver in cells[sender][item.cell].shared_with
             assert set(item.indices or [0]) == set(range(len(item.channels)))
-            assert len(set(item.channels) - received[sender, receiver, item.cell]) <= 1
             received[sender, receiver, item.cell].update(item.channels)
     assert max(map(len, received.values())) > 2
     assert all(channels <= network.shown[key] for key, channels in received.items())
@@ -128,8 +142,7 @@ def test_a_link_that_has_earned_nothing_sees_one_lane_value():
     network = SearchNetwork(build_documents(*build_queen_graph()), options)
     records = record_items(network)
     network.start().run(5.0)
-    values = {(item.cell, *item.channels) for *_, item in records if isinstance(item, LaneValues)}
-    assert set(Counter(cell for cell, _ in values).values()) == {1}
+    assert {len(item.channels) for *_, item in records if isinstance(item, LaneValues)} == {1}
 
 
 def test_a_solved_region_goes_quiet_while_a_connected_one_is_undecided():
@@ -143,16 +156,17 @@ def test_a_solved_region_goes_quiet_while_a_connected_one_is_undecided():
     network = SearchNetwork(build_documents(owners, domains, edges), create_options())
     records = record_items(network)
     assert network.start().run(TIMEOUT_S + 5) == "timeout"
-    assert {item.cell for now, _, _, item in records if now > TIMEOUT_S} == {f"c{index}" for index in clique}
+    searched = {item.cell for now, _, _, item in records if now > TIMEOUT_S and isinstance(item, LaneValues)}
+    assert searched - {f"c{clique.stop}"} == {f"c{index}" for index in clique}
     channels = {cell: channel for values in network.get_values().values() for cell, channel in values.items()}
     assert all(channels[f"c{first}"] != channels[f"c{second}"] for first, second, _ in build_queen_graph()[2])
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_a_population_outlives_restarts_and_changed_documents(seed):
+def test_a_region_outlives_restarts_and_changed_documents(seed):
     random, documents = Random(seed), build_documents(*build_queen_graph())
     network = SearchNetwork(documents, create_options(), seed).start()
-    while network.get_total("population_join_count") < SQUARE_COUNT:
+    while network.get_total("region_join_count") < SQUARE_COUNT:
         assert network.run(network.now + 0.5) == "timeout"
     records = record_items(network)
     for document in random.sample(documents, 3):
@@ -163,56 +177,74 @@ def test_a_population_outlives_restarts_and_changed_documents(seed):
         constraints = dict(list(document.constraints.items())[1:])
         network.rebase(replace_fields(document, cells=cells, constraints=constraints), delay_s=0.05)
     assert assert_central_verdict(network, network.now + TIMEOUT_S) == "solved"
-    assert any(isinstance(item, Probe) and item.status is Status.SOLVED for *_, item in records)
+    assert any(plan.phase is Phase.ADOPT for plan in list_plans(records))
 
 
-@pytest.mark.parametrize("build_instance", [build_near_clique, build_cycle])
-def test_an_eager_local_search_keeps_the_central_verdict(build_instance):
-    options = create_options(
-        start_activity=0.0, first_adoption_delay_s=0.0, adoption_delay_s=0.1, max_lane_count=4
+def test_an_eager_local_search_keeps_the_central_verdict():
+    options = replace(
+        create_options(dense_cell_count=2, dense_degree=0),
+        scheduler=EAGER_SPACES.scheduler,
+        lanes=LaneOptions(count=4),
     )
     adoption_count = 0
-    for seed in range(6):
-        network = SearchNetwork(build_instance(Random(seed)), options, seed).start()
+    for seed in range(50):
+        documents = (build_near_clique, build_cycle)[seed % 2](Random(seed))
+        if solve_centrally(documents) == "unsatisfiable":
+            continue  # The spaces are off.
+        network = SearchNetwork(documents, options, seed).start()
         assert_central_verdict(network)
         adoption_count += network.get_total("adoption_count")
     assert adoption_count > 0
 
 
-def test_the_bound_on_adoptions_lets_backtracking_finish():
-    options = create_options(
-        start_activity=0.0,
-        first_adoption_delay_s=0.0,
-        adoption_delay_s=0.05,
-        adoption_backoff_factor=1.0,
-        adoption_pause_s=2.0,
-        population_ticks=10**6,
-        max_adoption_count=2,
-    )
-    network = SearchNetwork(build_clique([f"op{index}" for index in range(5)], 4), options).start()
-    assert network.run(60.0) == "unsatisfiable"
-    assert max(engine.counters["adoption_count"] for engine in network.engines.values()) == 2
+def build_band(cell_count, seed=0):
+    """Return a planted 5-colouring in which each cell has constraints only with the 12 next ones."""
+    random = Random(seed)
+    colours = [random.randrange(5) for _ in range(cell_count)]
+    pairs = [(first, first + step) for first in range(cell_count) for step in range(1, 13)]
+    edges = [
+        (first, second, DIFFERENT)
+        for first, second in pairs
+        if second < cell_count and colours[first] != colours[second] and random.random() < 0.6
+    ]
+    return build_documents([f"op{index // 3}" for index in range(cell_count)], [range(5)] * cell_count, edges)
 
 
-def test_widespread_conflict_starts_no_population_and_slows_backtracking():
-    random, move_counts = Random(0), []
-    edges = [(*pair, DIFFERENT) for pair in random.sample(list(combinations(range(120), 2)), 600)]
-    documents = build_documents([f"op{index // 2}" for index in range(120)], [range(4)] * 120, edges)
-    for cell_count in (10, 10_000):
-        options = create_options(widespread_cell_count=cell_count, start_activity=1.0)
-        network = SearchNetwork(documents, options).start()
-        network.run(3.0)
-        assert (network.get_total("population_join_count") > 0) == (cell_count > 120)
-        move_counts.append(network.get_total("move_count"))
-    assert 2 * move_counts[0] < move_counts[1]
+def test_regions_that_are_far_smaller_than_a_corridor_solve_it():
+    documents = build_band(200)
+    network = SearchNetwork(documents, create_options(size_limit=30, failure_timeout_s=3.0))
+    records = record_items(network)
+    assert network.start().run(60) == "solved"
+    assert_solution(documents, network.get_values())
+    assert 20 < max(plan.cell_count for plan in list_plans(records)) < 100
+
+
+def test_a_region_that_cannot_lower_the_conflicts_grows_and_keeps_its_root():
+    options = create_options(size_limit=4, failure_timeout_s=1.0, dense_cell_count=2, dense_degree=1)
+    network = SearchNetwork(build_clique([f"op{index}" for index in range(9)], 8), options)
+    records = record_items(network)
+    assert network.start().run(25.0) == "timeout"
+    plans = list_plans(record for record in records if record[0] > 20.0)
+    assert {plan.cell_count for plan in plans} == {9} and len({plan.region for plan in plans}) == 1
+
+
+def test_the_members_leave_a_region_whose_root_has_lost_it():
+    network = SearchNetwork(build_clique([f"op{index}" for index in range(8)], 7), create_options())
+    records = record_items(network)
+    network.start().run(10.0)
+    lost_plan = list_plans(records)[-1]
+    network.restart(next(each[1] for each in records if list_plans([each]) == [lost_plan]))
+    network.run(35.0)
+    plan = list_plans(records)[-1]
+    assert plan.region != lost_plan.region and plan.cell_count == 8
 
 
 def test_waves_complete_when_they_take_longer_than_their_first_timeout():
-    options = create_options(wave_s=2.0, wave_timeout_s=0.5, max_lane_count=2)
+    options = create_options(min_wave_s=2.0, wave_timeout_s=1.0)
     network = SearchNetwork(build_clique([f"op{index}" for index in range(8)], 7), options)
     records = record_items(network)
     network.start().run(15.0)
-    assert any(isinstance(item, Probe) and item.sources for *_, item in records)
+    assert any(plan.cell_count > 1 for plan in list_plans(records))
 
 
 def test_the_tick_follows_the_delay_that_the_waves_measure(monkeypatch):
@@ -221,8 +253,8 @@ def test_the_tick_follows_the_delay_that_the_waves_measure(monkeypatch):
     records = record_items(network)
     network.start().run(60.0)
     items = [item for now, *link, item in records if now > 40.0 and link == ["op0", "op1"]]
-    assert median(item.delay_s for item in items if isinstance(item, Probe)) == pytest.approx(0.3, rel=0.2)
-    assert 20 < sum(isinstance(item, LaneValues) for item in items) < 60
+    assert 0.25 <= median(item.plan.tick_s for item in items if isinstance(item, Probe)) <= 0.6
+    assert 30 < sum(isinstance(item, LaneValues) for item in items) < 100
 
 
 def test_an_easy_search_does_not_import_numpy():

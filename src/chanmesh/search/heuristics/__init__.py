@@ -1,1 +1,0 @@
-"""Local searches beside backtracking. They may only suggest values."""

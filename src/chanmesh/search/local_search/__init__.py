@@ -1,0 +1,1 @@
+"""Weighted min-conflicts: on the candidate, and in many lanes within a region. It only suggests values."""

@@ -1,0 +1,118 @@
+"""One cell's lanes, connected to the lane values of the members and the candidate of the frozen cells."""
+
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+
+from chanmesh.search.local_search.edges import CellId, list_edges
+from chanmesh.search.local_search.lanes import Costs, Indices, Lanes, MoveRules, Partner
+from chanmesh.search.local_search.messages import LaneValues
+from chanmesh.search.local_search.pairs import find_pair
+from chanmesh.search.local_search.row_cache import RowCache
+from chanmesh.search.local_search.shown_channels import ShownChannels
+from chanmesh.search.options import MAX_TABLE_SIZE
+from chanmesh.search.problem import Cell
+from chanmesh.search.scope import AttemptScope
+
+_EDGE_WORK = 8
+_JOINT_RULE_WORK = 512
+"""In array elements for each lane: the overhead of an edge, and that of a rule over three or more cells."""
+
+
+class CellLanes:
+    def __init__(self, scope: AttemptScope, cell: Cell, value: int, random: np.random.Generator) -> None:
+        """Start with one lane, in which `cell` has the mask `value`. It has had that as its candidate."""
+        self.cell = cell
+        self._scope = scope
+        self._channels = cell.channels
+        self.edges = list_edges(scope.operator, cell)
+        self.edge_indices: dict[CellId, list[int]] = {}
+        for index, edge in enumerate(self.edges):
+            for neighbour in edge.neighbours:
+                self.edge_indices.setdefault(neighbour, []).append(index)
+        self.lane_work = len(self.edges) * (len(cell.channels) + _EDGE_WORK)
+        """The array elements that a step handles for each lane, at most."""
+        self.lane_work += _JOINT_RULE_WORK * sum(len(edge.neighbours) > 1 for edge in self.edges)
+        first_index = value.bit_length() - 1
+        self.lanes = Lanes(len(cell.channels), len(self.edges), first_index, scope.options.lanes, random)
+        self.shown = ShownChannels(scope, cell, first_index)
+        self._rows = RowCache(cell, self.edges, self.lanes, MAX_TABLE_SIZE)
+        self.outdated_edges = set(range(len(self.edges)))
+        self.frozen_edges: set[int] = set()
+        """The indices of the edges that have a cell outside the region."""
+        self.pair = find_pair(cell)
+        self.idle_tick_count = 2
+        """A new member does not move for one round trip, in which the other members answer."""
+        self.rules = self.build_rules()
+
+    def is_outdated(self) -> bool:
+        """Return whether the cell's domain, rules or constraints changed."""
+        return self._channels != self.cell.channels or self.edges != list_edges(
+            self._scope.operator, self.cell
+        )
+
+    def build_rules(self) -> MoveRules:
+        cell, retuning_cost = self.cell, self._scope.options.lanes.retuning_cost
+        costs = np.zeros(len(cell.channels), np.float32)
+        for value, rank in cell.preferred_indices.items():
+            costs[value.bit_length() - 1] = -2 * retuning_cost / (1 + rank)
+        initial = cell.initial_value.bit_length() - 1 if cell.initial_value else None
+        if initial is not None:
+            costs[initial] = -retuning_cost * (2 - 1 / max(cell.retune_cost, 1))
+        return MoveRules(costs, initial, self.shown.allow_values)
+
+    def refresh_edges(self, values: Mapping[CellId, LaneValues], wave: int) -> None:
+        """Read the neighbours of `outdated_edges`. Those without `values` are frozen at their candidate."""
+        if not self.outdated_edges:
+            return
+        indices: Iterable[int] = range(len(self.edges)) if self._rows.evict_rows() else self.outdated_edges
+        for index in indices:
+            neighbours = self.edges[index].neighbours
+            if (item := values.get(neighbours[0])) is not None and len(neighbours) == 1:
+                items = [item]
+                self.frozen_edges.discard(index)
+            else:
+                items = [values.get(each) or self._read_candidate(each) for each in neighbours]
+                is_frozen = not all(each in values for each in neighbours)
+                (self.frozen_edges.add if is_frozen else self.frozen_edges.discard)(index)
+            if not all(item.channels for item in items):
+                self.lanes.set_rows(index, self._rows.get_row(index, (None,) * len(items)))
+            elif all(item.wave == wave for item in items if item.indices):
+                self.lanes.set_rows(index, self._rows.get_lane_rows(index, items))
+        self.outdated_edges = set()
+
+    def _read_candidate(self, neighbour: CellId) -> LaneValues:
+        """Return the candidate value of `neighbour` as its value in all lanes, or no channel if unknown."""
+        (operator, name), problem = neighbour, self._scope.problem
+        if operator == self._scope.operator:
+            channel = problem.cells[name].channel
+        else:
+            channel = (problem.peers[operator].view or {}).get(name)
+        return LaneValues(0, name, () if channel is None else (channel,))
+
+    def build_partner(self, other: "CellLanes") -> Partner:
+        """`other` has the lanes of the partner in `pair`."""
+        assert self.pair is not None
+        indices = [[edge.rule for edge in each.edges].index(self.pair.rule) for each in (self, other)]
+        return Partner(other.lanes, other.rules, np.array(self.pair.supports), *indices)
+
+    def count_conflicts(self) -> Costs:
+        """Return, by lane, the violated edges. A frozen one counts twice, as its other end counts none."""
+        factors = np.ones(len(self.edges), np.float32)
+        factors[list(self.frozen_edges)] = 2
+        counts: Costs = factors @ self.lanes.find_violations()
+        return counts
+
+    def count_retunings(self) -> Indices:
+        values, initial = self.lanes.values, self.rules.initial
+        retunings: Indices = (values != (values if initial is None else initial)).astype(np.intp)
+        return retunings
+
+    def take_blocking_cells(self, min_violation_rate: float) -> list[CellId]:
+        """Return the neighbours on frozen edges whose `Lanes.violation_rates` reached the minimum."""
+        rates = self.lanes.violation_rates
+        indices = (rates >= min_violation_rate).nonzero()[0].tolist()
+        rates[indices] = 0
+        return [
+            each for index in indices if index in self.frozen_edges for each in self.edges[index].neighbours
+        ]

@@ -1,0 +1,153 @@
+"""One agent's cells in the lanes of one region. A lane is one local search over all cells of the region."""
+
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+
+from chanmesh.search.local_search.cell_lanes import CellLanes
+from chanmesh.search.local_search.edges import CellId
+from chanmesh.search.local_search.lanes import Indices
+from chanmesh.search.local_search.messages import LaneValues
+from chanmesh.search.local_search.pairs import find_pair
+from chanmesh.search.local_search.selection import count_imported_lanes, decode_integers, encode_integers
+from chanmesh.search.options import MAX_STEP_WORK
+from chanmesh.search.problem import Cell, Peer
+from chanmesh.search.scope import AttemptScope
+
+
+class Population:
+    def __init__(self, scope: AttemptScope, region: int, seed: int) -> None:
+        self.cells: dict[Cell, CellLanes] = {}
+        self.receivers: Mapping[Cell, Iterable[Peer]] = {}
+        """For each own member, the owners of its neighbours in the region."""
+        self._scope = scope
+        self._region = region
+        self._random = np.random.default_rng(seed)
+        self._wave = 0
+        self._lane_count = 1
+        self._values: dict[CellId, LaneValues] = {}
+        """Those of the own members, and of the other members next to them."""
+        self._readers: dict[CellId, list[tuple[CellLanes, list[int]]]] = {}
+        """For each cell, the own members next to it with the indices of those edges."""
+
+    @property
+    def has_work(self) -> bool:
+        return any(each.lanes.has_work or each.outdated_edges for each in self.cells.values())
+
+    def compute_max_lane_count(self) -> int:
+        """Return the lanes that keep a tick within `MAX_STEP_WORK`, as a power of two."""
+        affordable_count = MAX_STEP_WORK // (1 + sum(each.lane_work for each in self.cells.values()))
+        return min(self._scope.options.lanes.count, 1 << max(affordable_count, 1).bit_length() - 1)
+
+    def add_cell(self, cell: Cell, value: int) -> CellLanes:
+        member = self.cells[cell] = CellLanes(self._scope, cell, value, self._random)
+        member.lanes.resample(np.zeros(self._lane_count, np.intp))
+        for neighbour, indices in member.edge_indices.items():
+            self._readers.setdefault(neighbour, []).append((member, indices))
+        self._publish_values(member, ())
+        return member
+
+    def remove_cell(self, cell: Cell) -> None:
+        member = self.cells.pop(cell)
+        for neighbour in member.edge_indices:
+            self._readers[neighbour] = [each for each in self._readers[neighbour] if each[0] is not member]
+        self.remove_values((self._scope.operator, cell.name))
+
+    def update_cell(self, cell: Cell) -> None:
+        """The initial channel, rules or constraints of `cell` may have changed, but not its domain."""
+        member = self.cells[cell]
+        member.rules, member.pair = member.build_rules(), find_pair(cell)
+        member.outdated_edges.update(member.frozen_edges)
+        if member.is_outdated():
+            self.remove_cell(cell)
+            self._assign_lanes(self.add_cell(cell, 1 << int(member.lanes.values[0])), member.lanes.values)
+            self.send_values(cell, self.receivers.get(cell, ()))
+
+    def _assign_lanes(self, member: CellLanes, values: Indices) -> None:
+        """Set the first lanes of `member` to `values`, which it has already held in a search."""
+        member.shown.show_channels(np.unique(values).tolist())
+        member.lanes.values[: len(values)] = values
+        self._publish_values(member, ())
+
+    def record_candidate_change(self, cell: Cell) -> None:
+        """A frozen neighbour of the member `cell` may have moved."""
+        self.cells[cell].outdated_edges.update(self.cells[cell].frozen_edges)
+
+    def store_values(self, sender: CellId, item: LaneValues) -> None:
+        self._values[sender] = item
+        for member, indices in self._readers.get(sender, ()):
+            member.outdated_edges.update(indices)
+
+    def remove_values(self, sender: CellId) -> None:
+        if self._values.pop(sender, None) is not None:
+            for member, indices in self._readers.get(sender, ()):
+                member.outdated_edges.update(indices)
+
+    def _publish_values(self, member: CellLanes, receivers: Iterable[Peer]) -> None:
+        item = member.shown.build_item(self._region, member.lanes.values, self._wave)
+        self.store_values((self._scope.operator, item.cell), item)
+        self.send_values(member.cell, receivers)
+
+    def send_values(self, cell: Cell, receivers: Iterable[Peer]) -> None:
+        item, key = self._values[self._scope.operator, cell.name], ("lanes", cell.name)
+        for peer in receivers:
+            self._scope.outbox.send_item(peer, key, item)
+
+    def enter_wave(self, wave: int, sources: bytes, imported: Mapping[Cell, int]) -> None:
+        """Replace the lanes by copies of those at `sources`, and the first ones by the `imported` masks."""
+        indices = decode_integers(sources)[: self.compute_max_lane_count()]
+        self._wave, self._lane_count = wave, len(indices) or self._lane_count
+        for cell, member in self.cells.items():
+            if len(indices):
+                member.lanes.resample(indices)
+            if value := imported.get(cell):
+                self._assign_lanes(
+                    member, np.full(count_imported_lanes(self._lane_count), value.bit_length() - 1)
+                )
+            self._publish_values(member, self.receivers.get(cell, ()))
+
+    def run_tick(self) -> list[CellId]:
+        """Move each member in the lanes in which it has a conflict. Return the frozen cells that block."""
+        blocking_cells = []
+        for member in self.cells.values():
+            member.refresh_edges(self._values, self._wave)
+            if member.idle_tick_count:
+                member.idle_tick_count -= 1
+            elif member.lanes.has_work:
+                self._move_cell(member)
+                if member.frozen_edges:
+                    blocking_cells += member.take_blocking_cells(
+                        self._scope.options.regions.invitation_violation_rate
+                    )
+        return blocking_cells
+
+    def _move_cell(self, member: CellLanes) -> None:
+        movers, partner = [member], None
+        if member.pair is not None and (other := self.cells.get(member.pair.partner)) is not None:
+            other.refresh_edges(self._values, self._wave)
+            movers, partner = [member, other], member.build_partner(other)
+        previous = [each.lanes.values.tobytes() for each in movers]
+        member.lanes.step(member.rules, partner)
+        for each, values in zip(movers, previous, strict=True):
+            if each.lanes.values.tobytes() != values:
+                self._publish_values(each, self.receivers.get(each.cell, ()))
+
+    def take_totals(self, is_exact: bool) -> tuple[bytes, bytes]:
+        """Return the costs and the retuned cells of each lane.
+
+        A cost is the weight of the violations since the last call, or if `is_exact` their present count.
+        """
+        costs, retunings = np.zeros(self._lane_count, np.float32), np.zeros(self._lane_count, np.intp)
+        for member in self.cells.values():
+            member.refresh_edges(self._values, self._wave)
+            costs += member.count_conflicts()
+            if not is_exact:
+                costs += member.lanes.costs
+            member.lanes.costs[:] = 0
+            retunings += member.count_retunings()
+        return encode_integers(costs.astype(np.intp)), encode_integers(retunings)
+
+    def get_lane(self, sources: bytes) -> dict[Cell, int]:
+        """Return the members' masks in the lane at the first of `sources`."""
+        index = int(decode_integers(sources)[0]) % self._lane_count
+        return {cell: 1 << int(member.lanes.values[index]) for cell, member in self.cells.items()}

@@ -1,0 +1,53 @@
+"""The totals of the lanes, and the choice of the lanes that survive a wave."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from chanmesh.search.local_search.lanes import Indices
+from chanmesh.search.options import LaneOptions
+
+
+def encode_integers(integers: Indices) -> bytes:
+    """Return `integers` as "<u4", saturated."""
+    return np.minimum(integers, 2**32 - 1).astype("<u4").tobytes()
+
+
+def decode_integers(data: bytes) -> Indices:
+    return np.frombuffer(data, "<u4").astype(np.intp)
+
+
+def sum_integers(rows: Sequence[bytes]) -> bytes:
+    """A shorter row is repeated, as the lanes of its subtree will be by the next resampling."""
+    length = max(map(len, rows)) // 4
+    return encode_integers(np.add.reduce([np.resize(decode_integers(row), length) for row in rows]))
+
+
+def count_imported_lanes(lane_count: int) -> int:
+    """Return how many of the first lanes receive a solved space."""
+    return (lane_count + 7) // 8
+
+
+def find_best_lane(costs: bytes, retunings: bytes) -> tuple[bytes, int]:
+    """Return the index, encoded, and the cost of the cheapest lane. Fewer retunings break a tie."""
+    decoded = decode_integers(costs)
+    indices = np.lexsort((decode_integers(retunings), decoded))[:1]
+    return encode_integers(indices), int(decoded[indices[0]])
+
+
+def select_lanes(costs: bytes, retunings: bytes, lane_count: int, options: LaneOptions) -> bytes:
+    """Return the sources of `lane_count` lanes, among which copies of the best lanes replace the worst.
+
+    The imported lanes descend only from each other, so that they have time to repair their boundary.
+    """
+    scores = decode_integers(costs) + options.retuning_selection_cost * decode_integers(retunings)
+
+    def select_sources(candidate_count: int, count: int) -> Indices:
+        order = np.argsort(scores[:candidate_count], kind="stable")
+        return np.resize(order[: len(order) - int(len(order) * options.replaced_fraction)], count)
+
+    imported_count = count_imported_lanes(lane_count)
+    imported = select_sources(count_imported_lanes(len(scores)), imported_count)
+    return encode_integers(
+        np.concatenate((imported, select_sources(len(scores), lane_count - imported_count)))
+    )

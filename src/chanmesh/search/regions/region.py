@@ -1,0 +1,232 @@
+"""One agent's part in one region: its members, their links to other agents, and its searches there."""
+
+from collections.abc import Iterable, Mapping
+from random import Random
+
+from msgspec.structs import replace
+
+from chanmesh.search.local_search.messages import LaneValues
+from chanmesh.search.local_search.population import Population
+from chanmesh.search.problem import Cell, Peer
+from chanmesh.search.regions.messages import Echo, Phase, Plan, Probe
+from chanmesh.search.regions.planner import Planner
+from chanmesh.search.regions.wave import Wave
+from chanmesh.search.scope import AttemptScope
+from chanmesh.search.spaces.messages import encode_spaces
+from chanmesh.search.spaces.search import SpaceSearch
+
+
+class Region:
+    def __init__(self, scope: AttemptScope, plan: Plan | None, random: Random, now: float) -> None:
+        """Join the region of `plan`, or without one start a region as its root."""
+        self._scope = scope
+        self._random = random
+        self._planner: Planner | None = None
+        if plan is None:
+            self._planner = Planner(scope.options, random, now)
+            plan = self._planner.plan_first_wave()
+        self._wave = Wave(plan, self._planner is not None, scope.options.regions, now)
+        self.lanes = Population(scope, plan.region, random.getrandbits(64))
+        self.lanes.enter_wave(plan.wave, plan.sources, {})
+        self.spaces = SpaceSearch(scope, plan.region, random)
+        self.cells = self.lanes.cells.keys()
+        self.is_contested = True
+        """Whether backtracking has worked on a member since the last echo."""
+        self.is_over = False
+        self.result: Mapping[Cell, int] = {}
+        """Once it `is_over`: the values for the candidate, if any."""
+        self._is_changing = self._has_new_links = True
+        self._unsent: dict[Peer, list[str]] = {}
+        """The agents that must be sent a probe, each with the cells that it invites."""
+        self._new_peers: dict[Peer, None] = {}
+        """The linked agents that have a new member, and so lack this agent's values."""
+        self._member_names: dict[Peer, tuple[str, ...]] = {}
+
+    @property
+    def plan(self) -> Plan:
+        return self._wave.plan
+
+    @property
+    def is_root(self) -> bool:
+        return self._planner is not None
+
+    def has_probe(self, sender: Peer, probe: Probe) -> bool:
+        """Return whether `sender` is already linked by the members that `probe` lists."""
+        return sender in self._wave.links and self._wave.links[sender].cells == probe.cells
+
+    # Members
+
+    def add_cell(self, cell: Cell, value: int) -> None:
+        """Start `cell` from the mask `value`, and announce it to all its neighbours."""
+        self.lanes.add_cell(cell, value)
+        self._scope.counters["region_join_count"] += 1
+        self._record_change(arc.peer for arc in cell.arcs)
+
+    def remove_cell(self, cell: Cell) -> None:
+        self.lanes.remove_cell(cell)
+        self.spaces.remove_cell(cell)
+        self._record_change(self._wave.links)
+        self.is_over = not self.cells
+
+    def update_cells(self, cells: Iterable[Cell]) -> None:
+        """The initial channels, rules or constraints of the members `cells` may have changed."""
+        for cell in cells:
+            self.lanes.update_cell(cell)
+        self._record_change(())
+
+    def _record_change(self, peers: Iterable[Peer]) -> None:
+        self._is_changing = self._has_new_links = True
+        self._member_names = {}
+        for peer in peers:
+            self._unsent.setdefault(peer, [])
+
+    def unlink_peer(self, peer: Peer) -> None:
+        if peer in self._wave.links:
+            self._set_link(peer, None)
+
+    def _set_link(self, peer: Peer, probe: Probe | None) -> None:
+        previous = self._wave.links.pop(peer, None)
+        old_cells, cells = previous.cells if previous else (), probe.cells if probe else ()
+        if probe is not None:
+            self._wave.links[peer] = probe
+        if cells != old_cells:
+            self._is_changing = self._has_new_links = True
+            for name in set(old_cells) - set(cells):
+                self.lanes.remove_values((peer.name, name))
+            if set(cells) - set(old_cells):
+                self._new_peers[peer] = None
+
+    def _is_adjacent(self, peer: Peer, probe: Probe) -> bool:
+        return any(arc.cell in self.cells and arc.peer_cell in probe.cells for arc in peer.arcs)
+
+    def _update_links(self) -> None:
+        """Find the neighbours of each member within the region."""
+        self._has_new_links = False
+        receivers: dict[Cell, dict[Peer, None]] = {cell: {} for cell in self.cells}
+        for peer, probe in list(self._wave.links.items()):
+            arcs = [arc for arc in peer.arcs if arc.cell in receivers and arc.peer_cell in probe.cells]
+            for arc in arcs:
+                receivers[arc.cell][peer] = None
+            if not arcs:
+                self._set_link(peer, None)
+        self.lanes.receivers = receivers
+        links = self._wave.links.items()
+        self.spaces.set_members(
+            receivers, {(peer.name, name) for peer, probe in links for name in probe.cells}
+        )
+
+    # Items
+
+    def receive_probe(self, sender: Peer, probe: Probe, now: float) -> None:
+        wave = self._wave
+        is_linked = self.has_probe(sender, probe) or self._is_adjacent(sender, probe)
+        self._set_link(sender, probe if is_linked else None)
+        is_next = probe.plan.wave > wave.plan.wave and not (self.is_root or self.is_over)
+        if is_next and (is_linked or probe.plan.phase >= Phase.ADOPT):
+            self._enter_wave(probe.plan, sender, now)
+        wave.record_probe(sender, probe, now)
+
+    def receive_item(self, sender: Peer, item: Echo | LaneValues) -> None:
+        if isinstance(item, LaneValues):
+            if (link := self._wave.links.get(sender)) is not None and item.cell in link.cells:
+                self.lanes.store_values((sender.name, item.cell), item)
+        else:
+            self._wave.echoes[sender] = item
+
+    def invite_cells(self, cells: Iterable[tuple[str, str]]) -> list[Cell]:
+        """Invite those of the frozen `cells` that the size limit allows. Return the own ones among them."""
+        scope, own_cells = self._scope, []
+        for operator, name in dict.fromkeys(cells):
+            if self._random.random() >= self.plan.growth:
+                continue
+            if operator == scope.operator:
+                own_cells.append(scope.problem.cells[name])
+            else:
+                self._unsent.setdefault(scope.problem.peers[operator], []).append(name)
+        return own_cells
+
+    def limit_growth(self) -> None:
+        """This agent has joined during the wave. Reduce its growth, so that joins do not cascade."""
+        self._wave.plan = replace(self.plan, growth=self.plan.growth / 3)
+
+    def send_probes(self) -> None:
+        """Send the probes that are due, and the values that new neighbours lack."""
+        if self._has_new_links:
+            self._update_links()
+        wave = self._wave
+        for peer in self._new_peers:
+            if peer in wave.links:
+                self._unsent.setdefault(peer, [])
+                self.spaces.announce_members(peer)
+                for cell, receivers in self.lanes.receivers.items():
+                    self.lanes.send_values(cell, [peer] if peer in receivers else ())
+        for peer, invited in self._unsent.items():
+            if not peer.is_offline:
+                probe = Probe(wave.plan, self._list_member_names(peer), tuple(invited), peer is wave.parent)
+                self._scope.outbox.send_item(peer, ("probe", wave.plan.region), probe)
+        self._unsent, self._new_peers = {}, {}
+
+    def _list_member_names(self, peer: Peer) -> tuple[str, ...]:
+        if peer not in self._member_names:
+            names = {arc.cell.name: None for arc in peer.arcs if arc.cell in self.cells}
+            self._member_names[peer] = tuple(names)
+        return self._member_names[peer]
+
+    # Waves
+
+    def advance_wave(self, now: float) -> None:
+        """Send the echo if it is due. At the root, start the next wave instead."""
+        wave, planner = self._wave, self._planner
+        if self._has_new_links:
+            self._update_links()
+        if wave.is_echo_due(now):
+            total = wave.complete_echo(self._take_echo())
+            if planner is not None:
+                self._enter_wave(planner.plan_wave(wave.plan, total, now - wave.entered_at, now), None, now)
+            elif wave.parent is not None:
+                self._scope.outbox.send_item(wave.parent, ("echo", total.region), total)
+        elif now >= wave.timeout_at:
+            self._scope.counters["wave_timeout_count"] += 1
+            if planner is None:
+                for cell in list(self.cells):
+                    self.remove_cell(cell)
+            else:
+                self._enter_wave(planner.plan_retry(wave.plan, now - wave.entered_at), None, now)
+
+    def _enter_wave(self, plan: Plan, parent: Peer | None, now: float) -> None:
+        wave = self._wave
+        for peer in wave.list_late_peers():
+            if wave.links[peer].plan.wave < wave.plan.wave - 1:
+                self._set_link(peer, None)
+        wave.enter(plan, parent, now)
+        for peer in wave.links:
+            self._unsent.setdefault(peer, [])
+        if plan.phase >= Phase.ADOPT:
+            self.is_over = True
+            self.result = self.lanes.get_lane(plan.sources) if plan.phase is Phase.ADOPT else {}
+            return
+        if self._has_new_links:
+            self._update_links()
+        imported = {} if plan.solved_space is None else self.spaces.get_solution(plan.solved_space)
+        self.lanes.enter_wave(plan.wave, plan.sources, imported)
+
+    def _take_echo(self) -> Echo:
+        plan, problem, links = self.plan, self._scope.problem, self._wave.links
+        conflict_count = 2 * sum(cell in self.cells for cell in problem.unchecked_cells)
+        for arc in problem.violated_arcs:
+            if arc.cell in self.cells:
+                conflict_count += 1 if arc.peer in links and arc.peer_cell in links[arc.peer].cells else 2
+        echo = Echo(
+            plan.region,
+            plan.wave,
+            *self.lanes.take_totals(plan.phase is Phase.COUNT),
+            self.lanes.compute_max_lane_count(),
+            encode_spaces(self.spaces.take_solved_spaces()),
+            len(self.cells),
+            sum(len(each.edges) - len(each.frozen_edges) for each in self.lanes.cells.values()),
+            conflict_count,
+            self.is_contested or conflict_count > 0,
+            self._is_changing,
+        )
+        self.is_contested = self._is_changing = False
+        return echo

@@ -1,0 +1,111 @@
+"""The regions that one agent's cells are in. It decides which region gets a cell, and routes the items."""
+
+from collections.abc import Iterable
+from math import inf
+from random import Random
+
+from chanmesh.search.local_search.messages import LaneValues
+from chanmesh.search.messages import RegionItem
+from chanmesh.search.problem import Cell, Peer
+from chanmesh.search.regions.joining import list_joining_cells
+from chanmesh.search.regions.messages import Echo, Phase, Plan, Probe
+from chanmesh.search.regions.region import Region
+from chanmesh.search.scope import AttemptScope
+
+
+class RegionTable:
+    def __init__(self, scope: AttemptScope, random: Random) -> None:
+        self.regions: dict[int, Region] = {}
+        self.cell_regions: dict[Cell, Region] = {}
+        self._scope = scope
+        self._random = random
+        self._domains: dict[Cell, list[int]] = {}
+        """The domain under which each member joined."""
+        self._left_waves: dict[int, float] = {}
+        """For each region that has ended or timed out here: the last wave whose probes invite nobody."""
+        self._probes: list[tuple[Peer, Probe]] = []
+        self._items: list[tuple[Peer, LaneValues | Echo]] = []
+
+    def start_region(self, cell: Cell, now: float) -> None:
+        region = Region(self._scope, None, self._random, now)
+        self.regions[region.plan.region] = region
+        self._scope.counters["region_count"] += 1
+        self._move_cell(cell, region)
+
+    def offer_cells(self, cells: Iterable[Cell], plan: Plan, now: float) -> None:
+        """Give the region of `plan` those of `cells` that no region of a higher rank has."""
+        for cell in cells:
+            owner = self.cell_regions.get(cell)
+            if not cell.value or (
+                owner and (owner.plan.region == plan.region or owner.plan.rank > plan.rank)
+            ):
+                continue
+            if (region := self.regions.get(plan.region)) is None:
+                region = self.regions[plan.region] = Region(self._scope, plan, self._random, now)
+                region.limit_growth()
+            if not region.is_over:
+                self._move_cell(cell, region)
+
+    def _move_cell(self, cell: Cell, region: Region) -> None:
+        if (owner := self.cell_regions.get(cell)) is not None and not owner.is_over:
+            owner.remove_cell(cell)
+        self.cell_regions[cell], self._domains[cell] = region, cell.channels
+        region.add_cell(cell, self._scope.get_start_value(cell))
+
+    def receive_item(self, sender: Peer, item: RegionItem) -> None:
+        """Raises PeerProtocolError on a malformed item."""
+        if isinstance(item, Probe):
+            self._probes.append((sender, item))
+        elif isinstance(item, LaneValues | Echo):
+            self._items.append((sender, item))
+        elif (region := self.regions.get(item.region)) is not None:
+            region.spaces.receive_item(sender, item)
+
+    def apply_items(self, now: float) -> None:
+        """Take the probes first, because they say which cells the other items may be about."""
+        for sender, probe in self._probes:
+            self._receive_probe(sender, probe, now)
+        for sender, item in self._items:
+            if (region := self.regions.get(item.region)) is not None:
+                region.receive_item(sender, item)
+        self._probes, self._items = [], []
+
+    def _receive_probe(self, sender: Peer, probe: Probe, now: float) -> None:
+        plan = probe.plan
+        if plan.phase >= Phase.ADOPT:
+            self._left_waves[plan.region] = inf
+        if plan.wave > self._left_waves.get(plan.region, 0):
+            region = self.regions.get(plan.region)
+            if probe.invited_cells or region is None or not region.has_probe(sender, probe):
+                self.offer_cells(list_joining_cells(self._scope, sender, probe, self._random), plan, now)
+        if (region := self.regions.get(plan.region)) is not None:
+            region.receive_probe(sender, probe, now)
+
+    def remove_ended_regions(self) -> list[Region]:
+        ended = [region for region in self.regions.values() if region.is_over]
+        for region in ended:
+            del self.regions[region.plan.region]
+            self.cell_regions = {cell: each for cell, each in self.cell_regions.items() if each is not region}
+            last_wave = inf if region.is_root else region.plan.wave
+            self._left_waves[region.plan.region] = max(last_wave, self._left_waves.get(region.plan.region, 0))
+        return ended
+
+    def update_link(self, peer: Peer) -> None:
+        """The arcs to `peer` were replaced or removed."""
+        linked = {arc.cell for arc in peer.arcs}
+        for region in self.regions.values():
+            if cells := [
+                cell
+                for cell, member in region.lanes.cells.items()
+                if cell in linked or any(operator == peer.name for operator, _ in member.edge_indices)
+            ]:
+                region.update_cells(cells)
+
+    def update_cells(self) -> None:
+        """The document or the committed channels changed. A member whose domain did leaves its region."""
+        for cell, region in list(self.cell_regions.items()):
+            if self._scope.problem.cells.get(cell.name) is not cell or cell.channels != self._domains[cell]:
+                del self.cell_regions[cell]
+                region.remove_cell(cell)
+        for region in self.regions.values():
+            region.update_cells(list(region.cells))

@@ -1,0 +1,96 @@
+"""One agent's part in the waves of a region: Chang's echo algorithm, over a new spanning tree each time.
+
+The probes of a wave flood the region, and its echoes sum the totals up the tree. Each echo covers the time
+since the agent's previous one, so all cover the start of the wave, and a lane whose sum is 0 had no conflict
+then. No tree outlives its wave, so cells may join and leave at any time.
+
+A wave also measures the delay. If neighbours enter it at times a and b, they receive each other's probes
+after b - a + d and a - b + d, so the mean over the region is the one-way delay d, queueing included.
+"""
+
+from collections.abc import Sequence
+from functools import reduce
+from operator import and_
+
+from msgspec.structs import replace
+
+from chanmesh.search.local_search.selection import sum_integers
+from chanmesh.search.options import RegionOptions
+from chanmesh.search.problem import Peer
+from chanmesh.search.regions.messages import MAX_DURATION_S, MAX_TOTAL, Echo, Plan, Probe
+from chanmesh.search.spaces.messages import encode_spaces
+
+
+def merge_echoes(echoes: Sequence[Echo]) -> Echo:
+    if len(echoes) == 1:
+        return echoes[0]
+    probe_count = sum(echo.probe_count for echo in echoes)
+    total_delay_s = sum(echo.delay_s * echo.probe_count for echo in echoes)
+    return Echo(
+        echoes[0].region,
+        echoes[0].wave,
+        sum_integers([echo.costs for echo in echoes]),
+        sum_integers([echo.retunings for echo in echoes]),
+        min(echo.max_lane_count for echo in echoes),
+        encode_spaces(reduce(and_, [int.from_bytes(echo.solved_spaces) for echo in echoes])),
+        min(sum(echo.cell_count for echo in echoes), MAX_TOTAL),
+        min(sum(echo.edge_count for echo in echoes), MAX_TOTAL),
+        min(sum(echo.conflict_count for echo in echoes), MAX_TOTAL),
+        any(echo.is_contested for echo in echoes),
+        any(echo.is_changing for echo in echoes),
+        min(probe_count, MAX_TOTAL),
+        min(total_delay_s / max(probe_count, 1), MAX_DURATION_S),
+    )
+
+
+class Wave:
+    def __init__(self, plan: Plan, is_root: bool, options: RegionOptions, now: float) -> None:
+        """An agent that joins a region sends its first echo in the next wave."""
+        self.plan = plan
+        self.parent: Peer | None = None
+        self.links: dict[Peer, Probe] = {}
+        """The last probe of each agent that has a member next to one of this agent's."""
+        self.echoes: dict[Peer, Echo] = {}
+        self.entered_at = now
+        self._is_root = is_root
+        self._options = options
+        self._has_echoed = not is_root
+        self._delays: dict[Peer, float] = {}
+
+    @property
+    def timeout_at(self) -> float:
+        """The root then starts another wave. Any other agent waits longer, and then leaves the region."""
+        timeout_s = self._options.wave_timeout_s + 3 * self.plan.duration_s
+        return self.entered_at + timeout_s * (1 if self._is_root else 3)
+
+    def enter(self, plan: Plan, parent: Peer | None, now: float) -> None:
+        self.plan, self.parent, self.entered_at = plan, parent, now
+        self._has_echoed, self._delays = False, {}
+
+    def record_probe(self, sender: Peer, probe: Probe, now: float) -> None:
+        if probe.plan.wave == self.plan.wave:
+            self._delays.setdefault(sender, now - self.entered_at)
+
+    def list_late_peers(self) -> list[Peer]:
+        """Return the linked agents that have not entered this wave."""
+        return [peer for peer, probe in self.links.items() if probe.plan.wave < self.plan.wave]
+
+    def is_echo_due(self, now: float) -> bool:
+        if self._has_echoed or now < self.entered_at + self._options.min_wave_s:
+            return False
+        for peer, probe in self.links.items():
+            if probe.plan.wave != self.plan.wave:
+                return False
+            if probe.is_child and (peer not in self.echoes or self.echoes[peer].wave != self.plan.wave):
+                return False
+        return True
+
+    def complete_echo(self, own: Echo) -> Echo:
+        """Return the totals of this agent's subtree."""
+        self._has_echoed = True
+        delays = self._delays.values()
+        own = replace(
+            own, probe_count=len(delays), delay_s=min(sum(delays) / max(len(delays), 1), MAX_DURATION_S)
+        )
+        children, self.echoes = [each for each in self.echoes.values() if each.wave == own.wave], {}
+        return merge_echoes([own, *children])

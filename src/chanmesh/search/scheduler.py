@@ -1,0 +1,283 @@
+"""One agent's scheduler in one attempt. It owns every start, stop and share of CPU of the searches.
+
+Backtracking goes first, and runs alone until it *stalls* at this agent: it has disturbed several times the
+agent's constraints, or a cell's dead ends persist. Only then the others start, at the stalled cells:
+
+1. Counting.
+2. In a global attempt, min-conflicts on the candidate, in place of backtracking.
+3. A region (see `regions`) around each cell whose conflict outlasts that.
+
+Backtracking goes on beside a small or sparse region, and is suspended in a dense one, so that the candidate
+is at rest there. It resumes when the region ends, and when min-conflicts has no conflict left.
+
+Backtracking stays complete: the suggestions are finitely many, and no suspension exceeds `max_suspension_s`.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from math import inf
+from random import Random
+from typing import TYPE_CHECKING
+
+from chanmesh.search.abt.backtracking import Backtracking
+from chanmesh.search.abt.messages import BacktrackingItem
+from chanmesh.search.local_search.min_conflicts import MinConflicts
+from chanmesh.search.messages import RegionItem, SearchItem
+from chanmesh.search.problem import Cell, Peer
+from chanmesh.search.regions.joining import list_joining_cells
+from chanmesh.search.regions.messages import Phase, Probe
+from chanmesh.search.scope import AttemptScope
+from chanmesh.search.stall import StallDetector
+from chanmesh.search.ticker import Ticker, round_interval
+
+if TYPE_CHECKING:
+    from chanmesh.search.counting.learner import Learner
+    from chanmesh.search.regions.region import Region
+    from chanmesh.search.regions.table import RegionTable
+
+
+class Scheduler:
+    def __init__(self, scope: AttemptScope) -> None:
+        self.backtracking = Backtracking(scope)
+        self.scope = scope
+        self._options = scope.options.scheduler
+        self._random: Random | None = None
+        self._stall = StallDetector(scope)
+        self._counting: Learner | None = None
+        self._min_conflicts: MinConflicts | None = None
+        self._table: RegionTable | None = None
+        self._ticker = Ticker()
+        self._conflict_tick_counts: Counter[Cell] = Counter()
+        """The ticks of min-conflicts that each cell has had."""
+        self._adoption_count = 0
+        self._stalled_until = -inf
+        """Until then, conflicts go to min-conflicts and to new regions, and not to backtracking."""
+        self._adopting_until = -inf
+        """Until then, the neighbours' adopted values are under way, and conflicts mean nothing."""
+        self._suspended_at = inf
+
+    def _get_random(self) -> Random:
+        if self._random is None:
+            scope = self.scope
+            self._random = Random(f"{scope.seed}/{scope.operator}/{scope.context.tag.hex()}")
+        return self._random
+
+    def _get_counting(self) -> "Learner":
+        if self._counting is None:
+            from chanmesh.search.counting.learner import Learner  # Most agents never stall.
+
+            self._counting = Learner(self.scope)
+        return self._counting
+
+    def _get_table(self) -> "RegionTable":
+        if self._table is None:
+            from chanmesh.search.regions.table import RegionTable  # It imports NumPy.
+
+            self._table = RegionTable(self.scope, self._get_random())
+        return self._table
+
+    def _list_regions(self) -> list["Region"]:
+        return [] if self._table is None else list(self._table.regions.values())
+
+    def _find_region(self, cell: Cell) -> "Region | None":
+        return None if self._table is None else self._table.cell_regions.get(cell)
+
+    # Events
+
+    def update_link(self, peer: Peer) -> None:
+        """The arcs to `peer` were replaced or removed."""
+        self.scope.learn_priority(peer.name, ())
+        if self.scope.keyring.update_link(peer):
+            self.backtracking.invalidate_masks()
+        for component in (self._counting, self._table):
+            if component is not None:
+                component.update_link(peer)
+
+    def rebase(self, committed: Mapping[str, int], has_new_cells: bool) -> None:
+        """The committed channels changed, and if `has_new_cells` also cells, domains or rules."""
+        if has_new_cells:
+            self.scope.update_cells()
+            self.backtracking.invalidate_masks()
+            self._counting = None
+        self.backtracking.follow_committed(committed)
+        if self._table is not None:
+            self._table.update_cells()
+
+    def reset_peer(self, peer: Peer) -> None:
+        self.backtracking.reset_peer(peer)
+        for region in self._list_regions():
+            region.unlink_peer(peer)
+
+    def receive_frame(self, sender: Peer, items: Iterable[SearchItem]) -> None:
+        for item in items:
+            if isinstance(item, RegionItem):
+                if self._table is not None or self._is_invitation(sender, item):
+                    self._get_table().receive_item(sender, item)
+            elif isinstance(item, BacktrackingItem):
+                self.backtracking.receive_item(sender, item)
+            else:
+                self._get_counting().receive_item(sender, item)
+
+    def _is_invitation(self, sender: Peer, item: RegionItem) -> bool:
+        return isinstance(item, Probe) and bool(
+            list_joining_cells(self.scope, sender, item, self._get_random())
+        )
+
+    # Stepping
+
+    def step(self, now: float) -> None:
+        scope, problem = self.scope, self.scope.problem
+        is_tick = self._ticker.take_tick(now)
+        if is_tick:
+            self._stall.record_tick()
+        adopted = self._step_regions(is_tick, now) if self._table is not None else {}
+        if scope.is_refuted:
+            return
+        is_suspended = self._is_suspended(now)
+        moves = self._repair_conflicts(now) if is_suspended and is_tick and not adopted else {}
+        is_checked = not problem.unchecked_cells
+        self.backtracking.step(now, adopted or moves, self._get_resume_time(is_suspended, now))
+        if scope.is_refuted:
+            return
+        if moves and is_checked:
+            problem.unchecked_cells = {}  # Min-conflicts satisfies the own rules.
+        self._record_activity(adopted or moves, now)
+        if self._counting is not None:
+            self._counting.step(now)
+        if self._table is not None or self._stall.remaining_tick_count is not None:
+            self._finish_step(is_tick, now)
+
+    def _step_regions(self, is_tick: bool, now: float) -> Mapping[Cell, int]:
+        """Return the values that regions hand over."""
+        scope, table = self.scope, self._get_table()
+        table.apply_items(now)
+        touched, scope.problem.touched_cells = scope.problem.touched_cells, {}
+        self._record_candidate_changes(touched)
+        for region in self._list_regions():
+            if not region.is_over:
+                region.advance_wave(now)
+            if is_tick and not region.is_over and region.plan.phase is Phase.SEARCH:
+                table.offer_cells(region.invite_cells(region.lanes.run_tick()), region.plan, now)
+        for region in self._list_regions():
+            region.send_probes()
+            is_due = not region.is_over and region.spaces.is_due(region.plan.round_number)
+            if is_due and is_tick and self._has_spare_cpu():
+                region.spaces.run_tick(region.plan.round_number)
+        adopted: dict[Cell, int] = {}
+        for region in table.remove_ended_regions():
+            if region.result and self._adoption_count < self._options.max_adoption_count:
+                self._adoption_count += 1
+                scope.counters["adoption_count"] += 1
+                adopted.update(region.result)
+                pause_s = 4 * max(self._options.tick_s, region.plan.tick_s)
+                self._adopting_until = max(self._adopting_until, now + pause_s)
+        if adopted:
+            scope.adopted_values.update(adopted)
+            self._stall = StallDetector(scope)
+        return adopted
+
+    def _record_candidate_changes(self, cells: Iterable[Cell]) -> None:
+        """A neighbour of each of `cells` has a new candidate value."""
+        for cell in cells:
+            if (region := self._find_region(cell)) is not None and cell in region.cells:
+                region.lanes.record_candidate_change(cell)
+
+    def _has_spare_cpu(self) -> bool:
+        """Return whether the spaces get this tick. They get fewer, down to one in four, if ticks run late."""
+        period = min(4, 1 + int(2 * self._ticker.lateness_s / self._options.tick_s))
+        return self._ticker.tick_count % period == 0
+
+    def _is_suspended(self, now: float) -> bool:
+        """Return whether another search has this agent's conflicts, in place of backtracking."""
+        regions, problem = self._list_regions(), self.scope.problem
+        if any(region.plan.is_dense for region in regions):
+            self._stalled_until = now + self._options.quiet_s
+            return True
+        if now >= self._stalled_until:
+            return False
+        return bool(problem.violated_arcs or not problem.unchecked_cells)
+
+    def _get_resume_time(self, is_suspended: bool, now: float) -> float:
+        """Return when backtracking may decide next. A long suspension is interrupted for two ticks."""
+        if not is_suspended:
+            self._suspended_at = inf
+            return self._adopting_until
+        self._suspended_at = min(self._suspended_at, now)
+        turn_at = self._suspended_at + self._options.max_suspension_s
+        if now < turn_at:
+            return max(self._adopting_until, min(turn_at, self._stalled_until))
+        if now >= self._adopting_until:
+            self._suspended_at = now
+        return self._adopting_until
+
+    def _repair_conflicts(self, now: float) -> Mapping[Cell, int]:
+        """Run min-conflicts on the cells that no region has, or start a region where it has failed."""
+        scope, counts = self.scope, self._conflict_tick_counts
+        cells = {arc.cell: None for arc in scope.problem.violated_arcs if not self._find_region(arc.cell)}
+        if not cells or now < self._adopting_until:
+            return {}
+        if scope.context.is_cold:
+            self._stalled_until = now + self._options.quiet_s
+        for cell in list(cells):
+            if not self._may_run_min_conflicts(cell):
+                del cells[cell]
+                self._start_region(cell, now)
+        if not cells:
+            return {}
+        counts.update(cells.keys())
+        scope.counters["min_conflicts_tick_count"] += 1
+        self._min_conflicts = self._min_conflicts or MinConflicts(scope, self._get_random())
+        return self._min_conflicts.run_tick(cells)
+
+    def _may_run_min_conflicts(self, cell: Cell) -> bool:
+        scope = self.scope
+        return (
+            scope.context.is_cold
+            and self._conflict_tick_counts[cell] < self._options.min_conflicts_tick_count
+            and cell not in scope.adopted_values
+        )
+
+    def _start_region(self, cell: Cell, now: float) -> None:
+        if cell.value and self.scope.options.regions.size_limit:
+            self._get_table().start_region(cell, now)
+
+    def _record_activity(self, suggestion: Mapping[Cell, int], now: float) -> None:
+        """Start the other searches at the cells where this step's backtracking has stalled."""
+        backtracking = self.backtracking
+        if self._table is not None:
+            self._record_candidate_changes(
+                other for cell in backtracking.moved_cells for _, _, cells in cell.rules for other in cells
+            )
+        moved_cells = [cell for cell in backtracking.moved_cells if cell not in suggestion]
+        failed_cells = [cell for dead_end in backtracking.new_dead_ends for cell in dead_end.exclusions]
+        if not (moved_cells or failed_cells):
+            return
+        for cell in moved_cells + failed_cells:
+            if (region := self._find_region(cell)) is not None:
+                region.is_contested = True
+        if backtracking.is_pruning:
+            moved_cells = []  # That is no thrashing, and a local search would show the neighbour's list.
+        cells = [cell for cell in failed_cells + moved_cells if cell.arcs]
+        is_stalled = bool(cells) and self._stall.record_activity(moved_cells, failed_cells)
+        if failed_cells and self._stall.remaining_tick_count is not None:
+            self._get_counting().record_dead_end(failed_cells, now)
+        if is_stalled and (cells := [cell for cell in cells if not self._find_region(cell)]):
+            if self._may_run_min_conflicts(cells[0]):
+                self._stalled_until = now + self._options.quiet_s
+            else:
+                self._start_region(cells[0], now)
+
+    def _finish_step(self, is_tick: bool, now: float) -> None:
+        """Send what a new region has to, and request the next step."""
+        scope, options, regions = self.scope, self._options, self._list_regions()
+        violated_cells = {arc.cell: None for arc in scope.problem.violated_arcs}
+        has_work = now < self._stalled_until and not all(map(self._find_region, violated_cells))
+        if is_tick and violated_cells and self._suspended_at < inf:
+            self._get_counting().record_dead_end(violated_cells, now)
+        for region in regions:
+            region.send_probes()
+        if regions or has_work or self._stall.remaining_tick_count:
+            interval_s = options.tick_s + options.lateness_factor * self._ticker.lateness_s
+            interval_s = max([region.plan.tick_s for region in regions], default=interval_s)
+            scope.outbox.request_step(self._ticker.request_tick(round_interval(interval_s, options), now))
+            scope.outbox.output.is_batching = any(region.plan.is_dense for region in regions)
