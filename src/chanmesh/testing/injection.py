@@ -23,6 +23,9 @@ _DIRECT_HANDSHAKE_TRIP_COUNT = 6
 """One-way trips before the first frame: a round trip each for TCP, TLS and the preface."""
 _RELAYED_HANDSHAKE_TRIP_COUNT = 10
 """A round trip to the relay, then a round trip through it each for TLS and the preface."""
+_BUSY_ITEM_COUNT = 32
+_BUSY_INTERVAL_MS = 4
+"""A busy queue rounds due times up to multiples of this, because a wake-up costs more than a delivery."""
 
 
 class DelayQueue:
@@ -53,6 +56,8 @@ class DelayQueue:
             return False
         self._item_count += 1
         due_ms = round(self._loop.time() * 1000 + self.draw_delay_ms(trip_count))
+        if self._item_count > _BUSY_ITEM_COUNT:
+            due_ms += -due_ms % _BUSY_INTERVAL_MS
         due_ms = self._flow_due_ms[flow] = max(due_ms, self._flow_due_ms.get(flow, 0))
         bucket = self._buckets.get(due_ms)
         if bucket is None:
@@ -102,9 +107,10 @@ class InjectingHost(Host):
             replace(settings, mesh=replace(settings.mesh, delay_handshake=self._delay_handshake))
         )
         self._conditions = conditions
+        self._deliver_peer_message = super().on_peer_message
 
     def on_peer_message(self, sender: str, receiver: str, payload: bytes) -> None:
-        deliver = partial(super().on_peer_message, sender, receiver, payload)
+        deliver = partial(self._deliver_peer_message, sender, receiver, payload)
         self._queue.push((sender, receiver), deliver, 2 if self._mesh.is_relayed(sender) else 1)
 
     def send_control(self, operator: str, message: AgentMessage) -> None:
