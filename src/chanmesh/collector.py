@@ -11,7 +11,8 @@ import gc
 import sys
 import time
 
-YOUNG_OBJECT_COUNT = 2_000
+YOUNG_OBJECT_COUNT = 20_000
+"""More than the messages of a time slice allocate, so that those are freed without a scan."""
 CHECK_INTERVAL_S = 10.0
 IDLE_CPU_FRACTION = 0.01
 SMALL_HEAP_BLOCK_COUNT = 400_000
