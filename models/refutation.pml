@@ -1,5 +1,5 @@
 /*
- * Proofs and refuted sets (core/leader/proofs.py, core/agent/audit/auditor.py).
+ * Proofs and refuted sets (core/leader/verdicts.py, core/agent/audit/auditor.py).
  *
  *   spin -a refutation.pml && cc -O2 -DSAFETY -DNOREDUCE -o pan pan.c && ./pan -E
  *
@@ -25,10 +25,10 @@
 #define MAX_CRASHES 1
 #endif
 
-#define VOID 0 /* Also a proof that a sync does not list. */
+#define VOID 0
 #define NEUTRAL 1
 #define OWNER 2
-#define LIFTER 3
+#define PENDING_RELAXATION 3
 #define HAS(mask, n) (((mask) >> (n)) & 1)
 
 typedef Operator {
@@ -49,7 +49,8 @@ typedef Proof {
     unsigned reporters : 3;
     bit is_accepted;
     byte entry[3];               /* The channel of each member that its steps use. */
-    byte reported_role[3];
+    byte containing[3];          /* As reported: a mask of revisions, which is 0 without a report. */
+    byte newest_lacking[3];
     byte role[3];
     byte revision[3];            /* That of an owner. */
 };
@@ -58,36 +59,38 @@ Operator operators[3];
 Proof proofs[MAX_PROOFS];
 byte save_count, proof_count, crash_count;
 byte agent, other, first, second;
-hidden byte p, i, j, r, role, refuted, standing, has_conflict, has_owner, has_void;
+hidden byte p, i, j, r, role, mask, lacking, failing, refuted, standing, has_conflict, has_owner, has_void;
 
 #define CHANNEL(a, revision) operators[a].channel[revision]
 #define CONTAINS(a, revision) (CHANNEL(a, revision) == proofs[p].entry[a])
-#define IS_LIFTED_BY(a) (proofs[p].role[a] == LIFTER && !HAS(refuted, a))
+#define IS_RELAXED_BY(a) (proofs[p].role[a] == PENDING_RELAXATION && !HAS(refuted, a))
 #define OWNERS ((proofs[p].role[0] == OWNER) + 2 * (proofs[p].role[1] == OWNER) + 4 * (proofs[p].role[2] == OWNER))
 #define ARE_DISTINCT(x, y, z) (x != y && y != z && x != z)
 #define LATEST(a) CHANNEL(a, operators[a].synced_saved)
 
 /* Every revision after the applied one may still have a vote. */
-inline compute_role(a) {
-    role = (CONTAINS(a, operators[a].applied) -> NEUTRAL : (CONTAINS(a, operators[a].saved) -> OWNER : VOID));
-#ifdef NO_OLDER_REVISION_ROLE
-    for (r : operators[a].saved .. operators[a].saved) {
-#else
+inline build_report(a) {
+    mask = 0; lacking = 0;
     for (r : operators[a].applied .. operators[a].saved) {
+        mask = mask | (CONTAINS(a, r) << r);
+#ifdef NO_OLDER_REVISION_REPORT
+        lacking = (CONTAINS(a, r) -> 0 : r)
+#else
+        lacking = (CONTAINS(a, r) -> lacking : r)
 #endif
-        role = (role == NEUTRAL && !CONTAINS(a, r) -> LIFTER : role)
     }
-    role = (HAS(proofs[p].holders, a) -> role : VOID)
 }
 
+#ifdef NO_REGISTRY_REVISION
+#define IN_FORCE(a) operators[a].synced_applied
+#else
+#define IN_FORCE(a) operators[a].in_force
+#endif
+
 inline take_role(a) {
-    role = proofs[p].reported_role[a];
-#ifndef NO_LIFTER_AGE_CHECK
-    role = (role == LIFTER && operators[a].synced_applied != operators[a].in_force -> VOID : role);
-#endif
-#ifndef NO_OWNER_AGE_CHECK
-    role = (role == OWNER && operators[a].synced_saved == operators[a].in_force -> NEUTRAL : role);
-#endif
+    role = (HAS(proofs[p].containing[a], IN_FORCE(a)) ->
+        (proofs[p].newest_lacking[a] > IN_FORCE(a) -> PENDING_RELAXATION : NEUTRAL) :
+        (HAS(proofs[p].containing[a], operators[a].synced_saved) -> OWNER : VOID));
     proofs[p].role[a] = role;
     proofs[p].revision[a] = (role == OWNER -> operators[a].synced_saved : 0)
 }
@@ -123,7 +126,7 @@ inline remove_void_proofs() {
         if
         :: proofs[p].is_accepted && (has_void || OWNERS == 0) ->
             for (i : 0 .. 2) {
-                proofs[p].entry[i] = 0; proofs[p].reported_role[i] = VOID;
+                proofs[p].entry[i] = 0; proofs[p].containing[i] = 0; proofs[p].newest_lacking[i] = 0;
                 proofs[p].role[i] = VOID; proofs[p].revision[i] = 0
             }
             proofs[p].members = 0; proofs[p].holders = 0; proofs[p].reporters = 0; proofs[p].is_accepted = false
@@ -134,8 +137,14 @@ inline remove_void_proofs() {
 
 inline decide_refutations() {
     remove_void_proofs();
-    refuted = 0;
-#ifdef NO_LIFTER_WAIT
+    refuted = 0; failing = 0;
+    for (p : 0 .. MAX_PROOFS - 1) {
+        failing = failing | (OWNERS & (OWNERS - 1) -> 0 : OWNERS)
+    }
+#ifdef NO_FAILURE_ALONE
+    failing = 7;
+#endif
+#ifdef NO_RELAXATION_WAIT
     refuted = 7;
 #endif
 #ifdef NO_LEAST_FIXED_POINT
@@ -146,7 +155,7 @@ inline decide_refutations() {
     operators[0].refuted = 0; operators[1].refuted = 0; operators[2].refuted = 0;
     for (j : 1 .. MAX_PROOFS) {
         for (p : 0 .. MAX_PROOFS - 1) {
-            standing = (IS_LIFTED_BY(0) || IS_LIFTED_BY(1) || IS_LIFTED_BY(2) -> 0 : OWNERS);
+            standing = (IS_RELAXED_BY(0) || IS_RELAXED_BY(1) || IS_RELAXED_BY(2) -> 0 : OWNERS & failing);
             refuted = refuted | standing;
             for (i : 0 .. 2) {
                 operators[i].refuted = (HAS(standing, i) -> proofs[p].revision[i] : operators[i].refuted)
@@ -157,10 +166,9 @@ inline decide_refutations() {
         r = operators[i].refuted;
         has_conflict = false;
         for (j : 0 .. 2) {
-            has_conflict = has_conflict || (j != i && (CHANNEL(j, operators[j].in_force) == CHANNEL(i, r)
-                || (operators[j].refuted && CHANNEL(j, operators[j].refuted) == CHANNEL(i, r))))
+            has_conflict = has_conflict || (j != i && CHANNEL(j, operators[j].in_force) == CHANNEL(i, r))
         }
-        /* A refuted revision contradicts one that its epoch covers, and the saved ones have no solution. */
+        /* A refuted revision contradicts those in force, and the saved ones have no solution. */
         assert(r == 0 || (has_conflict && r > operators[i].in_force));
         assert(r == 0 || !ARE_DISTINCT(LATEST(0), LATEST(1), LATEST(2)))
     }
@@ -206,13 +214,20 @@ inline audit_proof() {
 
 inline send_sync(a) {
     operators[a].synced_saved = operators[a].saved;
+#ifdef NO_REGISTRY_REVISION
     operators[a].synced_applied = operators[a].applied;
-    for (p : 0 .. MAX_PROOFS - 1) {
-        compute_role(a);
-#ifdef NO_MISSING_REPORT_CHECK
-        role = (HAS(proofs[p].holders, a) -> role : proofs[p].reported_role[a]);
 #endif
-        proofs[p].reported_role[a] = role;
+    for (p : 0 .. MAX_PROOFS - 1) {
+        build_report(a);
+        if
+        :: HAS(proofs[p].holders, a) -> proofs[p].containing[a] = mask; proofs[p].newest_lacking[a] = lacking
+        :: else ->
+#ifdef NO_MISSING_REPORT_CHECK
+            skip
+#else
+            proofs[p].containing[a] = 0; proofs[p].newest_lacking[a] = 0
+#endif
+        fi;
         proofs[p].reporters = proofs[p].reporters | (proofs[p].holders & (1 << a))
     }
 #ifndef NO_ROLE_UPDATE_ON_SYNC

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt import vote_builder
 from chanmesh.core.leader import Leader
-from chanmesh.protocol.control import Abort, AgentMessage, AuditResult, ProofReport, ProofRole, Revision, Sync
+from chanmesh.protocol.control import Abort, AgentMessage, AuditResult, ProofReport, Revision, Sync
 from chanmesh.protocol.peer import AttemptId, AttemptKind, PeerMessage
 from tests.core.cooperative import LEADER, create_document, create_pair, create_star, wrap_method
 from tests.core.mutation import Mutator
@@ -62,8 +62,9 @@ def test_new_leader_accepts_a_second_proof_of_one_attempt_with_other_participant
     def run_term(root, later_member):
         leader = Leader(dict(rows), 0.0, bytes)
         attempt = AttemptId(1, 7, AttemptKind.CHANGE, ("a", "b"))
-        report = ProofReport(7, ProofRole.OWNER, True, AuditResult(1, bytes(16), 1, False))
-        sync = Sync(1, 1, saved=Revision(1, b"r"), attempts=(attempt,), proofs=(report,), exclusions={})
+        saved = Revision(1, b"r")
+        report = ProofReport(7, (saved,), 0, True, AuditResult(1, bytes(16), 1, False))
+        sync = Sync(1, 1, saved=saved, attempts=(attempt,), proofs=(report,), exclusions={})
         leader.receive(root, sync)
         leader.receive(later_member, sync)
         rows.update({key: row for key, row in leader.step(0.0).writes.items() if row})

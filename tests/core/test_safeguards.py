@@ -9,21 +9,21 @@ from chanmesh.core.agent.attempt import overlay, search_pool, vote_builder
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.vote_builder import VoteBuilder
-from chanmesh.core.agent.audit.auditor import Auditor
+from chanmesh.core.agent.audit import exclusions
 from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.reporter import StateReporter
 from chanmesh.core.agent.state_machine import Agent
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.replay import LogReplayer
-from chanmesh.core.leader import Leader, commit, decisions, proofs
+from chanmesh.core.leader import Leader, commit, decisions, verdicts
 from chanmesh.core.leader.commit import CommitRule
 from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.reservations import ReservationTable
 from chanmesh.core.leader.solves import SolveScheduler
-from chanmesh.protocol.control import LinkVote, Presence, ProofRole, Sync, Vote
+from chanmesh.protocol.control import UNSEALED_WITHOUT_CONSTRAINTS, LinkVote, Presence, Sync, Vote
 from chanmesh.protocol.peer import Frame
 from tests.core.cooperative import (
     LEADER,
@@ -429,11 +429,7 @@ def search_derives_an_unsound_empty_nogood(monkeypatch):
     assert cooperative.sum_counters()["failed_audit_count"]
 
 
-def list_no_lifters(list_members, proof, role):
-    return [] if role is ProofRole.LIFTER else list_members(proof, role)
-
-
-@register_race("wait for a lifter", wrap_method(proofs, "_list_members", list_no_lifters), "P3")
+@register_race("wait for a pending relaxation", replace_result(verdicts, "list_relaxations", []), "P3")
 @register_race("joint attempt", replace_result(SolveScheduler, "open_joint_attempts", None), "pending")
 def three_pinned_channels_rotate(_):
     ring = ("abc", "bca", "cab")
@@ -469,7 +465,7 @@ def vote_that_lifts_a_contradiction_overtakes_its_sync(_):
     assert cooperative.read_latest("a").assignment == {"x": 2}
 
 
-@register_race("exclusions", replace_result(Auditor, "build_exclusions", {}), "P1")
+@register_race("exclusions", replace_result(exclusions, "seal_exclusion", UNSEALED_WITHOUT_CONSTRAINTS), "P1")
 def refuted_revision_adds_a_constraint(_):
     cooperative = create_pair()
     cooperative.patch_document("a", {"constraints": {"wide": create_separation("x", "b/x", 5)}})

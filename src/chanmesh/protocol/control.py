@@ -57,19 +57,6 @@ class Revision(Struct, frozen=True, array_like=True, gc=False):
 NO_REVISION = Revision()
 
 
-class ProofRole(IntEnum):
-    """Which of a participant's revisions contain the entries that a proof uses."""
-
-    NEUTRAL = 0
-    """The one in force, the saved one, and every other that can still commit."""
-    OWNER = 1
-    """The saved one, but not the one in force. The proof refutes it."""
-    LIFTER = 2
-    """The one in force, but not a later one, which may therefore lift the contradiction."""
-    VOID = 3
-    """Neither."""
-
-
 class AuditResult(Struct, frozen=True, array_like=True, gc=False):
     """The sender has checked every step of the trace requests that `digest` subtracts."""
 
@@ -81,7 +68,10 @@ class AuditResult(Struct, frozen=True, array_like=True, gc=False):
 
 class ProofReport(Struct, frozen=True, array_like=True, gc=False):
     attempt: Counter
-    role: ProofRole
+    containing: tuple[Revision, ...]
+    """Of the sender's revisions that are in force or can still commit, those with the proof's entries."""
+    newest_lacking: Counter
+    """The highest number among the others, or 0."""
     is_root: bool
     """The sender derived the empty nogood."""
     audit: AuditResult | None
@@ -116,7 +106,7 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """Every other vote up to number `vote_count` is withdrawn."""
     proofs: tuple[ProofReport, ...] = ()
     exclusions: dict[OperatorName, bytes] | None = None
-    """While a proof is about to refute `saved`: its changed declarations, sealed for each neighbour."""
+    """The changed declarations of `saved`, sealed for each neighbour, until its refutation has them."""
 
 
 class SkipReason(IntEnum):
@@ -220,6 +210,10 @@ class LogEntry(Struct, array_like=True, gc=False):
     """A registry of format 1 held the link updates."""
 
 
+UNSEALED_WITHOUT_CONSTRAINTS = b"\0"
+"""Stands for a refuted declaration that has no constraint, if its owner lacks the neighbour's key."""
+
+
 class ProofNotice(Struct, frozen=True, array_like=True, gc=False):
     """A proof that has passed its audit, and that the receiver takes part in."""
 
@@ -227,7 +221,9 @@ class ProofNotice(Struct, frozen=True, array_like=True, gc=False):
     round: int
     """The round of a repeated audit that is running, or 0."""
     waiting_for: tuple[str, ...]
-    """The operators whose saved revisions may lift the contradiction. Empty if the refutation stands."""
+    """The operators whose saved revisions may end the contradiction. Empty once its owners are refuted."""
+    is_joint: bool = False
+    """It has several owners, each of which may be satisfiable alone."""
 
 
 class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):

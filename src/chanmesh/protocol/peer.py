@@ -134,5 +134,11 @@ class TraceReply(Struct, frozen=True, array_like=True, tag=2, gc=False):
     nogoods: list[Nogood]
 
 
-TraceMessage = TraceRequest | TraceReply
-PeerMessage = Frame | TraceMessage
+class NonceMessage(Struct, frozen=True, array_like=True, tag=3, gc=False):
+    """The sender's nonce for the receiver. With None, the owner of a refuted revision asks for it."""
+
+    nonce: Digest | None = None
+
+
+AuditMessage = TraceRequest | TraceReply | NonceMessage
+PeerMessage = Frame | AuditMessage

@@ -8,7 +8,7 @@ from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.io import AgentOutput
-from chanmesh.protocol.control import ChangeState, ProofReport, Sync, Update
+from chanmesh.protocol.control import ChangeState, Sync, Update
 
 
 class StateReporter:
@@ -29,6 +29,9 @@ class StateReporter:
         self._log_ack_at = inf
         self._reported: object = None
         self._reported_attempts: set[int] = set()
+        self._exclusions: dict[str, bytes] | None = None
+        self._exclusions_sequence = 0
+        """The first sync that has the present `_exclusions`."""
 
     def on_update(self, update: Update, now: float) -> None:
         self._reported_attempts.difference_update(closure.attempt for closure in update.closures)
@@ -49,6 +52,11 @@ class StateReporter:
                 (header.refuted, header.state_epoch) if reports else None,
             ),
         )
+        if auditor.sealer.exclusions is not self._exclusions:
+            if auditor.sealer.exclusions != self._exclusions:
+                self._exclusions_sequence = self._session.sequence + 1
+                self._session.request_sync()
+            self._exclusions = auditor.sealer.exclusions
         initiated = {each.number for each in self._attempts.list_ids() if context.operator in each.initiators}
         if state != self._reported or initiated != self._reported_attempts:
             self._reported, self._reported_attempts = state, initiated
@@ -86,7 +94,10 @@ class StateReporter:
         votes = {
             each.vote.vote_id: each.vote.number for each in attempts.open.values() if each.vote is not None
         }
-        reports: tuple[ProofReport, ...] = self._auditor.list_reports()
+        is_published = (
+            header.refuted == context.revisions.saved
+            and session.answered_sequence >= self._exclusions_sequence
+        )
         return Sync(
             session.boot_id,
             session.take_sequence(
@@ -106,6 +117,6 @@ class StateReporter:
             attempts.list_ids(),
             attempts.vote_count,
             tuple(votes.values()),
-            reports,
-            self._auditor.build_exclusions(reports) if reports and self._change.may_be_refuted(now) else None,
+            self._auditor.list_reports() if self._auditor.proofs else (),
+            self._exclusions if not is_published and self._change.may_be_refuted(now) else None,
         )

@@ -420,12 +420,15 @@ class Agent:
             elif link is not None and link.peer.declaration.accepted and peer not in peers.unreachable:
                 self._session.request_sync()  # It may have rejoined without the consent that the link holds.
             self._change.on_reachability_changed(peer, now)
+            self._auditor.sealer.on_peer_changed(peer)
             for state in self._attempts.open.values():
                 state.on_reachability_changed(peer, now)
 
     def _rebase_attempts(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
         self._context.peers.watch_peers(peers)
         self._context.searches.on_links_changed(peers)
+        for peer in peers:
+            self._auditor.sealer.on_peer_changed(peer)
         for state in self._attempts.open.values():
             state.rebase(peers, is_state_changed, now)
 

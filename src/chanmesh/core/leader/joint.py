@@ -8,18 +8,29 @@ FIRST_RETRY_DELAY_S = 4.0
 
 
 def find_cycles(dependencies: Mapping[str, Collection[str]]) -> list[tuple[str, ...]]:
-    """Return, for each operator on a cycle, the sorted waiting operators that it reaches. Smallest first."""
-    cycles = set()
-    for start in dependencies:
-        stack, reached = [start], set()
-        while stack:
-            for operator in dependencies[stack.pop()]:
-                if operator in dependencies and operator not in reached:
-                    reached.add(operator)
-                    stack.append(operator)
-        if start in reached and len(reached) > 1:
-            cycles.add(tuple(sorted(reached)))
-    return sorted(cycles, key=lambda cycle: (len(cycle), cycle))
+    """Return the strongly connected components of several operators, each sorted (Kosaraju's algorithm)."""
+    dependents: dict[str, list[str]] = {operator: [] for operator in dependencies}
+    for operator, needed in dependencies.items():
+        for other in dependents.keys() & set(needed):
+            dependents[other].append(operator)
+    unvisited, unassigned = set(dependencies), set(dependencies)
+    order = [each for start in dependencies for each in _iterate_postorder(dependencies, start, unvisited)]
+    components = (sorted(_iterate_postorder(dependents, start, unassigned)) for start in reversed(order))
+    return [tuple(component) for component in components if len(component) > 1]
+
+
+def _iterate_postorder(
+    edges: Mapping[str, Collection[str]], start: str, unvisited: set[str]
+) -> Iterator[str]:
+    """Yield the operators in `unvisited` that `start` reaches, and remove them from it."""
+    stack = [(start, iter(edges[start]))] if start in unvisited else []
+    unvisited.discard(start)
+    while stack:
+        if (successor := next(filter(unvisited.__contains__, stack[-1][1]), None)) is None:
+            yield stack.pop()[0]
+        else:
+            unvisited.remove(successor)
+            stack.append((successor, iter(edges[successor])))
 
 
 class JointSchedule:

@@ -101,6 +101,9 @@ class RegistryState:
     def is_in_force(self, operator: str) -> bool:
         return self.get_record(operator).state_epoch > 0
 
+    def get_exclusions(self, owner: str) -> dict[str, bytes]:
+        return self._exclusions.get(owner, {})
+
     def get_head_epoch(self, operator: str) -> int:
         """Return the last epoch that concerned `operator`."""
         log = self._logs.get(operator, _EMPTY_LOG)

@@ -1,11 +1,12 @@
 """The rows of the registry, in format 2."""
 
+from enum import IntEnum
 from typing import Literal
 
 from msgspec import Struct
 
 from chanmesh.core.io import format_number
-from chanmesh.protocol.control import NO_REVISION, ProofRole, Revision
+from chanmesh.protocol.control import NO_REVISION, Revision
 from chanmesh.protocol.peer import AttemptId
 
 FORMAT_VERSION = 2
@@ -46,6 +47,19 @@ class PendingChange(Struct, frozen=True, array_like=True, gc=False):
     revision: Revision
     saved_at: float
     """The wall-clock time since which the owner has had a saved revision that is not in force."""
+
+
+class ProofRole(IntEnum):
+    """Which of a participant's revisions contain the entries that a proof uses."""
+
+    NEUTRAL = 0
+    """The one in force, and every later one that can still commit."""
+    OWNER = 1
+    """The saved one, but not the one in force."""
+    PENDING_RELAXATION = 2
+    """The one in force, but not a later one, which may therefore end the contradiction."""
+    VOID = 3
+    """Neither."""
 
 
 class ProofRecord(Struct, array_like=True):

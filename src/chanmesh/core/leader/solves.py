@@ -149,8 +149,7 @@ class SolveScheduler:
                 del self._joint_blockers[initiators]
             for operator in dependencies.keys() & initiators:
                 dependencies[operator] += blockers
-        refuted_sets = {proof.attempt.initiators for proof in self._proofs.proofs.values()}
-        cycles = [cycle for cycle in find_cycles(dependencies) if cycle not in refuted_sets]
+        cycles = [cycle for cycle in find_cycles(dependencies) if not self._proofs.is_contradictory(cycle)]
         self.has_cycles = bool(cycles)
         joint = [each.id.initiators for each in self._attempts.open.values() if len(each.id.initiators) > 1]
         for initiators, retry_count in self._joint.iterate_due(cycles, set().union(*joint), now):

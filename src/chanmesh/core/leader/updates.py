@@ -3,6 +3,8 @@
 from collections.abc import Iterable
 from itertools import islice
 
+from msgspec.structs import replace
+
 from chanmesh.core.leader.attempts import AttemptTable
 from chanmesh.core.leader.changes import ChangeTable
 from chanmesh.core.leader.nightly import NightlyRun
@@ -120,10 +122,8 @@ class UpdateQueue:
 
     def _list_proofs(self, operator: str, audit: RepeatedAudit | None) -> tuple[ProofNotice, ...]:
         return tuple(
-            ProofNotice(
-                number,
-                audit.status.round if audit is not None and number in audit.remaining else 0,
-                self._proofs.lifters[number],
-            )
-            for number in self._proofs.list_proofs(operator)
+            replace(notice, round=audit.status.round)
+            if audit and notice.attempt in audit.remaining
+            else notice
+            for notice in map(self._proofs.notices.__getitem__, self._proofs.list_proofs(operator))
         )

@@ -7,18 +7,25 @@ from msgspec import Struct
 
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.core.agent.audit.exclusions import ExclusionSealer
 from chanmesh.core.agent.audit.trace import Trace
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.sealing import seal_exclusion
-from chanmesh.core.agent.link.state import LinkState
+from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.io import AgentOutput, format_number
 from chanmesh.errors import PeerProtocolError
-from chanmesh.protocol.control import NO_REVISION, AuditResult, ProofNotice, ProofReport, ProofRole, Revision
-from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import FIRST_AUDIT_ROUND, AttemptId, AttemptKind, TraceMessage, TraceRequest
+from chanmesh.protocol.control import AuditResult, ProofNotice, ProofReport, Revision
+from chanmesh.protocol.peer import (
+    FIRST_AUDIT_ROUND,
+    AttemptId,
+    AttemptKind,
+    AuditMessage,
+    NonceMessage,
+    TraceRequest,
+)
 
 REPORT_INTERVAL_S = 0.1
+_CHANGE_KINDS = (AttemptKind.CHANGE, AttemptKind.COLD, AttemptKind.REBUILD)
 
 
 class StoredProof(Struct, array_like=True):
@@ -42,8 +49,8 @@ class Auditor:
         self._traces: dict[int, Trace] = {}
         self._results: dict[int, AuditResult | None] = {}
         self._report_at = -inf
-        self._containment: dict[tuple[int, Revision], bool] = {}
-        self._exclusions: tuple[object, dict[str, bytes]] | None = None
+        self._containment: dict[tuple[int, DeclarationIndex], bool] = {}
+        self.sealer = ExclusionSealer(context)
 
     def apply_notices(self, notices: Iterable[ProofNotice]) -> None:
         """Take the leader's list of this agent's proofs, after leaving the attempts that are over."""
@@ -82,9 +89,11 @@ class Auditor:
 
     # Audits
 
-    def receive_message(self, sender: str, message: TraceMessage, now: float) -> None:
+    def receive_message(self, sender: str, message: AuditMessage, now: float) -> None:
         try:
-            if not isinstance(message, TraceRequest):
+            if isinstance(message, NonceMessage):
+                self.sealer.receive_nonce(sender, message)
+            elif not isinstance(message, TraceRequest):
                 if (trace := self._traces.get(message.attempt.number)) is not None:
                     trace.receive_reply(sender, message)
             elif (trace := self._find_trace(message, now)) is not None:
@@ -105,13 +114,10 @@ class Auditor:
         number = state.id.number
         if number not in self._traces:
             state.begin_audit()
-            committed, reached = self._collect_committed_declarations(), state.collect_declarations()
-            trace = Trace(self._context, state.id, FIRST_AUDIT_ROUND, state.index, committed | reached)
-            if not state.id.is_global:
-                # They hold the keys for telling new neighbours what the refutation leaves out.
-                trace.core.declarations.update(
-                    (peer, end) for peer, end in reached.items() if peer not in committed
-                )
+            declarations = (
+                self._context.committed.collect_verified_declarations() | state.collect_declarations()
+            )
+            trace = Trace(self._context, state.id, FIRST_AUDIT_ROUND, state.index, declarations)
             self._traces[number], self.proofs[number] = trace, StoredProof(state.id, trace.core)
         return self._traces[number]
 
@@ -121,17 +127,11 @@ class Auditor:
         if trace is None or trace.round < round_number:
             saved, in_force = context.revisions.saved, context.committed.base_revision
             index = context.committed.get_index(saved if self._is_contained(number, saved) else in_force)
-            declarations = self._collect_committed_declarations() | proof.core.declarations
+            declarations = context.committed.collect_verified_declarations() | proof.core.declarations
             trace = self._traces[number] = Trace(context, proof.attempt, round_number, index, declarations)
             if proof.empty_nogood_id is not None:
                 trace.open_root(proof.empty_nogood_id)
         return trace if trace.round == round_number else None
-
-    def _collect_committed_declarations(self) -> dict[str, Declaration]:
-        links = self._context.committed.links
-        return {
-            peer: link.peer.declaration for peer, link in links.items() if link.state is LinkState.VERIFIED
-        }
 
     def step(self, now: float, output: AgentOutput) -> float:
         """Add this step's messages to `output`, and return when to step again."""
@@ -151,75 +151,55 @@ class Auditor:
                     self._containment = {}
                 else:
                     wake_at = min(wake_at, self._report_at)
-        return wake_at
+        owned = [
+            proof.core
+            for number, proof in self.proofs.items()
+            if self._is_reported(number) and proof.attempt.kind in _CHANGE_KINDS and self._is_owner(number)
+        ]
+        return min(wake_at, self.sealer.step(owned, now, output))
 
-    # Roles
+    # Reports
 
     def list_reports(self) -> tuple[ProofReport, ...]:
+        committed, candidates = self._context.committed, self._context.committed.candidates.values()
+        pending = (*(each.revision for each in candidates), *self._attempts.list_revisions())
+        revisions = dict.fromkeys((committed.base_revision, *pending, self._context.revisions.saved))
         return tuple(
             ProofReport(
-                number, self._get_role(number), proof.empty_nogood_id is not None, self._results.get(number)
+                number,
+                containing := tuple(each for each in revisions if self._is_contained(number, each)),
+                max((each.number for each in revisions if each not in containing), default=0),
+                proof.empty_nogood_id is not None,
+                self._results.get(number),
             )
             for number, proof in self.proofs.items()
-            if number in self._notices or number in self._results
+            if self._is_reported(number)
         )
 
-    def _get_role(self, number: int) -> ProofRole:
-        committed, saved = self._context.committed, self._context.revisions.saved
-        in_force = committed.base_revision
-        if committed.header.lost_revision:
-            return ProofRole.VOID
-        if not (committed.header.state_epoch and in_force.number and self._is_contained(number, in_force)):
-            return ProofRole.OWNER if self._is_contained(number, saved) else ProofRole.VOID
-        candidates = [candidate.revision for candidate in committed.candidates.values()]
-        later = [
-            each
-            for each in (saved, *candidates, *self._attempts.list_revisions())
-            if each.number > in_force.number
-        ]
-        return (
-            ProofRole.NEUTRAL if all(self._is_contained(number, each) for each in later) else ProofRole.LIFTER
-        )
+    def _is_reported(self, number: int) -> bool:
+        return number in self._notices or number in self._results
+
+    def _is_owner(self, number: int) -> bool:
+        committed = self._context.committed
+        is_in_force = committed.header.state_epoch and self._is_contained(number, committed.base_revision)
+        return not is_in_force and self._is_contained(number, self._context.revisions.saved)
 
     def _is_contained(self, number: int, revision: Revision) -> bool:
-        if (number, revision) not in self._containment:
+        committed = self._context.committed
+        if committed.header.lost_revision or not revision.number:
+            return False
+        key = (number, committed.get_index(revision))
+        if key not in self._containment:
             if len(self._containment) > 16 * len(self.proofs):
                 self._containment = {}
-            index = self._context.committed.get_index(revision)
-            self._containment[number, revision] = self.proofs[number].core.is_contained_in(index)
-        return self._containment[number, revision]
+            self._containment[key] = self.proofs[number].core.is_contained_in(key[1])
+        return self._containment[key]
 
     def list_owned_notices(self) -> list[ProofNotice]:
-        """Return the accepted proofs against this operator's saved revision."""
-        return [
-            notice for number, notice in self._notices.items() if self._get_role(number) is ProofRole.OWNER
-        ]
+        """Return the accepted proofs that this operator's saved revision fails alone."""
+        return [each for each in self._notices.values() if not each.is_joint and self._is_owner(each.attempt)]
 
     def list_standing_cores(self) -> list[UnsatCore]:
         return [
             self.proofs[number].core for number, notice in self._notices.items() if not notice.waiting_for
         ]
-
-    def build_exclusions(self, reports: Iterable[ProofReport]) -> dict[str, bytes] | None:
-        """Return what the leader needs to refute the saved revision, or None if it needs nothing."""
-        context, committed, saved = self._context, self._context.committed, self._context.revisions.saved
-        owned = [self.proofs[each.attempt] for each in reports if each.role is ProofRole.OWNER]
-        kinds = {proof.attempt.kind for proof in owned} - {AttemptKind.WHAT_IF}
-        if not kinds or committed.header.refuted == saved:
-            return None
-        if kinds == {AttemptKind.FIRST}:
-            return {}
-        base = committed.index if committed.is_in_force else committed.get_index(NO_REVISION)
-        if self._exclusions is None or self._exclusions[0] != (saved, base, len(owned)):
-            ends = {peer: end for proof in owned for peer, end in proof.core.declarations.items()}
-            ends |= self._collect_committed_declarations()
-            index = committed.get_index(saved)
-            exclusions = {
-                peer: seal_exclusion(index.get_declaration(peer), ends[peer], context.operator)
-                if peer in ends
-                else b""
-                for peer in index.find_changed_peers(base)
-                if peer in index.declarations
-            }
-            self._exclusions = ((saved, base, len(owned)), exclusions)
-        return self._exclusions[1]

@@ -11,11 +11,14 @@ from msgspec.msgpack import encode
 from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.state import Link, LinkEnd, derive_key
 from chanmesh.errors import PeerProtocolError
+from chanmesh.protocol.control import UNSEALED_WITHOUT_CONSTRAINTS
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.protocol.peer import Digest
 from chanmesh.search.wire_types import Channel
 
 BLOCK_BYTES = 256
+UNKNOWN_CONSENT = Declaration(bytes(16), (), ())
+"""Stands for a refuted declaration of which it is only known that it has no constraint."""
 
 T = TypeVar("T")
 
@@ -64,19 +67,23 @@ def open_link_update(base: Link, sealed: bytes, sender: str, receiver: str, old_
     return Link(base.own, end, recovery_key=update.recovery_key)
 
 
-def _derive_exclusion_key(receiver_end: Declaration) -> bytes:
+def _derive_exclusion_key(receiver_nonce: bytes) -> bytes:
     """The receiver's half of the secret suffices, because the link may never have been committed."""
-    return blake2b(b"exclusion", key=receiver_end.nonce, digest_size=32).digest()
+    return blake2b(b"exclusion", key=receiver_nonce, digest_size=32).digest()
 
 
-def seal_exclusion(refuted: Declaration, receiver_end: Declaration, sender: str) -> bytes:
-    return _seal_content(_derive_exclusion_key(receiver_end), sender, refuted)
+def seal_exclusion(refuted: Declaration, receiver_nonce: bytes | None, sender: str) -> bytes:
+    if receiver_nonce is None:
+        return b"" if refuted.constraints else UNSEALED_WITHOUT_CONSTRAINTS
+    return _seal_content(_derive_exclusion_key(receiver_nonce), sender, refuted)
 
 
 def open_exclusion(sealed: bytes, own: Declaration, sender: str, receiver: str) -> Declaration | None:
     """Return the refuted declaration of `sender`, or None if the sender or this agent lacked the key."""
+    if sealed == UNSEALED_WITHOUT_CONSTRAINTS:
+        return UNKNOWN_CONSENT
     try:
-        declaration = _open_content(_derive_exclusion_key(own), sender, sealed, Declaration)
+        declaration = _open_content(_derive_exclusion_key(own.nonce), sender, sealed, Declaration)
         validate_declaration(declaration, receiver)
     except PeerProtocolError:
         return None

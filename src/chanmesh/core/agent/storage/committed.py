@@ -10,6 +10,7 @@ from chanmesh.core.agent.link.binding import bind_constraints, find_unbound
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.recovery import compute_fingerprint, derive_recovery_key
+from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT
 from chanmesh.core.agent.link.state import Link, LinkState, build_end
 from chanmesh.core.agent.storage.lost_consent import HeldConsentRows
 from chanmesh.core.agent.storage.revisions import RevisionLog
@@ -88,6 +89,13 @@ class CommittedState:
         self._revisions.prune(self.header.in_force.number, {*numbers, self.header.recorded.number})
         self._indexes = {key: row for key, row in self._indexes.items() if self._revisions.find_document(key)}
 
+    def collect_verified_declarations(self) -> dict[str, Declaration]:
+        return {
+            peer: link.peer.declaration
+            for peer, link in self.links.items()
+            if link.state is LinkState.VERIFIED
+        }
+
     def list_unbound(self) -> tuple[str, ...]:
         return tuple(sorted(name for names in self._unbound.values() for name in names))
 
@@ -105,7 +113,8 @@ class CommittedState:
         excluded = []
         for peer, refuted in self.exclusions.items():
             own, link = self.index.get_declaration(peer), self._find_link_in_force(peer)
-            if refuted is None or (link is not None and link.state is LinkState.LOST):
+            is_unknown = refuted == UNKNOWN_CONSENT and bool(own.constraints)
+            if refuted is None or is_unknown or (link is not None and link.state is LinkState.LOST):
                 excluded += [f"{peer}/*"] if own.cells else []
                 continue
             bound = bind_constraints(own, link.peer.declaration) if link else ()

@@ -1,0 +1,87 @@
+"""Seals the declarations of a refuted revision, so that each neighbour can list what it leaves out.
+
+The key is the neighbour's nonce. Without a link, the owner asks for it whenever that neighbour connects.
+"""
+
+from collections.abc import Container, Sequence
+from math import inf
+
+from chanmesh.core.agent.audit.unsat_core import UnsatCore
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.sealing import seal_exclusion
+from chanmesh.core.io import AgentOutput
+from chanmesh.protocol.control import NO_REVISION, Presence
+from chanmesh.protocol.peer import NonceMessage, PeerMessage
+
+
+class ExclusionSealer:
+    def __init__(self, context: AgentContext) -> None:
+        self.exclusions: dict[str, bytes] | None = None
+        """None without a proof against the saved revision, and while a connected neighbour owes its nonce."""
+        self._context = context
+        self._nonces: dict[str, bytes] = {}
+        self._answered: set[str] = set()
+        self._receivers: Container[str] = ()
+        self._awaited: list[str] = []
+        self._replies: list[tuple[str, PeerMessage]] = []
+        self._inputs: object = None
+        self._deadline = self._retry_at = inf
+
+    def receive_nonce(self, sender: str, message: NonceMessage) -> None:
+        if message.nonce is None:
+            nonce = self._context.committed.index.get_declaration(sender).nonce
+            self._replies.append((sender, NonceMessage(nonce)))
+        elif sender in self._awaited:
+            self._nonces[sender], self._inputs = message.nonce, None
+            self._answered.add(sender)
+
+    def on_peer_changed(self, peer: str) -> None:
+        """The presence or the link of `peer` has changed, so it may have another nonce."""
+        self._answered.discard(peer)
+        if peer in self._receivers:
+            self._inputs = None
+
+    def step(self, owned: Sequence[UnsatCore], now: float, output: AgentOutput) -> float:
+        """`owned` has the cores of the proofs against the saved revision. Return when to step again."""
+        context, committed = self._context, self._context.committed
+        output.peer_messages += self._replies
+        self._replies = []
+        if not owned:
+            self.exclusions, self._inputs, self._deadline, self._awaited = None, None, inf, []
+            return inf
+        self._deadline = min(self._deadline, now + context.options.peer_timeout_s)
+        inputs = (context.revisions.saved, committed.header.state_epoch, now < self._deadline)
+        if inputs != self._inputs:
+            self._inputs, previous = inputs, set(self._awaited)
+            self._seal_declarations(owned, may_wait=now < self._deadline)
+            self._retry_at = self._retry_at if previous.issuperset(self._awaited) else now
+        if not self._awaited:
+            self._deadline = inf
+            return inf
+        if now >= self._retry_at:
+            self._retry_at = now + context.options.retransmit_timeout_s
+            output.peer_messages += [(peer, NonceMessage()) for peer in self._awaited]
+        return self._retry_at
+
+    def _seal_declarations(self, owned: Sequence[UnsatCore], may_wait: bool) -> None:
+        context, committed = self._context, self._context.committed
+        index = committed.get_index(context.revisions.saved)
+        base = committed.index if committed.is_in_force else committed.get_index(NO_REVISION)
+        peers = [peer for peer in index.find_changed_peers(base) if peer in index.declarations]
+        self._receivers = set(peers)
+        context.peers.watch_peers(peers)
+        linked = committed.collect_verified_declarations()
+        nonces = {peer: end.nonce for core in owned for peer, end in core.declarations.items()}
+        nonces |= self._nonces | {peer: end.nonce for peer, end in linked.items()}
+        self._awaited = [
+            peer
+            for peer in peers
+            if not (peer in linked or peer in self._answered)
+            and context.peers.presence.get(peer, Presence.ONLINE).is_connected
+        ]
+        self.exclusions = None
+        if not may_wait or all(peer in nonces for peer in self._awaited):
+            self.exclusions = {
+                peer: seal_exclusion(index.get_declaration(peer), nonces.get(peer), context.operator)
+                for peer in peers
+            }

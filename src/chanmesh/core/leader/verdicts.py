@@ -1,0 +1,51 @@
+"""Derives the refuted revisions from what the participants of each proof report. All functions are pure.
+
+An owner *fails alone* if it is the only owner of a proof, which then holds on its saved revision and on the
+others' revisions in force. A proof *stands* if all its pending relaxations are refuted. An owner is refuted
+if it fails alone and owns a standing proof. That definition is a least fixed point, so every refutation
+rests on a proof that holds on the latest saved revisions. `models/refutation.pml` checks it.
+"""
+
+from collections.abc import Container, Iterable
+
+from chanmesh.core.leader.rows import ProofRecord, ProofRole
+from chanmesh.protocol.control import ProofReport, Revision
+
+
+def derive_role(report: ProofReport | None, in_force: Revision, saved: Revision) -> ProofRole:
+    """`in_force` is the registry's, so it may be newer than the sync that has `report` and `saved`."""
+    if report is None:
+        return ProofRole.VOID
+    if in_force in report.containing:
+        return ProofRole.PENDING_RELAXATION if report.newest_lacking > in_force.number else ProofRole.NEUTRAL
+    is_owner = saved in report.containing and saved.number > in_force.number
+    return ProofRole.OWNER if is_owner else ProofRole.VOID
+
+
+def list_members(proof: ProofRecord, role: ProofRole) -> list[str]:
+    return [operator for operator, (each, _) in proof.members.items() if each is role]
+
+
+def is_void(proof: ProofRecord) -> bool:
+    return bool(list_members(proof, ProofRole.VOID)) or not list_members(proof, ProofRole.OWNER)
+
+
+def list_relaxations(proof: ProofRecord, refuted: Container[str]) -> list[str]:
+    """Return the participants that keep `proof` from standing."""
+    return [name for name in list_members(proof, ProofRole.PENDING_RELAXATION) if name not in refuted]
+
+
+def find_failing_alone(proofs: Iterable[ProofRecord]) -> set[str]:
+    return {owners[0] for proof in proofs if len(owners := list_members(proof, ProofRole.OWNER)) == 1}
+
+
+def find_refuted(proofs: Iterable[ProofRecord], failing: Container[str]) -> dict[str, Revision]:
+    """Return the saved revisions of the operators in `failing` that own a standing proof."""
+    refuted: dict[str, Revision] = {}
+    remaining = {proof.attempt.number: proof for proof in proofs}
+    while standing := [proof for proof in remaining.values() if not list_relaxations(proof, refuted)]:
+        for proof in standing:
+            del remaining[proof.attempt.number]
+            owners = [name for name in list_members(proof, ProofRole.OWNER) if name in failing]
+            refuted |= {owner: proof.members[owner][1] for owner in owners}
+    return refuted

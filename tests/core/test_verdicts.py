@@ -1,0 +1,109 @@
+"""Each owner of a proof gets its own verdict, and its neighbours learn exactly what that leaves out."""
+
+from itertools import product
+from random import Random
+
+import pytest
+
+from chanmesh.core.leader.joint import find_cycles
+from chanmesh.protocol.peer import Frame
+from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
+
+
+def save_during_a_partition(cooperative, patches, duration_s=20):
+    """Both attempts time out, so the leader opens a joint one."""
+    holds = [cooperative.hold_messages(*pair, Frame) for pair in ("ab", "ba")]
+    for operator, patch in patches.items():
+        cooperative.patch_document(operator, patch)
+    cooperative.run_for(duration_s)
+    for hold in holds:
+        hold.release()
+    cooperative.run_for(120)
+    assert cooperative.sum_counters()["joint_attempt_count"]
+    cooperative.check_promises()
+
+
+def create_unconstrained_pair():
+    a = create_document("a", [1])
+    a["cells"]["y"] = {"channels": [1, 2], "shared_with": ["b"], "current": 1}
+    return Cooperative(a, create_document("b", [5, 6], "a"))
+
+
+def test_satisfiable_revision_is_not_refuted_with_a_contradictory_one():
+    cooperative = create_unconstrained_pair()
+    cells = {"x": {"channels": [5]}, "z": {"channels": [1]}}
+    patches = {
+        "b": {"cells": cells, "constraints": {"a": create_separation("z", "a/y")}},
+        "a": {"cells": {"x": {"channels": [5]}}, "constraints": {"b": create_separation("x", "b/x", 2)}},
+    }
+    save_during_a_partition(cooperative, patches)
+    assert cooperative.list_refuted() == "a"
+    assert cooperative.read_latest("b").assignment == {"x": 5, "z": 1}
+
+
+def test_one_of_two_revisions_that_only_conflict_with_each_other_commits():
+    a, b = create_document("a", [1, 2, 3], "b", differs_from="b"), create_document("b", [1, 2], "a")
+    a["cells"]["x"]["current"], b["cells"]["x"]["current"] = 1, 2
+    cooperative, pinned = Cooperative(a, b), {"x": {"channels": [2]}}
+    patch = {"cells": pinned | {"z": {"channels": [1]}}, "constraints": {"a": create_separation("z", "a/x")}}
+    save_during_a_partition(cooperative, {"a": {"cells": pinned}, "b": patch})
+    assert cooperative.list_refuted() in ("a", "b")
+
+
+def test_member_that_lost_its_store_keeps_its_channels_beside_a_contradictory_change():
+    cooperative = Cooperative(create_document("a", [1], differs_from="b"), create_document("b", [2], "a"))
+    cooperative.stop_agent("b", rows={})
+    cooperative.start_agent("b")
+    save_during_a_partition(cooperative, {"a": {"cells": {"x": {"channels": [2]}}}, "b": {}})
+    assert cooperative.list_refuted() == "a"
+    assert cooperative.read_latest("b").assignment == {"x": 2}
+
+
+def test_cycles_are_the_strongly_connected_components():
+    random = Random(0)
+    for _ in range(200):
+        graph = {name: random.sample("abcdefghz", random.randint(0, 2)) for name in "abcdefgh"}
+        paths = {(name, other) for name in graph for other in graph[name]}
+        for middle, first, last in product(graph, repeat=3):
+            if {(first, middle), (middle, last)} <= paths:
+                paths.add((first, last))
+        components = {tuple(b for b in graph if {(a, b), (b, a)} <= paths) for a in graph}
+        assert sorted(find_cycles(graph)) == sorted(each for each in components if len(each) > 1)
+
+
+def refute_first_document_of_b(a):
+    cooperative = Cooperative(a)
+    cooperative.add_member({"operator": "b", **CONTRADICTION})
+    cooperative.run_for(3)
+    assert cooperative.list_refuted() == "b"
+    return cooperative
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_refuted_revision_that_only_shares_a_cell_excludes_nothing(is_offline):
+    cooperative = refute_first_document_of_b(create_document("a", [1], "b"))
+    if is_offline:
+        cooperative.stop_agent("a")
+    cooperative.patch_document("b", {"cells": {"p": {"shared_with": ["a"]}}})
+    cooperative.run_for(3)
+    cooperative.check_promises()
+    results = [answers[0] for (name, _), answers in cooperative.history.results.items() if name == "a"]
+    assert {result.status for result in results} == {"solved"}
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+@pytest.mark.parametrize(("cell", "expected"), [("x", ("b/apart",)), ("private", ())])
+def test_neighbour_without_a_link_learns_the_excluded_constraints(is_offline, cell, expected):
+    cooperative = refute_first_document_of_b(create_document("a", [1], "b"))
+    if is_offline:
+        cooperative.stop_agent("a")
+    cooperative.patch_document("b", {"constraints": {"apart": create_separation("p", f"a/{cell}")}})
+    cooperative.run_for(3)
+    cooperative.check_promises()
+    assert cooperative.read_latest("a").excluded == expected
+    epoch = cooperative.read_latest("a").epoch
+    cooperative.stop_agent("a")
+    cooperative.stop_agent("b")
+    cooperative.start_agent("b")
+    cooperative.start_agent("a")
+    assert cooperative.read_latest("a").epoch == epoch
