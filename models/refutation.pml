@@ -59,7 +59,7 @@ Operator operators[3];
 Proof proofs[MAX_PROOFS];
 byte save_count, proof_count, crash_count;
 byte agent, other, first, second;
-hidden byte p, i, j, r, role, mask, lacking, failing, refuted, standing, has_conflict, has_owner, has_void;
+hidden byte p, i, j, r, role, revisions, lacking, failing, refuted, standing, has_conflict, has_owner, has_void;
 
 #define CHANNEL(a, revision) operators[a].channel[revision]
 #define CONTAINS(a, revision) (CHANNEL(a, revision) == proofs[p].entry[a])
@@ -70,9 +70,9 @@ hidden byte p, i, j, r, role, mask, lacking, failing, refuted, standing, has_con
 
 /* Every revision after the applied one may still have a vote. */
 inline build_report(a) {
-    mask = 0; lacking = 0;
+    revisions = 0; lacking = 0;
     for (r : operators[a].applied .. operators[a].saved) {
-        mask = mask | (CONTAINS(a, r) << r);
+        revisions = revisions | (CONTAINS(a, r) << r);
 #ifdef NO_OLDER_REVISION_REPORT
         lacking = (CONTAINS(a, r) -> 0 : r)
 #else
@@ -220,7 +220,7 @@ inline send_sync(a) {
     for (p : 0 .. MAX_PROOFS - 1) {
         build_report(a);
         if
-        :: HAS(proofs[p].holders, a) -> proofs[p].containing[a] = mask; proofs[p].newest_lacking[a] = lacking
+        :: HAS(proofs[p].holders, a) -> proofs[p].containing[a] = revisions; proofs[p].newest_lacking[a] = lacking
         :: else ->
 #ifdef NO_MISSING_REPORT_CHECK
             skip
