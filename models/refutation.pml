@@ -50,7 +50,6 @@ typedef Proof {
     bit is_accepted;
     byte entry[3];               /* The channel of each member that its steps use. */
     byte containing[3];          /* As reported: a mask of revisions, which is 0 without a report. */
-    byte newest_lacking[3];
     byte role[3];
     byte revision[3];            /* That of an owner. */
 };
@@ -59,7 +58,7 @@ Operator operators[3];
 Proof proofs[MAX_PROOFS];
 byte save_count, proof_count, crash_count;
 byte agent, other, first, second;
-hidden byte p, i, j, r, role, revisions, lacking, failing, refuted, standing, has_conflict, has_owner, has_void;
+hidden byte p, i, j, r, role, revisions, failing, refuted, standing, has_conflict, has_owner, has_void;
 
 #define CHANNEL(a, revision) operators[a].channel[revision]
 #define CONTAINS(a, revision) (CHANNEL(a, revision) == proofs[p].entry[a])
@@ -70,14 +69,9 @@ hidden byte p, i, j, r, role, revisions, lacking, failing, refuted, standing, ha
 
 /* Every revision after the applied one may still have a vote. */
 inline build_report(a) {
-    revisions = 0; lacking = 0;
+    revisions = 0;
     for (r : operators[a].applied .. operators[a].saved) {
-        revisions = revisions | (CONTAINS(a, r) << r);
-#ifdef NO_OLDER_REVISION_REPORT
-        lacking = (CONTAINS(a, r) -> 0 : r)
-#else
-        lacking = (CONTAINS(a, r) -> lacking : r)
-#endif
+        revisions = revisions | (CONTAINS(a, r) << r)
     }
 }
 
@@ -88,9 +82,8 @@ inline build_report(a) {
 #endif
 
 inline take_role(a) {
-    role = (HAS(proofs[p].containing[a], IN_FORCE(a)) ->
-        (proofs[p].newest_lacking[a] > IN_FORCE(a) -> PENDING_RELAXATION : NEUTRAL) :
-        (HAS(proofs[p].containing[a], operators[a].synced_saved) -> OWNER : VOID));
+    role = HAS(proofs[p].containing[a], operators[a].synced_saved);
+    role = (HAS(proofs[p].containing[a], IN_FORCE(a)) -> (role -> NEUTRAL : PENDING_RELAXATION) : (role -> OWNER : VOID));
     proofs[p].role[a] = role;
     proofs[p].revision[a] = (role == OWNER -> operators[a].synced_saved : 0)
 }
@@ -126,7 +119,7 @@ inline remove_void_proofs() {
         if
         :: proofs[p].is_accepted && (has_void || OWNERS == 0) ->
             for (i : 0 .. 2) {
-                proofs[p].entry[i] = 0; proofs[p].containing[i] = 0; proofs[p].newest_lacking[i] = 0;
+                proofs[p].entry[i] = 0; proofs[p].containing[i] = 0;
                 proofs[p].role[i] = VOID; proofs[p].revision[i] = 0
             }
             proofs[p].members = 0; proofs[p].holders = 0; proofs[p].reporters = 0; proofs[p].is_accepted = false
@@ -220,12 +213,12 @@ inline send_sync(a) {
     for (p : 0 .. MAX_PROOFS - 1) {
         build_report(a);
         if
-        :: HAS(proofs[p].holders, a) -> proofs[p].containing[a] = revisions; proofs[p].newest_lacking[a] = lacking
+        :: HAS(proofs[p].holders, a) -> proofs[p].containing[a] = revisions
         :: else ->
 #ifdef NO_MISSING_REPORT_CHECK
             skip
 #else
-            proofs[p].containing[a] = 0; proofs[p].newest_lacking[a] = 0
+            proofs[p].containing[a] = 0
 #endif
         fi;
         proofs[p].reporters = proofs[p].reporters | (proofs[p].holders & (1 << a))

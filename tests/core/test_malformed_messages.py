@@ -63,7 +63,7 @@ def test_new_leader_accepts_a_second_proof_of_one_attempt_with_other_participant
         leader = Leader(dict(rows), 0.0, bytes)
         attempt = AttemptId(1, 7, AttemptKind.CHANGE, ("a", "b"))
         saved = Revision(1, b"r")
-        report = ProofReport(7, (saved,), 0, True, AuditResult(1, bytes(16), 1, False))
+        report = ProofReport(7, (saved,), True, AuditResult(1, bytes(16), 1, False))
         sync = Sync(1, 1, saved=saved, attempts=(attempt,), proofs=(report,), exclusions={})
         leader.receive(root, sync)
         leader.receive(later_member, sync)

@@ -70,8 +70,6 @@ class ProofReport(Struct, frozen=True, array_like=True, gc=False):
     attempt: Counter
     containing: tuple[Revision, ...]
     """Of the sender's revisions that are in force or can still commit, those with the proof's entries."""
-    newest_lacking: Counter
-    """The highest number among the others, or 0."""
     is_root: bool
     """The sender derived the empty nogood."""
     audit: AuditResult | None

@@ -161,7 +161,12 @@ class ProofTable:
             for name, (_, revision) in proof.members.items()
             if announced.get(name) == revision or self._find_exclusions(name) is not None
         }
-        return verdicts.find_refuted(proofs, verdicts.find_failing_alone(proofs) & publishable)
+        failing, rejoining = verdicts.find_failing_alone(proofs), set(self._sessions.list_unavailable())
+        for proof in proofs:
+            # Members that lost their links can take part only together, so none of them can fail alone.
+            if rejoining.issuperset(owners := verdicts.list_members(proof, ProofRole.OWNER)):
+                failing.update(owners)
+        return verdicts.find_refuted(proofs, failing & publishable)
 
     def _find_exclusions(self, owner: str) -> dict[str, bytes] | None:
         """They are a difference from the revision that `owner` believes to be in force."""

@@ -53,11 +53,11 @@ class ProofRole(IntEnum):
     """Which of a participant's revisions contain the entries that a proof uses."""
 
     NEUTRAL = 0
-    """The one in force, and every later one that can still commit."""
+    """The one in force and the saved one."""
     OWNER = 1
     """The saved one, but not the one in force."""
     PENDING_RELAXATION = 2
-    """The one in force, but not a later one, which may therefore end the contradiction."""
+    """The one in force, but not the saved one, which may therefore end the contradiction."""
     VOID = 3
     """Neither."""
 

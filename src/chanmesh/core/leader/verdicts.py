@@ -17,7 +17,7 @@ def derive_role(report: ProofReport | None, in_force: Revision, saved: Revision)
     if report is None:
         return ProofRole.VOID
     if in_force in report.containing:
-        return ProofRole.PENDING_RELAXATION if report.newest_lacking > in_force.number else ProofRole.NEUTRAL
+        return ProofRole.NEUTRAL if saved in report.containing else ProofRole.PENDING_RELAXATION
     is_owner = saved in report.containing and saved.number > in_force.number
     return ProofRole.OWNER if is_owner else ProofRole.VOID
 

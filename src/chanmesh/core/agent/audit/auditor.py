@@ -167,8 +167,7 @@ class Auditor:
         return tuple(
             ProofReport(
                 number,
-                containing := tuple(each for each in revisions if self._is_contained(number, each)),
-                max((each.number for each in revisions if each not in containing), default=0),
+                tuple(each for each in revisions if self._is_contained(number, each)),
                 proof.empty_nogood_id is not None,
                 self._results.get(number),
             )
@@ -185,8 +184,8 @@ class Auditor:
         return not is_in_force and self._is_contained(number, self._context.revisions.saved)
 
     def _is_contained(self, number: int, revision: Revision) -> bool:
-        committed = self._context.committed
-        if committed.header.lost_revision or not revision.number:
+        committed, document = self._context.committed, self._context.revisions.find_document(revision)
+        if committed.header.lost_revision or not revision.number or document is None:
             return False
         key = (number, committed.get_index(revision))
         if key not in self._containment:
