@@ -10,7 +10,7 @@ from chanmesh.core.agent.attempt.search_run import SearchRun
 from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.revisions import RevisionLog
-from chanmesh.core.leader import proofs
+from chanmesh.core.leader import verdicts
 from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.protocol.control import LinkVote
@@ -37,7 +37,7 @@ def answer_past_epochs_with_the_latest_values(monkeypatch):
 
 
 def keep_every_proof(monkeypatch):
-    monkeypatch.setattr(proofs, "_is_void", lambda proof: False)
+    monkeypatch.setattr(verdicts, "is_void", lambda proof: False)
 
 
 def acknowledge_without_sync(monkeypatch):
