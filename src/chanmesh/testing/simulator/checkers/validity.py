@@ -90,7 +90,7 @@ def _check_status(epoch: Epoch, result: Result, problem: Problem, whole: Problem
         for name in result.excluded
         if (name.split("/")[0] if "/" in name else get_neighbour(declared[name])) not in inexact
     )
-    if reported != expected or not unnamed <= epoch.refuted.keys():
+    if reported != expected or not unnamed <= {peer for peer, _, _ in left_out}:
         yield f"{operator} reports excluded {result.excluded}, expected {expected}"
     if result.status != (
         "incomplete" if result.unbound or result.excluded or result.unverified else "solved"
