@@ -212,15 +212,7 @@ inline send_sync(a) {
 #endif
     for (p : 0 .. MAX_PROOFS - 1) {
         build_report(a);
-        if
-        :: HAS(proofs[p].holders, a) -> proofs[p].containing[a] = revisions
-        :: else ->
-#ifdef NO_MISSING_REPORT_CHECK
-            skip
-#else
-            proofs[p].containing[a] = 0
-#endif
-        fi;
+        proofs[p].containing[a] = (HAS(proofs[p].holders, a) -> revisions : 0);
         proofs[p].reporters = proofs[p].reporters | (proofs[p].holders & (1 << a))
     }
 #ifndef NO_ROLE_UPDATE_ON_SYNC
