@@ -13,6 +13,10 @@ def check_validity(history: History) -> Iterator[str]:
     for epoch in history.epochs:
         for violation in _check_epoch(epoch, history):
             yield f"epoch {epoch.number}: {violation}"
+    for snapshot in history.settled:
+        for operator, result in snapshot.results.items():
+            if any(name.endswith("/*") for name in result.excluded):
+                yield f"{operator} reports excluded {result.excluded}, although all members are online"
 
 
 def _find_channels(history: History, operator: str, epoch: Epoch) -> dict[str, int] | None:
@@ -90,12 +94,21 @@ def _check_status(epoch: Epoch, result: Result, problem: Problem, whole: Problem
         for name in result.excluded
         if (name.split("/")[0] if "/" in name else get_neighbour(declared[name])) not in inexact
     )
-    if reported != expected or not unnamed <= {peer for peer, _, _ in left_out}:
+    if reported != expected or not all(_may_leave_out(epoch, operator, peer) for peer in unnamed):
         yield f"{operator} reports excluded {result.excluded}, expected {expected}"
     if result.status != (
         "incomplete" if result.unbound or result.excluded or result.unverified else "solved"
     ):
         yield f"the status of {result} contradicts its lists"
+
+
+def _may_leave_out(epoch: Epoch, operator: str, owner: str) -> bool:
+    """Return whether `operator` needs the terms of the refuted `owner` to tell what is left out."""
+    return owner in epoch.refuted and any(
+        get_neighbour(constraint) == other
+        for revision, other in ((epoch.in_force[operator], owner), (epoch.refuted[owner], operator))
+        for constraint in revision.document.get("constraints", {}).values()
+    )
 
 
 def _list_constraints(problem: Problem, operator: str) -> set[tuple[str, str, Hashable]]:
