@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -77,8 +78,8 @@ async def record_history(
         except (ChanmeshError, TimeoutError) as error:
             return f"{type(error).__name__}: {error}"
 
-    async def request_nightly() -> SolveReceipt:
-        return await retry_request(lambda: driver.get_cooperative_client().request_solve("nightly"))
+    async def request_solve(kind: Literal["nightly", "cold"] = "nightly") -> SolveReceipt:
+        return await retry_request(lambda: driver.get_cooperative_client().request_solve(kind))
 
     async def request_cold_solves() -> None:
         if options.cold_solve_interval_s is None:
@@ -86,19 +87,20 @@ async def record_history(
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(options.duration_s):
                 while True:
-                    await retry_request(lambda: driver.get_cooperative_client().request_solve("cold"))
+                    await request_solve("cold")
                     await asyncio.sleep(options.cold_solve_interval_s)
 
     async def wait_for_cold_solve() -> None:
-        """A pending one would retune cells during the final nightly run. It answers this request instead."""
+        """A pending one would retune cells during the final nightly run. It answers this request too."""
         if options.cold_solve_interval_s is None:
             return
-        receipt = await request_nightly()
-        while not any(
-            receipt.is_answered_by(summary, "nightly")
-            for summary in (await driver.get_leader_status()).history
-        ):
-            await asyncio.sleep(RETRY_INTERVAL_S)
+        async with asyncio.timeout(options.recovery_timeout_s):
+            receipt = await request_solve("cold")
+            while not any(
+                receipt.is_answered_by(summary, "cold")
+                for summary in (await driver.get_leader_status()).history
+            ):
+                await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def report_time() -> None:
         total_s = int(options.duration_s)
@@ -119,7 +121,7 @@ async def record_history(
             faults = [asyncio.ensure_future(inject_faults(recorder, load))] if inject_faults else []
             await join_tasks([*map(asyncio.create_task, operations), *faults])
             on_progress("Reading after the repair", 0, 1)
-            await load.finish(options.recovery_timeout_s, request_nightly, wait_for_cold_solve, run_audit)
+            await load.finish(options.recovery_timeout_s, request_solve, wait_for_cold_solve, run_audit)
             on_progress("Reading after the repair", 1, 1)
         finally:
             async with session:
