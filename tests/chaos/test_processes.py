@@ -117,7 +117,7 @@ def test_cold_solves_are_requested_while_the_coordinator_is_killed(tmp_path):
         (REFUTE_EVERY_CHANGE, ("--duration=0.5", "--fault=pause"), "P3"),
         (REFUTE_BYSTANDERS, ("--duration=7", "--fault=pause", "--rtt-ms=20", "--rate=30"), "P3"),
         (HIDE_EXCLUSIONS, ("--duration=7", "--fault=pause", "--rate=30"), "P1"),
-        (SKIP_FEED_CHANGES, ("--duration=7", "--fault=pause", "--rate=50", "--read-rate=400"), "P2"),
+        (SKIP_FEED_CHANGES, ("--duration=3", "--fault=pause", "--rate=50", "--read-rate=400"), "P2"),
         (HIDE_NEIGHBOUR_CONSTRAINT, ("--duration=0.5", "--fault=pause"), "P11"),
     ],
     ids=[
