@@ -203,18 +203,23 @@ def test_standing_contradiction_does_not_hide_a_false_refutation(history):
     assert_violation(history, "P3", "epoch 3 refutes c, but")
 
 
-def test_revisions_that_contradict_only_each_other_are_confirmed(history):
+def test_revisions_that_contradict_only_each_other_must_not_both_be_refuted(history):
     events = [history[name] for name in ("initial_a", "initial_b", "retry", "contradiction")]
     for operator, assignment in (("a", {"x": 2, "y": 3}), ("b", {"x": 1})):
         in_force = {"revision": 1, "assignment": assignment}
         events.append(build_read(operator, 8, 2, 2, in_force=in_force, refuted_count=2))
-    report = check_history([*events, Healed(7, 5)])
-    assert (report.violations, report.counts["confirmed_refutation_count"]) == ([], 2)
-    # Epoch 3 is read only at `b`, and `a` is refuted before and after it.
-    for read, epoch in ((events[-1], 3), (events[-2], 4), (events[-1], 4)):
-        in_force = read.result["in_force"]
-        events.append(build_read(read.operator, 7 + epoch, epoch, 2, in_force=in_force, refuted_count=2))
-    assert check_history(events).counts["confirmed_refutation_count"] == 5
+    assert check_history([*events, Healed(7, 5)]).counts["false_refutation_count"] == 2
+
+
+def test_unread_contradictory_neighbour_does_not_confirm_a_false_refutation(history):
+    """`a` contradicts itself, and is read only before and after epoch 3."""
+    typo = {"cells": {"x": {"channels": [1]}, "y": {"channels": [1]}}}
+    events = [history["initial_a"], history["initial_b"], history["contradiction"]]
+    events.append(build_write("a", 2, "typo", typo, 2))
+    in_force = {"revision": 1, "assignment": {"x": 2, "y": 3}}
+    events += [build_read("a", 6 + epoch, epoch, 2, in_force=in_force, refuted_count=1) for epoch in (2, 4)]
+    events.append(build_read("b", 9, 3, 2, in_force={"revision": 1, "assignment": {"x": 1}}, refuted_count=2))
+    assert_violation(dict(enumerate(events)), "P3", "epoch 3 refutes b, but")
 
 
 @pytest.mark.parametrize(("at", "epoch", "is_excused"), [(14.6, 4, True), (17, 5, False)])

@@ -5,12 +5,12 @@ logic of the agents.
 """
 
 import math
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from functools import cache, partial
 
 from msgspec import Struct
 
-from chanmesh.checkers.problem import JsonObject, build_problem
+from chanmesh.checkers.problem import build_problem
 from chanmesh.checkers.refuted import check_refuted_counts, get_in_force, is_global_refutation
 from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S
 from chanmesh.testing.history import reads
@@ -27,7 +27,7 @@ from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.listings import check_consent_listings, check_explanations
 from chanmesh.testing.history.refutations import RefutationChecker
 
-MAX_PARTLY_READ_OPERATOR_COUNT = 2_000
+_REFUTATION_OUTCOMES = {"unsatisfiable": "confirmed", "solved": "false", "undecided": "undecided"}
 
 
 class HistoryReport(Struct):
@@ -85,68 +85,17 @@ def check_epochs(history: HistoryIndex, solver_timeout_s: float) -> Iterator[Vio
 def _check_refutations(
     history: HistoryIndex, refutations: RefutationChecker, epoch: int, reports: dict[str, Report]
 ) -> Iterator[Violation]:
-    """A refuted revision contradicts those in force, alone or with others that do not do so alone."""
+    """Each refuted revision contradicts those in force by itself. Only a first solve judges all together."""
     decided_by = min(report.completed_at for report in reports.values())
+    list_in_force = cache(partial(history.list_possible_documents, epoch=epoch, decided_by=decided_by))
     owners = {operator: report.refuted.document for operator, report in reports.items() if report.refuted}
-    has_unread_owner = len(owners) < reports[min(owners)].result.get("refuted_count", 0)
-    unread: dict[str, list[JsonObject]] = {}
-
-    @cache
-    def list_candidates(operator: str, may_be_refuted: bool) -> list[JsonObject]:
-        report = reports.get(operator)
-        may_be_refuted &= has_unread_owner and not (report and report.saved)
-        if report and report.in_force and report.is_covered and not may_be_refuted:
-            return [report.in_force.document]
-        return history.list_possible_documents(operator, epoch, decided_by, may_be_refuted)
-
-    def list_documents(refuted: Collection[str], operator: str) -> list[JsonObject]:
-        return (
-            [owners[operator]]
-            if operator in refuted
-            else unread.get(operator) or list_candidates(operator, False)
-        )
-
-    def is_confirmed(owner: str, refuted: Collection[str]) -> bool:
-        in_force = reports[owner].in_force
-        return refutations.is_confirmed_nearby(
-            owners[owner], in_force.document if in_force else None, partial(list_documents, refuted)
-        )
-
-    def list_saved_documents(operator: str) -> list[JsonObject]:
-        return [owners[operator]] if operator in remaining else list_candidates(operator, True)
-
-    remaining = [owner for owner in owners if not is_confirmed(owner, [owner])]
-    # An owner without a revision in force can be refuted together with those that its last one refutes.
-    absent = {owner for owner in remaining if not reports[owner].in_force}
-    group = {
-        *remaining,
-        *(owner for owner in owners if absent & refutations.get_participants(owner)),
-    }
-    if len(group) > 1:
-        remaining = [owner for owner in remaining if not is_confirmed(owner, group)]
-    if remaining and has_unread_owner:
-        unread = history.find_standing_refutations(epoch)
-        remaining = [owner for owner in remaining if not is_confirmed(owner, remaining)]
-    # Without every owner, a solver call on a large network takes minutes and rarely decides.
-    is_solvable = not has_unread_owner or len(history.logs) <= MAX_PARTLY_READ_OPERATOR_COUNT
-    for is_writers_only in (True, False) if is_solvable else ():
-        remaining = [
-            owner
-            for owner in remaining
-            if not refutations.is_confirmed(partial(list_documents, [owner]), is_writers_only)
-        ]
-    if len(remaining) > 1 and refutations.is_confirmed(partial(list_documents, remaining), False):
-        remaining = []
-    if len(remaining) < len(owners):
-        history.counts["confirmed_refutation_count"] += len(owners) - len(remaining)
-    if not remaining:
-        return
-    if is_solvable and refutations.is_false(list_saved_documents):
-        history.counts["false_refutation_count"] += len(remaining)
-        names = ", ".join(remaining)
-        yield Violation("P3", f"epoch {epoch} refutes {names}, but a central solver found a solution")
-    else:
-        history.counts["undecided_refutation_count"] += len(remaining)
+    is_first_solve = len(owners) == len(history.logs) and not any(each.in_force for each in reports.values())
+    for group in [owners] if is_first_solve else [{owner: owners[owner]} for owner in owners]:
+        status = refutations.solve_revisions(group, list_in_force)
+        history.counts[f"{_REFUTATION_OUTCOMES[status]}_refutation_count"] += len(group)
+        if status == "solved":
+            names = ", ".join(group)
+            yield Violation("P3", f"epoch {epoch} refutes {names}, but a central solver found a solution")
 
 
 def check_listings(history: HistoryIndex) -> Iterator[Violation]:

@@ -30,8 +30,7 @@ class DocumentLog:
                 accumulate(initial.patches, merge_patch, initial=initial.document), 1
             )
         ]
-        self.initial_revision = len(self.versions)
-        self._floors = [(-math.inf, self.initial_revision)]
+        self._floors = [(-math.inf, len(self.versions))]
         """(time, the least revision that the agent holds from then on)."""
         self._loss_times = loss_times
         self._is_base_known = True

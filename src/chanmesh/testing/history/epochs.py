@@ -3,14 +3,13 @@
 A history rarely holds every agent's result for an epoch, so the check works on any subset of them.
 """
 
-import math
 from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_neighbour
 from chanmesh.checkers.refuted import find_excluded, get_in_force
 from chanmesh.checkers.verify import check_assignments
-from chanmesh.testing.history.documents import DocumentLog, Version
+from chanmesh.testing.history.documents import Version
 
 
 class Report(NamedTuple):
@@ -93,20 +92,3 @@ def _expand_wildcards(
             [other for other in expected if f"{_get_other_party(other, constraints)}/*" == name] or [name]
         )
     return names
-
-
-def list_possible_documents(
-    log: DocumentLog, revisions: Mapping[int, int], epoch: int, decided_by: float, may_be_refuted: bool
-) -> list[JsonObject]:
-    """Return the documents that `epoch` may have in force or, if `may_be_refuted`, refuted.
-
-    `revisions` maps epochs to the revisions in force, which must not decrease.
-    """
-    lowest = max((revision for number, revision in revisions.items() if number <= epoch), default=0)
-    highest = min((revision for number, revision in revisions.items() if number >= epoch), default=math.inf)
-    return [
-        version.document
-        for version in log.versions
-        if lowest <= version.revision <= (math.inf if may_be_refuted else highest)
-        and version.invoked_at <= decided_by
-    ]

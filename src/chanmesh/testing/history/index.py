@@ -11,7 +11,7 @@ from chanmesh.checkers.problem import JsonObject
 from chanmesh.checkers.refuted import check_fields, get_in_force
 from chanmesh.errors import InputError
 from chanmesh.testing.history.documents import DocumentLog
-from chanmesh.testing.history.epochs import Report, list_possible_documents
+from chanmesh.testing.history.epochs import Report
 from chanmesh.testing.history.format import (
     AssignmentRead,
     Event,
@@ -137,28 +137,14 @@ class HistoryIndex:
         """Only the operator's store and the registry know which revision was covered."""
         return self.logs[operator].has_lost_disk(since, until) and self.has_lost_registry(since, until)
 
-    def find_standing_refutations(self, epoch: int) -> dict[str, list[JsonObject]]:
-        """Return the operators whose reports around `epoch` are refuted, with the documents in between."""
-        standing = {}
-        for operator, reports in self.by_operator.items():
-            earlier = reports.get(max((number for number in reports if number <= epoch), default=0))
-            later = reports.get(min((number for number in reports if number >= epoch), default=0))
-            if epoch not in reports and earlier and earlier.refuted and later and later.refuted:
-                revisions = range(earlier.refuted.revision, later.refuted.revision + 1)
-                standing[operator] = [
-                    each.document for each in self.logs[operator].versions if each.revision in revisions
-                ]
-        return standing
-
-    def list_possible_documents(
-        self, operator: str, epoch: int, decided_by: float, may_be_refuted: bool
-    ) -> list[JsonObject]:
-        log = self.logs[operator]
-        if len(log.versions) == 1 or log.versions[1].invoked_at > decided_by:
-            return [log.versions[0].document]
+    def list_possible_documents(self, operator: str, epoch: int, decided_by: float) -> list[JsonObject]:
+        """Return the documents that `epoch` may have in force. Revisions in force never decrease."""
+        log, reports = self.logs[operator], self.by_operator[operator]
+        if (report := reports.get(epoch)) and report.in_force and report.is_covered:
+            return [report.in_force.document]
         revisions = {
             number: report.in_force.revision
-            for number, report in self.by_operator[operator].items()
+            for number, report in reports.items()
             if report.in_force
             and not (
                 self.has_lost_both(operator, report.in_force.invoked_at, decided_by)
@@ -166,7 +152,12 @@ class HistoryIndex:
                 else self.has_lost_both(operator, -math.inf, report.completed_at)
             )
         }
-        if revisions:
-            # The first reads span several epochs, so the earliest of those lacks some writers.
-            revisions[0] = min(log.initial_revision, *revisions.values())
-        return list_possible_documents(log, revisions, epoch, decided_by, may_be_refuted)
+        lowest = max((revision for number, revision in revisions.items() if number <= epoch), default=0)
+        highest = min(
+            (revision for number, revision in revisions.items() if number >= epoch), default=math.inf
+        )
+        return [
+            version.document
+            for version in log.versions
+            if lowest <= version.revision <= highest and version.invoked_at <= decided_by
+        ]

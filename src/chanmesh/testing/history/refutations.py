@@ -5,7 +5,7 @@ solution whatever else is refuted with it.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from itertools import chain
 
 from chanmesh.checkers.central_sat import solve_with_cadical
@@ -29,31 +29,36 @@ class RefutationChecker:
         self._participants: dict[str, set[str]] = {}
         """For each owner, the operators whose documents confirmed its last refutation."""
 
-    def get_participants(self, owner: str) -> set[str]:
-        return self._participants.get(owner, set())
+    def solve_revisions(self, saved: Mapping[str, JsonObject], list_in_force: DocumentSource) -> str:
+        """Solve the `saved` documents with the other operators' documents in force.
 
-    def is_confirmed_nearby(
-        self, refuted: JsonObject, in_force: JsonObject | None, list_documents: DocumentSource
-    ) -> bool:
-        """Return whether the writers' cells around the new entries of `refuted` have no solution."""
-        owner, cells = refuted["operator"], _list_changed_cells(refuted, in_force or {})
-        for operators in (self.get_participants(owner), self._writers):
-            problem = _build_common_problem(operators, list_documents)
-            if region := find_contradictory_region(problem, {(owner, cell) for cell in cells}):
-                self._participants[owner] = {operator for operator, _ in region.cells}
-                return True
-        return False
+        "unsatisfiable": what all possible documents have in common has no solution. "solved": one solution
+        satisfies all possible documents. Otherwise "undecided".
+        """
 
-    def is_confirmed(self, list_documents: DocumentSource, is_writers_only: bool) -> bool:
-        """Return whether what all possible documents have in common has no solution."""
-        problem = _build_common_problem(self._writers if is_writers_only else self._operators, list_documents)
-        return solve_problem(problem, self._timeout_s) == "unsatisfiable"
+        def list_documents(operator: str) -> Sequence[JsonObject]:
+            return [saved[operator]] if operator in saved else list_in_force(operator)
 
-    def is_false(self, list_documents: DocumentSource) -> bool:
-        """Return whether one solution satisfies all possible documents."""
+        for owner, document in saved.items():
+            in_force = next(iter(list_in_force(owner)), {})
+            roots = {(owner, cell) for cell in _list_changed_cells(document, in_force)}
+            for operators in (self._participants.get(owner, set()), self._writers):
+                if region := find_contradictory_region(
+                    _build_common_problem(operators, list_documents), roots
+                ):
+                    self._participants[owner] = {operator for operator, _ in region.cells}
+                    return "unsatisfiable"
+        for operators in (self._writers, self._operators):
+            if (
+                solve_problem(_build_common_problem(operators, list_documents), self._timeout_s)
+                == "unsatisfiable"
+            ):
+                return "unsatisfiable"
         candidates = filter(None, map(list_documents, self._operators))
         documents = (_conjoin_documents(each) if len(each) > 1 else each[0] for each in candidates)
-        return solve_problem(build_problem(documents), self._timeout_s) == "solved"
+        return (
+            "solved" if solve_problem(build_problem(documents), self._timeout_s) == "solved" else "undecided"
+        )
 
 
 def solve_problem(problem: Problem, timeout_s: float | None = None) -> str:
