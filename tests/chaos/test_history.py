@@ -179,6 +179,26 @@ def test_unbound_constraint_must_be_listed(history):
     assert_violation(history, "P1", "is unbound, but not listed")
 
 
+@pytest.mark.parametrize(
+    ("fields", "texts"),
+    [
+        ({"status": "incomplete", "unbound": ["new"], "unverified": ["c"]}, []),
+        ({"status": "incomplete", "unverified": ["c"]}, ["unbound omits"]),
+        ({}, ["separation is violated"]),
+    ],
+)
+def test_first_constraint_on_a_member_may_wait_for_its_link(history, fields, texts):
+    patch = {"constraints": {"new": {**DIFFERENT, "cells": ["y", "c/x"]}}}
+    events = [history[name] for name in ("initial_a", "initial_b", "a1")] + [
+        Initial({"operator": "c", "cells": {"x": {"channels": [3], "shared_with": ["a"]}}}),
+        build_write("a", 2, "first", patch, 2),
+        build_read("a", 4, 2, 2, {"x": 2, "y": 3}, **fields),
+        build_read("c", 4, 2, 1, {"x": 3}),
+    ]
+    messages = [each.message for each in check_history(events).violations if each.promise == "P1"]
+    assert len(messages) == len(texts) and all(map(str.__contains__, messages, texts))
+
+
 def test_refutation_with_an_unobserved_revision_is_undecided_or_false(history):
     del history["a2"], history["a3"]
     report = check_history(history.values())

@@ -65,7 +65,7 @@ def check_epochs(history: HistoryIndex, solver_timeout_s: float) -> Iterator[Vio
         for message in check_refuted_counts(results, len(history.logs)):
             yield Violation("P2", f"epoch {epoch}: {message}")
         if not is_global_refutation(results):
-            problem = build_problem(each.in_force.document for each in reports.values() if each.in_force)
+            problem = build_problem(filter(None, (report.document for report in reports.values())))
             history.counts[
                 "partial_epoch_count" if results[0].get("refuted_count") else "solved_epoch_count"
             ] += 1
@@ -107,7 +107,7 @@ def check_listings(history: HistoryIndex) -> Iterator[Violation]:
     if listings := [event for event in history.events if isinstance(event, Listing)]:
         history.counts["listing_count"] = len(listings)
         reports = history.by_epoch[listings[0].epoch]
-        in_force = {name: each.in_force.document for name, each in reports.items() if each.in_force}
+        in_force = {name: document for name, each in reports.items() if (document := each.document)}
         refuted = {name: each.refuted.document for name, each in reports.items() if each.refuted}
         yield from check_consent_listings(listings, in_force, refuted)
         yield from check_explanations(listings, in_force, refuted)

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_neighbour
 from chanmesh.checkers.refuted import find_excluded, get_in_force
 from chanmesh.checkers.verify import check_assignments
-from chanmesh.testing.history.documents import Version
+from chanmesh.testing.history.documents import Version, remove_neighbours
 
 
 class Report(NamedTuple):
@@ -19,6 +19,19 @@ class Report(NamedTuple):
     in_force: Version | None
     refuted: Version | None
     completed_at: float
+    deferred: frozenset[str] = frozenset()
+    """The unverified neighbours that the revision in force names for the first time. No link exists."""
+
+    @property
+    def document(self) -> JsonObject | None:
+        """What is in force of the revision in force."""
+        if self.in_force is None:
+            return None
+        return (
+            remove_neighbours(self.in_force.document, self.deferred)
+            if self.deferred
+            else self.in_force.document
+        )
 
     @property
     def saved(self) -> Version | None:
@@ -41,13 +54,18 @@ def check_solution(
     yield from check_assignments(
         problem, list(filter(None, (get_in_force(r.result) for r in reports.values())))
     )
-    saved = {operator: report.saved.document for operator, report in reports.items() if report.saved}
+    saved = {
+        operator: report.refuted.document if report.refuted else report.document or {}
+        for operator, report in reports.items()
+        if report.saved
+    }
     is_partial = any(report.refuted for report in reports.values())
     exclusions = find_excluded(problem, build_problem(saved.values())) if is_partial else {}
-    for operator, document in saved.items():
-        if reports[operator].refuted:
+    for operator, report in reports.items():
+        if report.refuted or not report.saved:
             continue
-        result, constraints = reports[operator].result, document.get("constraints", {})
+        result, constraints = report.result, report.saved.document.get("constraints", {})
+        deferred = {name for name, entry in constraints.items() if get_neighbour(entry) in report.deferred}
         unbound = set(result.get("unbound", ()))
         excluded = _expand_wildcards(result.get("excluded", ()), exclusions.get(operator, ()), constraints)
         unverified = result.get("unverified", ())
@@ -56,6 +74,8 @@ def check_solution(
                 f"{operator}: status is {result['status']!r} with unbound {sorted(unbound)} "
                 f"and excluded {sorted(excluded)}"
             )
+        if not recovering and (unlisted := sorted(deferred - unbound)):
+            yield f"{operator}: constraints {unlisted} have no link yet, but unbound omits them"
         for name in sorted(
             unbound.symmetric_difference(problem.unbound.get(operator, ())) - (excluded - unbound)
         ):

@@ -3,14 +3,14 @@
 import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cached_property
 from itertools import accumulate
 
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.checkers.refuted import check_fields, get_in_force
 from chanmesh.errors import InputError
-from chanmesh.testing.history.documents import DocumentLog
+from chanmesh.testing.history.documents import DocumentLog, list_named_neighbours, remove_neighbours
 from chanmesh.testing.history.epochs import Report
 from chanmesh.testing.history.format import (
     AssignmentRead,
@@ -79,6 +79,30 @@ class HistoryIndex:
                 self.counts["pending_count"] += result["status"] == "pending"
                 if result["status"] != "pending" or get_in_force(result):
                     yield from self._add_report(read, result, prefix)
+        for operator in self.by_operator:
+            self._find_deferred_links(operator)
+
+    def _find_deferred_links(self, operator: str) -> None:
+        """A link that was in force before, and that no write has dropped since, is not deferred."""
+        versions, reports = self.logs[operator].versions, self.by_operator[operator]
+        earlier = Report({}, versions[0], None, -math.inf)
+        for epoch, report in sorted(reports.items()):
+            if report.in_force is None or earlier.in_force is None:
+                continue
+            if unverified := frozenset(report.result.get("unverified", ())):
+                linked = set(unverified - earlier.deferred)
+                for version in versions:
+                    if earlier.in_force.invoked_at <= version.invoked_at <= report.in_force.invoked_at:
+                        linked &= list_named_neighbours(version.document)
+                deferred = (unverified - linked) & list_named_neighbours(report.in_force.document)
+                report = reports[epoch] = self.by_epoch[epoch][operator] = report._replace(deferred=deferred)
+            earlier = report
+
+    def has_lost_link(self, ends: Iterable[str], until: float) -> bool:
+        logs = [self.logs[name] for name in ends if name in self.logs]
+        return self.has_lost_registry(-math.inf, until) or any(
+            log.has_lost_disk(-math.inf, until) for log in logs
+        )
 
     def _add_report(self, read: AssignmentRead, result: JsonObject, prefix: str) -> Iterator[Violation]:
         operator, epoch, in_force = read.operator, result["epoch"], get_in_force(result)
@@ -141,7 +165,11 @@ class HistoryIndex:
         """Return the documents that `epoch` may have in force. Revisions in force never decrease."""
         log, reports = self.logs[operator], self.by_operator[operator]
         if (report := reports.get(epoch)) and report.in_force and report.is_covered:
-            return [report.in_force.document]
+            # After a loss, a link that no read has shown looks like a deferred one.
+            is_unclear = report.deferred and self.has_lost_link(
+                [operator, *report.deferred], report.completed_at
+            )
+            return [report.document or {}, *([report.in_force.document] if is_unclear else [])]
         revisions = {
             number: report.in_force.revision
             for number, report in reports.items()
@@ -156,8 +184,14 @@ class HistoryIndex:
         highest = min(
             (revision for number, revision in revisions.items() if number >= epoch), default=math.inf
         )
-        return [
+        documents = [
             version.document
             for version in log.versions
             if lowest <= version.revision <= highest and version.invoked_at <= decided_by
         ]
+        around = [
+            max((each for each in revisions if each < epoch), default=0),
+            min((each for each in revisions if each > epoch), default=0),
+        ]
+        deferred = {name for number in around if number for name in reports[number].deferred}
+        return documents + [remove_neighbours(document, deferred) for document in documents if deferred]

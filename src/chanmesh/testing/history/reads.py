@@ -1,6 +1,5 @@
 """Checks what each reply owes to earlier writes and replies (P2, P4, P8), and the answers to what-ifs."""
 
-import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from functools import cache
@@ -76,9 +75,9 @@ def check_retained_channels(history: HistoryIndex) -> Iterator[Violation]:
         ):
             defect = "an in_force that its epoch lacks" if in_force else "no in_force"
             yield Violation("P8", f"{prefix} has {defect}, but epoch {solved.result['epoch']} was solved")
-        for neighbour in result.get("unverified", ()):
-            logs = [history.logs[name] for name in (operator, neighbour) if name in history.logs]
-            if not any(log.has_lost_disk(-math.inf, until) for log in logs):
+        report = history.by_operator[operator].get(epoch)
+        for neighbour in set(result.get("unverified", ())) - (report.deferred if report else set()):
+            if not history.has_lost_link((operator, neighbour), until):
                 yield Violation("P1", f"{prefix} has {neighbour!r} unverified, but neither lost its disk")
 
 
