@@ -260,6 +260,33 @@ def test_lost_registry_excuses_only_uncovered_channels(history, lost_at, has_cha
     assert promises == ([] if is_excused else ["P8"])
 
 
+@pytest.fixture
+def lost_history(history):
+    """`b` is told channel 1 and loses its disk. Its replacement has no verdict in epoch 2."""
+    events = {name: history[name] for name in ("initial_a", "initial_b", "a1", "b1")}
+    return events | {
+        "disk_loss": Fault(1.5, "disk_loss", lost_disks=("b",)),
+        "replacement": build_write("b", 2, "lost", DOCUMENT_B, 2, "PUT"),
+        "restriction": build_write("a", 2, "first", ONLY_ONE, 2),
+        "b2": build_read("b", 5, 2, 1, status="pending", saved_revision=2),
+    }
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_reported"), [({}, True), ({"status": "incomplete", "unverified": ["b"]}, False)]
+)
+def test_channel_of_a_lost_disk_is_protected_or_the_neighbour_says_so(lost_history, fields, is_reported):
+    lost_history["a2"] = build_read("a", 4, 2, 2, {"x": 1, "y": 3}, **fields)
+    promises = {each.promise for each in check_history(lost_history.values()).violations}
+    assert promises - {"P6"} == ({"P12"} if is_reported else set())
+
+
+def test_channel_of_an_offline_member_is_protected_after_a_lost_registry(history):
+    events = [history[name] for name in ("initial_a", "initial_b", "a1", "b1", "retry", "a2")]
+    events += [build_read("b", 9, 3, 1, {"x": 1}), Fault(2, "registry_loss", is_registry_lost=True)]
+    assert_violation(dict(enumerate(events)), "P12", "epoch 2 does not protect the channels that b was told")
+
+
 def test_reported_epoch_must_stay_readable(history):
     history["refusal"] = AssignmentRead(**build_request("a", 11, "refused"), epoch=2)
     assert_violation(history, "P2", "epoch 2 was reported")

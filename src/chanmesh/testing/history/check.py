@@ -25,6 +25,7 @@ from chanmesh.testing.history.format import (
 )
 from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.listings import check_consent_listings, check_explanations
+from chanmesh.testing.history.protection import check_protection
 from chanmesh.testing.history.refutations import RefutationChecker
 
 _REFUTATION_OUTCOMES = {"unsatisfiable": "confirmed", "solved": "false", "undecided": "undecided"}
@@ -49,6 +50,7 @@ def check_history(events: Iterable[Event], solver_timeout_s: float = DEFAULT_TIM
         *reads.check_retained_results(history),
         *reads.check_feeds(history),
         *check_epochs(history, solver_timeout_s),
+        *check_protection(history),
         *reads.check_what_ifs(history),
         *check_listings(history),
         *check_liveness(history),

@@ -34,7 +34,7 @@ class DocumentLog:
         ]
         self._floors = [(-math.inf, len(self.versions))]
         """(time, the least revision that the agent holds from then on)."""
-        self._loss_times = loss_times
+        self.loss_times = loss_times
         self._is_base_known = True
         attempts_by_key: dict[str, list[Write]] = {}
         for write in sorted(writes, key=lambda write: write.invoked_at):
@@ -75,7 +75,7 @@ class DocumentLog:
         self.violations.append(Violation("P4", f"{self.operator}: {message}"))
 
     def has_lost_disk(self, since: float, until: float) -> bool:
-        return any(since <= at <= until for at in self._loss_times)
+        return any(since <= at <= until for at in self.loss_times)
 
     def get_acknowledged_revision(self, since: float, until: float) -> int:
         """Return the revision that a request between these times must observe."""

@@ -22,6 +22,8 @@ from chanmesh.testing.history.format import (
     Write,
 )
 
+MAX_LAST_READ_AGE_S = 0.5
+
 
 def _are_consistent(first: JsonObject, second: JsonObject) -> bool:
     """Return whether one agent may give both results for one epoch."""
@@ -39,6 +41,9 @@ class HistoryIndex:
         self.reads: list[tuple[AssignmentRead, JsonObject]] = []
         self.by_epoch: dict[int, dict[str, Report]] = defaultdict(dict)
         self.by_operator: dict[str, dict[int, Report]] = defaultdict(dict)
+        self.epochs_without_channels: dict[str, set[int]] = defaultdict(set)
+        self._last_read_times: dict[tuple[str, int], float] = {}
+        """When the last read began that gave an operator an epoch as the latest."""
         documents = {event.document["operator"]: event for event in events if isinstance(event, Initial)}
         if not documents:
             raise InputError("the history has no initial documents")
@@ -77,6 +82,10 @@ class HistoryIndex:
                 yield Violation("P2", f"{prefix} {messages[0]}")
             else:
                 self.counts["pending_count"] += result["status"] == "pending"
+                if read.epoch is None:
+                    self._last_read_times[operator, epoch] = read.invoked_at
+                if not get_in_force(result):
+                    self.epochs_without_channels[operator].add(epoch)
                 if result["status"] != "pending" or get_in_force(result):
                     yield from self._add_report(read, result, prefix)
         for operator in self.by_operator:
@@ -97,6 +106,18 @@ class HistoryIndex:
                 deferred = (unverified - linked) & list_named_neighbours(report.in_force.document)
                 report = reports[epoch] = self.by_epoch[epoch][operator] = report._replace(deferred=deferred)
             earlier = report
+
+    def is_last_before_loss(self, operator: str, report: Report) -> bool:
+        """Return whether `report` was the latest result, with no change pending, as its disk was lost."""
+        log, read_at = (
+            self.logs[operator],
+            self._last_read_times.get((operator, report.result["epoch"]), -math.inf),
+        )
+        return report.saved is not None and any(
+            0 <= at - read_at <= MAX_LAST_READ_AGE_S
+            and log.find_version(report.saved.revision + 1, at) is None
+            for at in log.loss_times
+        )
 
     def has_lost_link(self, ends: Iterable[str], until: float) -> bool:
         logs = [self.logs[name] for name in ends if name in self.logs]

@@ -107,10 +107,10 @@ def _list_changed_cells(document: JsonObject, earlier: JsonObject) -> set[str]:
 
 
 def _build_common_problem(operators: Iterable[str], list_documents: DocumentSource) -> Problem:
-    return build_problem(map(_intersect_documents, filter(None, map(list_documents, sorted(operators)))))
+    return build_problem(map(intersect_documents, filter(None, map(list_documents, sorted(operators)))))
 
 
-def _intersect_documents(documents: Sequence[JsonObject]) -> JsonObject:
+def intersect_documents(documents: Sequence[JsonObject]) -> JsonObject:
     """Return a document that every solution of any of `documents` satisfies."""
     first, *others = documents
     if not others:

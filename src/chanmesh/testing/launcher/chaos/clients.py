@@ -28,6 +28,7 @@ T = TypeVar("T")
 MAX_CONCURRENT_READ_COUNT = 500
 MAX_FOLLOWER_COUNT = 20
 LISTING_COUNT = 300
+LAST_READ_TIMEOUT_S = 0.4
 NEIGHBOUR_READ_COUNT = 8
 """How many neighbours are asked for the epoch that covered a change, so that its links can be checked."""
 FINAL_READ_BUDGET = 20_000
@@ -96,6 +97,11 @@ class ClientLoad:
         for change, is_satisfiable in what_ifs:
             await asyncio.sleep(started_at + change.at_s - self._recorder.get_time())
             self._start_task(self._recorder.run_what_if(change.operator, change.patch, is_satisfiable))
+
+    async def read_before_loss(self, operators: Sequence[str]) -> None:
+        """Learn the channels that the neighbours must protect, if the agents answer at once."""
+        reads = self._start_task(_map_concurrently(self._read_assignment, operators))
+        await asyncio.wait([reads], timeout=LAST_READ_TIMEOUT_S)
 
     async def handle_disk_loss(self, operators: Sequence[str]) -> None:
         """Call while `operators` are stopped. Each then restores its document from its own copy."""

@@ -188,6 +188,7 @@ class FaultInjector:
         operators = self._choose_operators(name, random)
         paths = [path for operator in operators for path in self._cluster.list_store_paths(operator)]
         await self._age_snapshot(fault, [name], paths)
+        await self._load.read_before_loss(operators)
         async with self._stop_processes([name]):
             await self._load.handle_disk_loss(operators)
             restore_snapshot(paths)
