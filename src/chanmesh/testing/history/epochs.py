@@ -18,6 +18,7 @@ class Report(NamedTuple):
     result: JsonObject
     in_force: Version | None
     refuted: Version | None
+    invoked_at: float
     completed_at: float
     deferred: frozenset[str] = frozenset()
     """The unverified neighbours that the revision in force names for the first time. No link exists."""

@@ -94,7 +94,7 @@ class HistoryIndex:
     def _find_deferred_links(self, operator: str) -> None:
         """A link that was in force before, and that no write has dropped since, is not deferred."""
         versions, reports = self.logs[operator].versions, self.by_operator[operator]
-        earlier = Report({}, versions[0], None, -math.inf)
+        earlier = Report({}, versions[0], None, -math.inf, -math.inf)
         for epoch, report in sorted(reports.items()):
             if report.in_force is None or earlier.in_force is None:
                 continue
@@ -143,7 +143,7 @@ class HistoryIndex:
                 yield Violation("P1", f"{prefix} covers revision {revision}, which was not written")
                 return
             versions.append(version)
-        report = Report(result, versions[0], versions[1], read.completed_at)
+        report = Report(result, versions[0], versions[1], read.invoked_at, read.completed_at)
         self.by_operator[operator][epoch] = self.by_epoch[epoch][operator] = report
 
     def find_last_solved(self, operator: str, epoch: int, until: float) -> Report | None:

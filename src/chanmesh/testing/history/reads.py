@@ -91,7 +91,7 @@ def check_retained_results(history: HistoryIndex) -> Iterator[Violation]:
             report
             and report.saved
             and report.completed_at < read.invoked_at
-            and not history.logs[read.operator].has_lost_disk(report.saved.invoked_at, read.completed_at)
+            and not history.logs[read.operator].has_lost_disk(report.invoked_at, read.completed_at)
         ):
             yield Violation(
                 "P2",

@@ -65,6 +65,9 @@ class ClientLoad:
         self._epochs: dict[int, None] = {}
         self._refuted_epochs: dict[tuple[str, int], int] = {}
         """For each refuted (operator, revision), the first epoch in which it was read."""
+        self._last_epochs: dict[str, int] = {}
+        self._endangered: list[tuple[str, int]] = []
+        """Each operator with the last epoch that it had reported when a registry was lost."""
         self._recorder = recorder
         self._random = Random(seed)
         self._documents = {document.operator: document for document in documents}
@@ -116,6 +119,10 @@ class ClientLoad:
         for operator, writer in zip(operators, writers, strict=True):
             writer.is_suspended = False
             writer.task = self._start_task(self._write_backlog(operator, writer))
+
+    def handle_registry_loss(self) -> None:
+        self._recorder.record_registry_loss()
+        self._endangered += self._last_epochs.items()
 
     async def finish(
         self,
@@ -206,6 +213,7 @@ class ClientLoad:
         result = await self._recorder.read_assignment(operator, **query)
         if result is not None and result.status != "pending":
             self._epochs[result.epoch] = None
+            self._last_epochs[operator] = max(result.epoch, self._last_epochs.get(operator, 0))
             if result.status == "unsatisfiable":
                 self._refuted_epochs.setdefault((operator, result.revision), result.epoch)
         return result
@@ -288,6 +296,7 @@ class ClientLoad:
 
     async def _read_past_epochs(self) -> None:
         """Read sampled epochs at every agent, and those of refutations at every agent that made a change."""
+        await _map_concurrently(lambda each: self._read_assignment(each[0], epoch=each[1]), self._endangered)
         for epochs, operators in (
             (sorted(self._epochs), self._operators),
             (sorted(set(self._refuted_epochs.values())), list(self._writers)),

@@ -201,7 +201,7 @@ class FaultInjector:
         await self._age_snapshot(fault, names, paths)
         await self._cluster.driver.wait_until_ready()
         async with self._stop_processes(names):
-            self._recorder.record_registry_loss()
+            self._load.handle_registry_loss()
             restore_snapshot(paths)
         self._recorder.record_fault("repair", names)
         await asyncio.sleep(1)
