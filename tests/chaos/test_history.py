@@ -12,6 +12,7 @@ from chanmesh.testing.history.check import check_history
 from chanmesh.testing.history.format import (
     AssignmentRead,
     Audit,
+    Blocked,
     DocumentRead,
     Fault,
     Healed,
@@ -279,6 +280,21 @@ def test_channel_of_a_lost_disk_is_protected_or_the_neighbour_says_so(lost_histo
     lost_history["a2"] = build_read("a", 4, 2, 2, {"x": 1, "y": 3}, **fields)
     promises = {each.promise for each in check_history(lost_history.values()).violations}
     assert promises - {"P6"} == ({"P12"} if is_reported else set())
+
+
+@pytest.mark.parametrize(
+    ("channels", "waiting_for", "text"),
+    [([1], ("b",), None), ([2], ("b",), "fits the channels of ['b']"), ([1], (), "waits for no member")],
+)
+def test_change_is_blocked_only_if_it_needs_a_lost_member_to_move(lost_history, channels, waiting_for, text):
+    typo = {"cells": {"y": {"channels": [1]}}, "rules": DOCUMENT_A["rules"]}
+    lost_history["replacement"].body = merge_patch(merge_patch(DOCUMENT_B, ONLY_ONE), typo)
+    lost_history["restriction"].body = {"cells": {"x": {"channels": channels}}}
+    lost_history["b2"] = build_read("b", 5, 2, 2, refuted_count=1)
+    events = [*lost_history.values(), Healed(4, 10), Blocked(12, "a", 2, 2, waiting_for)]
+    report = check_history(events)
+    assert [text in each.message for each in report.violations] == [True] * bool(text)
+    assert report.counts.get("confirmed_blocked_count", 0) == (not text)
 
 
 def test_channel_of_an_offline_member_is_protected_after_a_lost_registry(history):

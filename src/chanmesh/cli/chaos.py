@@ -101,14 +101,15 @@ def _report_history(path: Path, timings: Sequence[ChangeTiming] = (), failed_log
     click.echo(msgspec.json.format(msgspec.json.encode(summary)))
     if report.violations or failed_logs:
         return ExitCode.FAILURE
-    return ExitCode.UNDECIDED if report.counts.get("undecided_refutation_count") else ExitCode.DONE
+    is_undecided = any(name.startswith("undecided_") for name in report.counts)
+    return ExitCode.UNDECIDED if is_undecided else ExitCode.DONE
 
 
 @click.group("chaos", context_settings={"show_default": True})
 def chaos_command() -> None:
     """Test the promises under faults.
 
-    Exit code: 0 no violation, 1 violation, 2 bad input, 4 timeout or a refutation that could not be checked.
+    Exit code: 0 no violation, 1 violation, 2 bad input, 4 timeout or a verdict that could not be checked.
     """
 
 

@@ -4,7 +4,6 @@ It trusts only the documents that clients wrote and the recorder's clock, and im
 logic of the agents.
 """
 
-import math
 from collections.abc import Iterable, Iterator
 from functools import cache, partial
 
@@ -14,11 +13,11 @@ from chanmesh.checkers.problem import build_problem
 from chanmesh.checkers.refuted import check_refuted_counts, get_in_force, is_global_refutation
 from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S
 from chanmesh.testing.history import reads
+from chanmesh.testing.history.completeness import check_liveness
 from chanmesh.testing.history.epochs import Report, check_solution
 from chanmesh.testing.history.format import (
     Audit,
     Event,
-    Healed,
     Listing,
     QuietNightly,
     Violation,
@@ -41,6 +40,8 @@ class HistoryReport(Struct):
 
 def check_history(events: Iterable[Event], solver_timeout_s: float = DEFAULT_TIMEOUT_S) -> HistoryReport:
     history = HistoryIndex(list(events))
+    writers = [operator for operator, log in history.logs.items() if len(log.versions) > 1]
+    refutations = RefutationChecker(history.logs, writers, solver_timeout_s)
     violations = [
         *reads.check_durability(history),
         *reads.check_real_time_order(history),
@@ -49,19 +50,17 @@ def check_history(events: Iterable[Event], solver_timeout_s: float = DEFAULT_TIM
         *reads.check_retained_channels(history),
         *reads.check_retained_results(history),
         *reads.check_feeds(history),
-        *check_epochs(history, solver_timeout_s),
+        *check_epochs(history, refutations),
         *check_protection(history),
         *reads.check_what_ifs(history),
         *check_listings(history),
-        *check_liveness(history),
+        *check_liveness(history, refutations),
         *check_quiet_nightly(history),
     ]
     return HistoryReport(violations, dict(sorted(history.counts.items())), history.convergence_s)
 
 
-def check_epochs(history: HistoryIndex, solver_timeout_s: float) -> Iterator[Violation]:
-    writers = [operator for operator, log in history.logs.items() if len(log.versions) > 1]
-    refutations = RefutationChecker(history.logs, writers, solver_timeout_s)
+def check_epochs(history: HistoryIndex, refutations: RefutationChecker) -> Iterator[Violation]:
     for epoch, reports in sorted(history.by_epoch.items()):
         results = [report.result for report in reports.values()]
         for message in check_refuted_counts(results, len(history.logs)):
@@ -115,28 +114,6 @@ def check_listings(history: HistoryIndex) -> Iterator[Violation]:
         yield from check_explanations(listings, in_force, refuted)
 
 
-def check_liveness(history: HistoryIndex) -> Iterator[Violation]:
-    healed = next((event for event in reversed(history.events) if isinstance(event, Healed)), None)
-    if healed is None:
-        yield Violation("P6", "the history ends before its faults were repaired")
-        return
-    converged_at: dict[str, float] = {}
-    for read, result in history.reads:
-        if read.epoch is None and read.invoked_at >= healed.at and result["status"] != "pending":
-            log = history.logs[read.operator]
-            if result["revision"] >= log.get_acknowledged_revision(math.inf, math.inf):
-                converged_at.setdefault(read.operator, read.completed_at)
-    deadline = healed.at + healed.timeout_s
-    if late := [operator for operator in history.logs if converged_at.get(operator, math.inf) > deadline]:
-        yield Violation(
-            "P6",
-            f"{len(late)} agents reported no epoch that covers their changes within "
-            f"{healed.timeout_s:g} s of the last repair: {', '.join(late[:10])}",
-        )
-    else:
-        history.convergence_s = max(converged_at.values()) - healed.at
-
-
 def check_quiet_nightly(history: HistoryIndex) -> Iterator[Violation]:
     for nightly in (event for event in history.events if isinstance(event, QuietNightly)):
         later_epochs = [epoch for epoch in history.by_epoch if epoch > nightly.epoch]
@@ -148,5 +125,9 @@ def check_quiet_nightly(history: HistoryIndex) -> Iterator[Violation]:
                 in_force = get_in_force(report.result)
                 if operator in earlier and in_force != get_in_force(earlier[operator].result):
                     yield Violation("P9", f"{operator}: epoch {epoch} retunes cells without any change")
-                if report.result.get("unverified") and not report.result.get("refuted_count"):
-                    yield Violation("P6", f"{operator}: epoch {epoch} still has unverified neighbours")
+                for name in report.result.get("unverified", ()):
+                    if not any(
+                        max(history.epochs_without_channels[each], default=0) >= nightly.epoch
+                        for each in (name, operator)
+                    ):
+                        yield Violation("P6", f"{operator}: epoch {epoch} still has {name!r} unverified")

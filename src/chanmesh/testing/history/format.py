@@ -96,6 +96,16 @@ class Healed(Struct, tag="healed", gc=False):
     timeout_s: float
 
 
+class Blocked(Struct, tag="blocked", gc=False):
+    """Long after the last repair, the saved `revision` was blocked while `epoch` was the latest."""
+
+    at: float
+    operator: str
+    epoch: int
+    revision: int
+    waiting_for: tuple[str, ...]
+
+
 class QuietNightly(Struct, tag="quiet_nightly", gc=False):
     """A nightly run was requested after `epoch`, which covers every change. No change follows."""
 
@@ -104,7 +114,17 @@ class QuietNightly(Struct, tag="quiet_nightly", gc=False):
 
 
 Event = (
-    Initial | Write | DocumentRead | AssignmentRead | WhatIf | Listing | Audit | Fault | Healed | QuietNightly
+    Initial
+    | Write
+    | DocumentRead
+    | AssignmentRead
+    | WhatIf
+    | Listing
+    | Audit
+    | Fault
+    | Healed
+    | Blocked
+    | QuietNightly
 )
 
 

@@ -41,7 +41,8 @@ class HistoryIndex:
         self.reads: list[tuple[AssignmentRead, JsonObject]] = []
         self.by_epoch: dict[int, dict[str, Report]] = defaultdict(dict)
         self.by_operator: dict[str, dict[int, Report]] = defaultdict(dict)
-        self.epochs_without_channels: dict[str, set[int]] = defaultdict(set)
+        self.epochs_without_channels: dict[str, dict[int, float]] = defaultdict(dict)
+        """With the time of the first such answer."""
         self._last_read_times: dict[tuple[str, int], float] = {}
         """When the last read began that gave an operator an epoch as the latest."""
         documents = {event.document["operator"]: event for event in events if isinstance(event, Initial)}
@@ -85,7 +86,7 @@ class HistoryIndex:
                 if read.epoch is None:
                     self._last_read_times[operator, epoch] = read.invoked_at
                 if not get_in_force(result):
-                    self.epochs_without_channels[operator].add(epoch)
+                    self.epochs_without_channels[operator].setdefault(epoch, read.completed_at)
                 if result["status"] != "pending" or get_in_force(result):
                     yield from self._add_report(read, result, prefix)
         for operator in self.by_operator:
@@ -205,6 +206,11 @@ class HistoryIndex:
         highest = min(
             (revision for number, revision in revisions.items() if number >= epoch), default=math.inf
         )
+        for number, at in self.epochs_without_channels[operator].items():
+            if number >= epoch:  # Nothing that was written after the loss of its disk is in force yet.
+                decided_by = min(
+                    decided_by, max((each for each in log.loss_times if each < at), default=math.inf)
+                )
         documents = [
             version.document
             for version in log.versions

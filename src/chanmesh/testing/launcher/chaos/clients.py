@@ -27,6 +27,8 @@ T = TypeVar("T")
 
 MAX_CONCURRENT_READ_COUNT = 500
 MAX_FOLLOWER_COUNT = 20
+BLOCKED_WAIT_FRACTION = 0.75
+"""After this share of the recovery timeout, a change that is still blocked is left to the checker."""
 LISTING_COUNT = 300
 LAST_READ_TIMEOUT_S = 0.4
 NEIGHBOUR_READ_COUNT = 8
@@ -76,6 +78,7 @@ class ClientLoad:
         self._tasks: set[asyncio.Task[None]] = set()
         self._failure: BaseException | None = None
         self._followed: set[str] = set()
+        self._blocked_after = math.inf
         for change in earlier_changes:
             writer = self._get_writer(change.operator)
             writer.document, writer.revision = merge_patch(writer.document, change.patch), writer.revision + 1
@@ -133,6 +136,7 @@ class ClientLoad:
     ) -> None:
         """Call once every fault is repaired. A missed `timeout_s` is for the checker to report."""
         self._recorder.record_healing(timeout_s)
+        self._blocked_after = self._recorder.get_time() + BLOCKED_WAIT_FRACTION * timeout_s
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 await join_tasks([writer.task for writer in self._writers.values() if writer.task])
@@ -225,6 +229,13 @@ class ClientLoad:
             is_decided = result is not None and result.status != "pending"
             if result and is_decided and result.revision >= revision and result.epoch > query.get("after", 0):
                 return result
+            if (
+                result
+                and result.epoch > query.get("after", 0)
+                and self._recorder.get_time() > self._blocked_after
+                and await self._recorder.read_blockers(operator, result.epoch)
+            ):
+                return result
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _wait_for_coverage(self, operator: str) -> Result:
@@ -235,6 +246,8 @@ class ClientLoad:
     async def _follow_change(self, operator: str, revision: int, timings: list[ChangeTiming]) -> None:
         writer = self._writers[operator]
         result = await self._wait_for_result(operator, lambda: min(revision, writer.revision))
+        if result.status == "pending":
+            return
         for timing in timings:
             timing.covered_at = self._recorder.get_time()
         # The newest constraints are the likeliest to be violated, and they come last.

@@ -18,6 +18,7 @@ from chanmesh.model.result import Result
 from chanmesh.testing.history.format import (
     AssignmentRead,
     Audit,
+    Blocked,
     DocumentRead,
     Event,
     Fault,
@@ -86,6 +87,17 @@ class Recorder:
 
     def record_audit(self, state: str) -> None:
         self._append_event(Audit(self.get_time(), state))
+
+    async def read_blockers(self, operator: str, epoch: int) -> bool:
+        """Record whom the saved revision waits for, and return True, if it is blocked."""
+        with contextlib.suppress(ChanmeshError):
+            status = await self.clients[operator].get_status()
+            if status.state == "blocked":
+                self._append_event(
+                    Blocked(self.get_time(), operator, epoch, status.saved_revision, status.waiting_for)
+                )
+                return True
+        return False
 
     async def write_document(self, operator: str, method: Literal["PUT", "PATCH"], body: JsonObject) -> Write:
         """Repeat the write under one idempotency key until it is acknowledged or refused."""
