@@ -128,6 +128,11 @@ def chaos_command() -> None:
     "--fault-duration", type=_POSITIVE, default=_FAULTS.max_duration_s, help="Longest fault, in seconds."
 )
 @click.option(
+    "--loss-interval",
+    type=_POSITIVE,
+    help="Once in this many seconds, also lose the registry and some disks while members are offline.",
+)
+@click.option(
     "--data-dir",
     "data_directory",
     type=DIRECTORY,
@@ -143,6 +148,7 @@ def run_command(
     kinds: tuple[str, ...],
     fault_interval: float,
     fault_duration: float,
+    loss_interval: float | None,
     data_directory: Path | None,
 ) -> None:
     """Start a local cluster, inject faults under load, and check the recorded history."""
@@ -150,7 +156,7 @@ def run_command(
     create_empty_directory(directory)
     click.echo(f"History, stores and logs: {directory}", err=True)
     history_path = directory / "history.jsonl"
-    faults = FaultOptions(kinds or _FAULTS.kinds, fault_interval, fault_duration)
+    faults = FaultOptions(kinds or _FAULTS.kinds, fault_interval, fault_duration, loss_interval)
     timings, failed_logs = run_with_timeout(
         lambda on_progress: run_chaos(
             workload, changes, directory / "cluster", history_path, options, load, faults, on_progress

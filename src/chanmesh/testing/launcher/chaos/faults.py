@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import sys
 from collections import Counter
 from collections.abc import AsyncIterator, Sequence
@@ -60,6 +61,20 @@ def plan_faults(
     return faults
 
 
+def plan_losses(seed: int, duration_s: float, interval_s: float, max_fault_s: float) -> list[PlannedFault]:
+    """Each loses the registry while an agent process is down, and up to three stores with it."""
+    random = Random(f"losses/{seed}")
+    faults = []
+    for index in range(math.ceil(duration_s / interval_s)):
+        kind = random.choice(["old-registry", "empty-registry"])
+        at_s, outage_s = (
+            interval_s * (index + random.uniform(0.1, 0.6)),
+            max_fault_s * random.uniform(0.3, 1.5),
+        )
+        faults.append(PlannedFault(at_s, kind, "offline", outage_s, random.getrandbits(32)))
+    return faults
+
+
 class FaultInjector:
     """Faults overlap on different processes. A fault whose process already has one waits for its repair."""
 
@@ -87,7 +102,11 @@ class FaultInjector:
             if self._recorder.get_time() > self._ends_at:
                 return
             if fault.kind.endswith("-registry"):
-                await self._replace_registry(fault)
+                await (
+                    self._lose_together(fault, random)
+                    if fault.target == "offline"
+                    else self._replace_registry(fault)
+                )
                 return
             self._recorder.record_fault(fault.kind, names)
             if fault.kind == "full-disk":
@@ -206,3 +225,33 @@ class FaultInjector:
         self._recorder.record_fault("repair", names)
         await asyncio.sleep(1)
         await self._cluster.driver.wait_until_ready()
+
+    async def _lose_together(self, fault: PlannedFault, random: Random) -> None:
+        """One agent process stays down. Another, or the same, may come back without some of its stores."""
+        cluster = self._cluster
+        names, paths = cluster.list_registry_processes(), cluster.list_registry_paths()
+        offline, damaged = [
+            await self._choose_process(random.choice(["agent", "hub"]), random) for _ in range(2)
+        ]
+        operators = self._choose_operators(damaged, random) if random.random() < 0.7 else []
+        store_paths = [path for operator in operators for path in cluster.list_store_paths(operator)]
+        self._recorder.record_fault(f"{fault.kind}-offline", [*names, offline])
+        aging = fault._replace(duration_s=0.0)
+        if random.random() < 0.5:
+            await self._age_snapshot(aging._replace(kind="old-disk"), [damaged], store_paths)
+        await self._age_snapshot(aging, names, paths)
+        await self._load.read_before_loss(operators if damaged == offline else ())
+        async with self._stop_processes([offline]):
+            if damaged == offline:
+                await self._load.handle_disk_loss(operators)
+            await asyncio.sleep(random.uniform(0, 3))
+            await self._load.read_before_loss(() if damaged == offline else operators)
+            async with self._stop_processes(
+                [*names, *([damaged] if operators and damaged != offline else [])]
+            ):
+                if damaged != offline:
+                    await self._load.handle_disk_loss(operators)
+                self._load.handle_registry_loss()
+                restore_snapshot([*paths, *store_paths])
+            await asyncio.sleep(fault.duration_s)
+        self._recorder.record_fault("repair", [*names, offline])

@@ -17,7 +17,7 @@ from chanmesh.net.descriptors import get_open_file_limit
 from chanmesh.net.http_client import create_session
 from chanmesh.testing.launcher.chaos.clients import ChangeTiming, ClientLoad
 from chanmesh.testing.launcher.chaos.cluster import ChaosCluster
-from chanmesh.testing.launcher.chaos.faults import FAULT_WEIGHTS, FaultInjector, plan_faults
+from chanmesh.testing.launcher.chaos.faults import FAULT_WEIGHTS, FaultInjector, plan_faults, plan_losses
 from chanmesh.testing.launcher.chaos.recorder import Recorder
 from chanmesh.testing.launcher.driver import RETRY_INTERVAL_S, ClusterDriver, retry_request
 from chanmesh.testing.launcher.layout import ClusterOptions
@@ -49,6 +49,8 @@ class FaultOptions:
     interval_s: float = 3.0
     """The mean time between the starts of two faults."""
     max_duration_s: float = 10.0
+    loss_interval_s: float | None = None
+    """The time between two losses of the registry beside an outage and lost disks. None adds none."""
 
 
 async def record_history(
@@ -149,6 +151,13 @@ async def run_chaos(
         fault_options.max_duration_s,
         has_etcd=cluster_options.coordinator_count > 1,
     )
+    if fault_options.loss_interval_s is not None:
+        faults += plan_losses(
+            load_options.seed,
+            load_options.duration_s,
+            fault_options.loss_interval_s,
+            fault_options.max_duration_s,
+        )
 
     async def inject_faults(recorder: Recorder, load: ClientLoad) -> None:
         await FaultInjector(cluster, recorder, load, hubs).run_faults(faults, load_options.duration_s)
