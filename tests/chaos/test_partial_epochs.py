@@ -71,6 +71,13 @@ def test_wildcard_stands_for_the_excluded_constraints_of_a_neighbour(history):
     assert check_history(history.values()).violations == verify_third_epoch(history).violations == []
 
 
+def test_wildcard_must_be_gone_once_all_members_are_online(history):
+    history["b4"] = build_read(
+        "b", 10, 4, 1, {"x": 1}, status="incomplete", excluded=["a/*"], refuted_count=1
+    )
+    assert_violation(history, "P1", "does not name what is excluded")
+
+
 @pytest.mark.parametrize("names", ["abc", "a", "c"])
 def test_launcher_verdict_is_partial_at_any_subset_of_agents(history, names):
     results = msgspec.convert([history[f"{name}3"].result for name in names], list[Result])

@@ -125,6 +125,8 @@ def check_quiet_nightly(history: HistoryIndex) -> Iterator[Violation]:
                 in_force = get_in_force(report.result)
                 if operator in earlier and in_force != get_in_force(earlier[operator].result):
                     yield Violation("P9", f"{operator}: epoch {epoch} retunes cells without any change")
+                if any(name.endswith("/*") for name in report.result.get("excluded", ())):
+                    yield Violation("P1", f"{operator}: epoch {epoch} still does not name what is excluded")
                 for name in report.result.get("unverified", ()):
                     if not any(
                         max(history.epochs_without_channels[each], default=0) >= nightly.epoch

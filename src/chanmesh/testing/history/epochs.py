@@ -95,8 +95,20 @@ def check_solution(
                 continue
             if name not in excluded:
                 yield f"{operator}: {name!r} is left out with a refuted revision, but excluded omits it"
+            elif name.endswith("/*") and _may_need_terms(report, reports.get(neighbour)):
+                continue
             elif neighbour in saved or not result.get("refuted_count"):
                 yield f"{operator}: excluded lists {name!r}, which no refuted revision leaves out"
+
+
+def _may_need_terms(report: Report, owner: Report | None) -> bool:
+    """Return whether `owner` is refuted, and either of the two declares a constraint on the other."""
+    return bool(owner and owner.refuted) and any(
+        get_neighbour(constraint) == other.result["operator"]
+        for declarer, other in ((report, owner), (owner, report))
+        if declarer and declarer.saved and other
+        for constraint in declarer.saved.document.get("constraints", {}).values()
+    )
 
 
 def _get_other_party(name: str, constraints: JsonObject) -> str:
