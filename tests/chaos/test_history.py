@@ -12,6 +12,7 @@ from chanmesh.testing.history.check import check_history
 from chanmesh.testing.history.format import (
     AssignmentRead,
     Audit,
+    Blocked,
     DocumentRead,
     Fault,
     Healed,
@@ -179,6 +180,26 @@ def test_unbound_constraint_must_be_listed(history):
     assert_violation(history, "P1", "is unbound, but not listed")
 
 
+@pytest.mark.parametrize(
+    ("fields", "texts"),
+    [
+        ({"status": "incomplete", "unbound": ["new"], "unverified": ["c"]}, []),
+        ({"status": "incomplete", "unverified": ["c"]}, ["unbound omits"]),
+        ({}, ["separation is violated"]),
+    ],
+)
+def test_first_constraint_on_a_member_may_wait_for_its_link(history, fields, texts):
+    patch = {"constraints": {"new": {**DIFFERENT, "cells": ["y", "c/x"]}}}
+    events = [history[name] for name in ("initial_a", "initial_b", "a1")] + [
+        Initial({"operator": "c", "cells": {"x": {"channels": [3], "shared_with": ["a"]}}}),
+        build_write("a", 2, "first", patch, 2),
+        build_read("a", 4, 2, 2, {"x": 2, "y": 3}, **fields),
+        build_read("c", 4, 2, 1, {"x": 3}),
+    ]
+    messages = [each.message for each in check_history(events).violations if each.promise == "P1"]
+    assert len(messages) == len(texts) and all(map(str.__contains__, messages, texts))
+
+
 def test_refutation_with_an_unobserved_revision_is_undecided_or_false(history):
     del history["a2"], history["a3"]
     report = check_history(history.values())
@@ -203,18 +224,23 @@ def test_standing_contradiction_does_not_hide_a_false_refutation(history):
     assert_violation(history, "P3", "epoch 3 refutes c, but")
 
 
-def test_revisions_that_contradict_only_each_other_are_confirmed(history):
+def test_revisions_that_contradict_only_each_other_must_not_both_be_refuted(history):
     events = [history[name] for name in ("initial_a", "initial_b", "retry", "contradiction")]
     for operator, assignment in (("a", {"x": 2, "y": 3}), ("b", {"x": 1})):
         in_force = {"revision": 1, "assignment": assignment}
         events.append(build_read(operator, 8, 2, 2, in_force=in_force, refuted_count=2))
-    report = check_history([*events, Healed(7, 5)])
-    assert (report.violations, report.counts["confirmed_refutation_count"]) == ([], 2)
-    # Epoch 3 is read only at `b`, and `a` is refuted before and after it.
-    for read, epoch in ((events[-1], 3), (events[-2], 4), (events[-1], 4)):
-        in_force = read.result["in_force"]
-        events.append(build_read(read.operator, 7 + epoch, epoch, 2, in_force=in_force, refuted_count=2))
-    assert check_history(events).counts["confirmed_refutation_count"] == 5
+    assert check_history([*events, Healed(7, 5)]).counts["false_refutation_count"] == 2
+
+
+def test_unread_contradictory_neighbour_does_not_confirm_a_false_refutation(history):
+    """`a` contradicts itself, and is read only before and after epoch 3."""
+    typo = {"cells": {"x": {"channels": [1]}, "y": {"channels": [1]}}}
+    events = [history["initial_a"], history["initial_b"], history["contradiction"]]
+    events.append(build_write("a", 2, "typo", typo, 2))
+    in_force = {"revision": 1, "assignment": {"x": 2, "y": 3}}
+    events += [build_read("a", 6 + epoch, epoch, 2, in_force=in_force, refuted_count=1) for epoch in (2, 4)]
+    events.append(build_read("b", 9, 3, 2, in_force={"revision": 1, "assignment": {"x": 1}}, refuted_count=2))
+    assert_violation(dict(enumerate(events)), "P3", "epoch 3 refutes b, but")
 
 
 @pytest.mark.parametrize(("at", "epoch", "is_excused"), [(14.6, 4, True), (17, 5, False)])
@@ -233,6 +259,48 @@ def test_lost_registry_excuses_only_uncovered_channels(history, lost_at, has_cha
     history["registry_loss"] = Fault(lost_at, "registry_loss", is_registry_lost=True)
     promises = [violation.promise for violation in check_history(history.values()).violations]
     assert promises == ([] if is_excused else ["P8"])
+
+
+@pytest.fixture
+def lost_history(history):
+    """`b` is told channel 1 and loses its disk. Its replacement has no verdict in epoch 2."""
+    events = {name: history[name] for name in ("initial_a", "initial_b", "a1", "b1")}
+    return events | {
+        "disk_loss": Fault(1.5, "disk_loss", lost_disks=("b",)),
+        "replacement": build_write("b", 2, "lost", DOCUMENT_B, 2, "PUT"),
+        "restriction": build_write("a", 2, "first", ONLY_ONE, 2),
+        "b2": build_read("b", 5, 2, 1, status="pending", saved_revision=2),
+    }
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_reported"), [({}, True), ({"status": "incomplete", "unverified": ["b"]}, False)]
+)
+def test_channel_of_a_lost_disk_is_protected_or_the_neighbour_says_so(lost_history, fields, is_reported):
+    lost_history["a2"] = build_read("a", 4, 2, 2, {"x": 1, "y": 3}, **fields)
+    promises = {each.promise for each in check_history(lost_history.values()).violations}
+    assert promises - {"P6"} == ({"P12"} if is_reported else set())
+
+
+@pytest.mark.parametrize(
+    ("channels", "waiting_for", "text"),
+    [([1], ("b",), None), ([2], ("b",), "fits the channels of ['b']"), ([1], (), "waits for no member")],
+)
+def test_change_is_blocked_only_if_it_needs_a_lost_member_to_move(lost_history, channels, waiting_for, text):
+    typo = {"cells": {"y": {"channels": [1]}}, "rules": DOCUMENT_A["rules"]}
+    lost_history["replacement"].body = merge_patch(merge_patch(DOCUMENT_B, ONLY_ONE), typo)
+    lost_history["restriction"].body = {"cells": {"x": {"channels": channels}}}
+    lost_history["b2"] = build_read("b", 5, 2, 2, refuted_count=1)
+    events = [*lost_history.values(), Healed(4, 10), Blocked(12, "a", 2, 2, waiting_for)]
+    report = check_history(events)
+    assert [text in each.message for each in report.violations] == [True] * bool(text)
+    assert report.counts.get("confirmed_blocked_count", 0) == (not text)
+
+
+def test_channel_of_an_offline_member_is_protected_after_a_lost_registry(history):
+    events = [history[name] for name in ("initial_a", "initial_b", "a1", "b1", "retry", "a2")]
+    events += [build_read("b", 9, 3, 1, {"x": 1}), Fault(2, "registry_loss", is_registry_lost=True)]
+    assert_violation(dict(enumerate(events)), "P12", "epoch 2 does not protect the channels that b was told")
 
 
 def test_reported_epoch_must_stay_readable(history):

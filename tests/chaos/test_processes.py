@@ -99,7 +99,7 @@ def test_promises_hold_under_faults(tmp_path, coordinator_count, seed):
 
 
 def test_cold_solves_are_requested_while_the_coordinator_is_killed(tmp_path):
-    arguments = ("--duration=10", "--cold-solve-interval=0.2", "--fault=kill-all", "--fault-interval=4")
+    arguments = ("--duration=3", "--cold-solve-interval=0.2", "--fault=kill-all", "--fault-interval=1")
     _, report = run_chaos(tmp_path, *arguments, "--fault-duration=0.5")
     assert (report["violations"], report["logs_with_exceptions"]) == ([], [])
     assert report["fault_kill-all_count"]
@@ -117,7 +117,7 @@ def test_cold_solves_are_requested_while_the_coordinator_is_killed(tmp_path):
         (REFUTE_EVERY_CHANGE, ("--duration=0.5", "--fault=pause"), "P3"),
         (REFUTE_BYSTANDERS, ("--duration=7", "--fault=pause", "--rtt-ms=20", "--rate=30"), "P3"),
         (HIDE_EXCLUSIONS, ("--duration=7", "--fault=pause", "--rate=30"), "P1"),
-        (SKIP_FEED_CHANGES, ("--duration=7", "--fault=pause", "--rate=50", "--read-rate=400"), "P2"),
+        (SKIP_FEED_CHANGES, ("--duration=3", "--fault=pause", "--rate=50", "--read-rate=400"), "P2"),
         (HIDE_NEIGHBOUR_CONSTRAINT, ("--duration=0.5", "--fault=pause"), "P11"),
     ],
     ids=[

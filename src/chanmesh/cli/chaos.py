@@ -101,14 +101,15 @@ def _report_history(path: Path, timings: Sequence[ChangeTiming] = (), failed_log
     click.echo(msgspec.json.format(msgspec.json.encode(summary)))
     if report.violations or failed_logs:
         return ExitCode.FAILURE
-    return ExitCode.UNDECIDED if report.counts.get("undecided_refutation_count") else ExitCode.DONE
+    is_undecided = any(name.startswith("undecided_") for name in report.counts)
+    return ExitCode.UNDECIDED if is_undecided else ExitCode.DONE
 
 
 @click.group("chaos", context_settings={"show_default": True})
 def chaos_command() -> None:
     """Test the promises under faults.
 
-    Exit code: 0 no violation, 1 violation, 2 bad input, 4 timeout or a refutation that could not be checked.
+    Exit code: 0 no violation, 1 violation, 2 bad input, 4 timeout or a verdict that could not be checked.
     """
 
 
@@ -127,6 +128,11 @@ def chaos_command() -> None:
     "--fault-duration", type=_POSITIVE, default=_FAULTS.max_duration_s, help="Longest fault, in seconds."
 )
 @click.option(
+    "--loss-interval",
+    type=_POSITIVE,
+    help="Once in this many seconds, also lose the registry and some disks while members are offline.",
+)
+@click.option(
     "--data-dir",
     "data_directory",
     type=DIRECTORY,
@@ -142,6 +148,7 @@ def run_command(
     kinds: tuple[str, ...],
     fault_interval: float,
     fault_duration: float,
+    loss_interval: float | None,
     data_directory: Path | None,
 ) -> None:
     """Start a local cluster, inject faults under load, and check the recorded history."""
@@ -149,7 +156,7 @@ def run_command(
     create_empty_directory(directory)
     click.echo(f"History, stores and logs: {directory}", err=True)
     history_path = directory / "history.jsonl"
-    faults = FaultOptions(kinds or _FAULTS.kinds, fault_interval, fault_duration)
+    faults = FaultOptions(kinds or _FAULTS.kinds, fault_interval, fault_duration, loss_interval)
     timings, failed_logs = run_with_timeout(
         lambda on_progress: run_chaos(
             workload, changes, directory / "cluster", history_path, options, load, faults, on_progress

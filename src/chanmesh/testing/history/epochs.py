@@ -3,14 +3,13 @@
 A history rarely holds every agent's result for an epoch, so the check works on any subset of them.
 """
 
-import math
 from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_neighbour
 from chanmesh.checkers.refuted import find_excluded, get_in_force
 from chanmesh.checkers.verify import check_assignments
-from chanmesh.testing.history.documents import DocumentLog, Version
+from chanmesh.testing.history.documents import Version, remove_neighbours
 
 
 class Report(NamedTuple):
@@ -19,7 +18,21 @@ class Report(NamedTuple):
     result: JsonObject
     in_force: Version | None
     refuted: Version | None
+    invoked_at: float
     completed_at: float
+    deferred: frozenset[str] = frozenset()
+    """The unverified neighbours that the revision in force names for the first time. No link exists."""
+
+    @property
+    def document(self) -> JsonObject | None:
+        """What is in force of the revision in force."""
+        if self.in_force is None:
+            return None
+        return (
+            remove_neighbours(self.in_force.document, self.deferred)
+            if self.deferred
+            else self.in_force.document
+        )
 
     @property
     def saved(self) -> Version | None:
@@ -42,13 +55,18 @@ def check_solution(
     yield from check_assignments(
         problem, list(filter(None, (get_in_force(r.result) for r in reports.values())))
     )
-    saved = {operator: report.saved.document for operator, report in reports.items() if report.saved}
+    saved = {
+        operator: report.refuted.document if report.refuted else report.document or {}
+        for operator, report in reports.items()
+        if report.saved
+    }
     is_partial = any(report.refuted for report in reports.values())
     exclusions = find_excluded(problem, build_problem(saved.values())) if is_partial else {}
-    for operator, document in saved.items():
-        if reports[operator].refuted:
+    for operator, report in reports.items():
+        if report.refuted or not report.saved:
             continue
-        result, constraints = reports[operator].result, document.get("constraints", {})
+        result, constraints = report.result, report.saved.document.get("constraints", {})
+        deferred = {name for name, entry in constraints.items() if get_neighbour(entry) in report.deferred}
         unbound = set(result.get("unbound", ()))
         excluded = _expand_wildcards(result.get("excluded", ()), exclusions.get(operator, ()), constraints)
         unverified = result.get("unverified", ())
@@ -57,6 +75,8 @@ def check_solution(
                 f"{operator}: status is {result['status']!r} with unbound {sorted(unbound)} "
                 f"and excluded {sorted(excluded)}"
             )
+        if not recovering and (unlisted := sorted(deferred - unbound)):
+            yield f"{operator}: constraints {unlisted} have no link yet, but unbound omits them"
         for name in sorted(
             unbound.symmetric_difference(problem.unbound.get(operator, ())) - (excluded - unbound)
         ):
@@ -75,8 +95,20 @@ def check_solution(
                 continue
             if name not in excluded:
                 yield f"{operator}: {name!r} is left out with a refuted revision, but excluded omits it"
+            elif name.endswith("/*") and _may_need_terms(report, reports.get(neighbour)):
+                continue
             elif neighbour in saved or not result.get("refuted_count"):
                 yield f"{operator}: excluded lists {name!r}, which no refuted revision leaves out"
+
+
+def _may_need_terms(report: Report, owner: Report | None) -> bool:
+    """Return whether `owner` is refuted, and either of the two declares a constraint on the other."""
+    return bool(owner and owner.refuted) and any(
+        get_neighbour(constraint) == other.result["operator"]
+        for declarer, other in ((report, owner), (owner, report))
+        if declarer and declarer.saved and other
+        for constraint in declarer.saved.document.get("constraints", {}).values()
+    )
 
 
 def _get_other_party(name: str, constraints: JsonObject) -> str:
@@ -93,20 +125,3 @@ def _expand_wildcards(
             [other for other in expected if f"{_get_other_party(other, constraints)}/*" == name] or [name]
         )
     return names
-
-
-def list_possible_documents(
-    log: DocumentLog, revisions: Mapping[int, int], epoch: int, decided_by: float, may_be_refuted: bool
-) -> list[JsonObject]:
-    """Return the documents that `epoch` may have in force or, if `may_be_refuted`, refuted.
-
-    `revisions` maps epochs to the revisions in force, which must not decrease.
-    """
-    lowest = max((revision for number, revision in revisions.items() if number <= epoch), default=0)
-    highest = min((revision for number, revision in revisions.items() if number >= epoch), default=math.inf)
-    return [
-        version.document
-        for version in log.versions
-        if lowest <= version.revision <= (math.inf if may_be_refuted else highest)
-        and version.invoked_at <= decided_by
-    ]

@@ -3,15 +3,15 @@
 import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cached_property
 from itertools import accumulate
 
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.checkers.refuted import check_fields, get_in_force
 from chanmesh.errors import InputError
-from chanmesh.testing.history.documents import DocumentLog
-from chanmesh.testing.history.epochs import Report, list_possible_documents
+from chanmesh.testing.history.documents import DocumentLog, list_named_neighbours, remove_neighbours
+from chanmesh.testing.history.epochs import Report
 from chanmesh.testing.history.format import (
     AssignmentRead,
     Event,
@@ -21,6 +21,8 @@ from chanmesh.testing.history.format import (
     Violation,
     Write,
 )
+
+MAX_LAST_READ_AGE_S = 0.5
 
 
 def _are_consistent(first: JsonObject, second: JsonObject) -> bool:
@@ -39,6 +41,10 @@ class HistoryIndex:
         self.reads: list[tuple[AssignmentRead, JsonObject]] = []
         self.by_epoch: dict[int, dict[str, Report]] = defaultdict(dict)
         self.by_operator: dict[str, dict[int, Report]] = defaultdict(dict)
+        self.epochs_without_channels: dict[str, dict[int, float]] = defaultdict(dict)
+        """With the time of the first such answer."""
+        self._last_read_times: dict[tuple[str, int], float] = {}
+        """When the last read began that gave an operator an epoch as the latest."""
         documents = {event.document["operator"]: event for event in events if isinstance(event, Initial)}
         if not documents:
             raise InputError("the history has no initial documents")
@@ -77,8 +83,48 @@ class HistoryIndex:
                 yield Violation("P2", f"{prefix} {messages[0]}")
             else:
                 self.counts["pending_count"] += result["status"] == "pending"
+                if read.epoch is None:
+                    self._last_read_times[operator, epoch] = read.invoked_at
+                if not get_in_force(result):
+                    self.epochs_without_channels[operator].setdefault(epoch, read.completed_at)
                 if result["status"] != "pending" or get_in_force(result):
                     yield from self._add_report(read, result, prefix)
+        for operator in self.by_operator:
+            self._find_deferred_links(operator)
+
+    def _find_deferred_links(self, operator: str) -> None:
+        """A link that was in force before, and that no write has dropped since, is not deferred."""
+        versions, reports = self.logs[operator].versions, self.by_operator[operator]
+        earlier = Report({}, versions[0], None, -math.inf, -math.inf)
+        for epoch, report in sorted(reports.items()):
+            if report.in_force is None or earlier.in_force is None:
+                continue
+            if unverified := frozenset(report.result.get("unverified", ())):
+                linked = set(unverified - earlier.deferred)
+                for version in versions:
+                    if earlier.in_force.invoked_at <= version.invoked_at <= report.in_force.invoked_at:
+                        linked &= list_named_neighbours(version.document)
+                deferred = (unverified - linked) & list_named_neighbours(report.in_force.document)
+                report = reports[epoch] = self.by_epoch[epoch][operator] = report._replace(deferred=deferred)
+            earlier = report
+
+    def is_last_before_loss(self, operator: str, report: Report) -> bool:
+        """Return whether `report` was the latest result, with no change pending, as its disk was lost."""
+        log, read_at = (
+            self.logs[operator],
+            self._last_read_times.get((operator, report.result["epoch"]), -math.inf),
+        )
+        return report.saved is not None and any(
+            0 <= at - read_at <= MAX_LAST_READ_AGE_S
+            and log.find_version(report.saved.revision + 1, at) is None
+            for at in log.loss_times
+        )
+
+    def has_lost_link(self, ends: Iterable[str], until: float) -> bool:
+        logs = [self.logs[name] for name in ends if name in self.logs]
+        return self.has_lost_registry(-math.inf, until) or any(
+            log.has_lost_disk(-math.inf, until) for log in logs
+        )
 
     def _add_report(self, read: AssignmentRead, result: JsonObject, prefix: str) -> Iterator[Violation]:
         operator, epoch, in_force = read.operator, result["epoch"], get_in_force(result)
@@ -98,7 +144,7 @@ class HistoryIndex:
                 yield Violation("P1", f"{prefix} covers revision {revision}, which was not written")
                 return
             versions.append(version)
-        report = Report(result, versions[0], versions[1], read.completed_at)
+        report = Report(result, versions[0], versions[1], read.invoked_at, read.completed_at)
         self.by_operator[operator][epoch] = self.by_epoch[epoch][operator] = report
 
     def find_last_solved(self, operator: str, epoch: int, until: float) -> Report | None:
@@ -137,28 +183,18 @@ class HistoryIndex:
         """Only the operator's store and the registry know which revision was covered."""
         return self.logs[operator].has_lost_disk(since, until) and self.has_lost_registry(since, until)
 
-    def find_standing_refutations(self, epoch: int) -> dict[str, list[JsonObject]]:
-        """Return the operators whose reports around `epoch` are refuted, with the documents in between."""
-        standing = {}
-        for operator, reports in self.by_operator.items():
-            earlier = reports.get(max((number for number in reports if number <= epoch), default=0))
-            later = reports.get(min((number for number in reports if number >= epoch), default=0))
-            if epoch not in reports and earlier and earlier.refuted and later and later.refuted:
-                revisions = range(earlier.refuted.revision, later.refuted.revision + 1)
-                standing[operator] = [
-                    each.document for each in self.logs[operator].versions if each.revision in revisions
-                ]
-        return standing
-
-    def list_possible_documents(
-        self, operator: str, epoch: int, decided_by: float, may_be_refuted: bool
-    ) -> list[JsonObject]:
-        log = self.logs[operator]
-        if len(log.versions) == 1 or log.versions[1].invoked_at > decided_by:
-            return [log.versions[0].document]
+    def list_possible_documents(self, operator: str, epoch: int, decided_by: float) -> list[JsonObject]:
+        """Return the documents that `epoch` may have in force. Revisions in force never decrease."""
+        log, reports = self.logs[operator], self.by_operator[operator]
+        if (report := reports.get(epoch)) and report.in_force and report.is_covered:
+            # After a loss, a link that no read has shown looks like a deferred one.
+            is_unclear = report.deferred and self.has_lost_link(
+                [operator, *report.deferred], report.completed_at
+            )
+            return [report.document or {}, *([report.in_force.document] if is_unclear else [])]
         revisions = {
             number: report.in_force.revision
-            for number, report in self.by_operator[operator].items()
+            for number, report in reports.items()
             if report.in_force
             and not (
                 self.has_lost_both(operator, report.in_force.invoked_at, decided_by)
@@ -166,7 +202,23 @@ class HistoryIndex:
                 else self.has_lost_both(operator, -math.inf, report.completed_at)
             )
         }
-        if revisions:
-            # The first reads span several epochs, so the earliest of those lacks some writers.
-            revisions[0] = min(log.initial_revision, *revisions.values())
-        return list_possible_documents(log, revisions, epoch, decided_by, may_be_refuted)
+        lowest = max((revision for number, revision in revisions.items() if number <= epoch), default=0)
+        highest = min(
+            (revision for number, revision in revisions.items() if number >= epoch), default=math.inf
+        )
+        for number, at in self.epochs_without_channels[operator].items():
+            if number >= epoch:  # Nothing that was written after the loss of its disk is in force yet.
+                decided_by = min(
+                    decided_by, max((each for each in log.loss_times if each < at), default=math.inf)
+                )
+        documents = [
+            version.document
+            for version in log.versions
+            if lowest <= version.revision <= highest and version.invoked_at <= decided_by
+        ]
+        around = [
+            max((each for each in revisions if each < epoch), default=0),
+            min((each for each in revisions if each > epoch), default=0),
+        ]
+        deferred = {name for number in around if number for name in reports[number].deferred}
+        return documents + [remove_neighbours(document, deferred) for document in documents if deferred]

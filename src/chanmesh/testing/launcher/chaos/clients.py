@@ -27,7 +27,10 @@ T = TypeVar("T")
 
 MAX_CONCURRENT_READ_COUNT = 500
 MAX_FOLLOWER_COUNT = 20
+BLOCKED_WAIT_FRACTION = 0.75
+"""After this share of the recovery timeout, a change that is still blocked is left to the checker."""
 LISTING_COUNT = 300
+LAST_READ_TIMEOUT_S = 0.4
 NEIGHBOUR_READ_COUNT = 8
 """How many neighbours are asked for the epoch that covered a change, so that its links can be checked."""
 FINAL_READ_BUDGET = 20_000
@@ -64,6 +67,9 @@ class ClientLoad:
         self._epochs: dict[int, None] = {}
         self._refuted_epochs: dict[tuple[str, int], int] = {}
         """For each refuted (operator, revision), the first epoch in which it was read."""
+        self._last_epochs: dict[str, int] = {}
+        self._endangered: list[tuple[str, int]] = []
+        """Each operator with the last epoch that it had reported when a registry was lost."""
         self._recorder = recorder
         self._random = Random(seed)
         self._documents = {document.operator: document for document in documents}
@@ -72,6 +78,7 @@ class ClientLoad:
         self._tasks: set[asyncio.Task[None]] = set()
         self._failure: BaseException | None = None
         self._followed: set[str] = set()
+        self._blocked_after = math.inf
         for change in earlier_changes:
             writer = self._get_writer(change.operator)
             writer.document, writer.revision = merge_patch(writer.document, change.patch), writer.revision + 1
@@ -97,6 +104,11 @@ class ClientLoad:
             await asyncio.sleep(started_at + change.at_s - self._recorder.get_time())
             self._start_task(self._recorder.run_what_if(change.operator, change.patch, is_satisfiable))
 
+    async def read_before_loss(self, operators: Sequence[str]) -> None:
+        """Learn the channels that the neighbours must protect, if the agents answer at once."""
+        reads = self._start_task(_map_concurrently(self._read_assignment, operators))
+        await asyncio.wait([reads], timeout=LAST_READ_TIMEOUT_S)
+
     async def handle_disk_loss(self, operators: Sequence[str]) -> None:
         """Call while `operators` are stopped. Each then restores its document from its own copy."""
         writers = [self._get_writer(operator) for operator in operators]
@@ -111,6 +123,10 @@ class ClientLoad:
             writer.is_suspended = False
             writer.task = self._start_task(self._write_backlog(operator, writer))
 
+    def handle_registry_loss(self) -> None:
+        self._recorder.record_registry_loss()
+        self._endangered += self._last_epochs.items()
+
     async def finish(
         self,
         timeout_s: float,
@@ -120,6 +136,7 @@ class ClientLoad:
     ) -> None:
         """Call once every fault is repaired. A missed `timeout_s` is for the checker to report."""
         self._recorder.record_healing(timeout_s)
+        self._blocked_after = self._recorder.get_time() + BLOCKED_WAIT_FRACTION * timeout_s
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 await join_tasks([writer.task for writer in self._writers.values() if writer.task])
@@ -200,6 +217,7 @@ class ClientLoad:
         result = await self._recorder.read_assignment(operator, **query)
         if result is not None and result.status != "pending":
             self._epochs[result.epoch] = None
+            self._last_epochs[operator] = max(result.epoch, self._last_epochs.get(operator, 0))
             if result.status == "unsatisfiable":
                 self._refuted_epochs.setdefault((operator, result.revision), result.epoch)
         return result
@@ -211,6 +229,13 @@ class ClientLoad:
             is_decided = result is not None and result.status != "pending"
             if result and is_decided and result.revision >= revision and result.epoch > query.get("after", 0):
                 return result
+            if (
+                result
+                and result.epoch > query.get("after", 0)
+                and self._recorder.get_time() > self._blocked_after
+                and await self._recorder.read_blockers(operator, result.epoch)
+            ):
+                return result
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _wait_for_coverage(self, operator: str) -> Result:
@@ -221,6 +246,8 @@ class ClientLoad:
     async def _follow_change(self, operator: str, revision: int, timings: list[ChangeTiming]) -> None:
         writer = self._writers[operator]
         result = await self._wait_for_result(operator, lambda: min(revision, writer.revision))
+        if result.status == "pending":
+            return
         for timing in timings:
             timing.covered_at = self._recorder.get_time()
         # The newest constraints are the likeliest to be violated, and they come last.
@@ -282,6 +309,7 @@ class ClientLoad:
 
     async def _read_past_epochs(self) -> None:
         """Read sampled epochs at every agent, and those of refutations at every agent that made a change."""
+        await _map_concurrently(lambda each: self._read_assignment(each[0], epoch=each[1]), self._endangered)
         for epochs, operators in (
             (sorted(self._epochs), self._operators),
             (sorted(set(self._refuted_epochs.values())), list(self._writers)),

@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -16,7 +17,7 @@ from chanmesh.net.descriptors import get_open_file_limit
 from chanmesh.net.http_client import create_session
 from chanmesh.testing.launcher.chaos.clients import ChangeTiming, ClientLoad
 from chanmesh.testing.launcher.chaos.cluster import ChaosCluster
-from chanmesh.testing.launcher.chaos.faults import FAULT_WEIGHTS, FaultInjector, plan_faults
+from chanmesh.testing.launcher.chaos.faults import FAULT_WEIGHTS, FaultInjector, plan_faults, plan_losses
 from chanmesh.testing.launcher.chaos.recorder import Recorder
 from chanmesh.testing.launcher.driver import RETRY_INTERVAL_S, ClusterDriver, retry_request
 from chanmesh.testing.launcher.layout import ClusterOptions
@@ -48,6 +49,8 @@ class FaultOptions:
     interval_s: float = 3.0
     """The mean time between the starts of two faults."""
     max_duration_s: float = 10.0
+    loss_interval_s: float | None = None
+    """The time between two losses of the registry beside an outage and lost disks. None adds none."""
 
 
 async def record_history(
@@ -77,8 +80,8 @@ async def record_history(
         except (ChanmeshError, TimeoutError) as error:
             return f"{type(error).__name__}: {error}"
 
-    async def request_nightly() -> SolveReceipt:
-        return await retry_request(lambda: driver.get_cooperative_client().request_solve("nightly"))
+    async def request_solve(kind: Literal["nightly", "cold"] = "nightly") -> SolveReceipt:
+        return await retry_request(lambda: driver.get_cooperative_client().request_solve(kind))
 
     async def request_cold_solves() -> None:
         if options.cold_solve_interval_s is None:
@@ -86,19 +89,20 @@ async def record_history(
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(options.duration_s):
                 while True:
-                    await retry_request(lambda: driver.get_cooperative_client().request_solve("cold"))
+                    await request_solve("cold")
                     await asyncio.sleep(options.cold_solve_interval_s)
 
     async def wait_for_cold_solve() -> None:
-        """A pending one would retune cells during the final nightly run. It answers this request instead."""
+        """A pending one would retune cells during the final nightly run. It answers this request too."""
         if options.cold_solve_interval_s is None:
             return
-        receipt = await request_nightly()
-        while not any(
-            receipt.is_answered_by(summary, "nightly")
-            for summary in (await driver.get_leader_status()).history
-        ):
-            await asyncio.sleep(RETRY_INTERVAL_S)
+        async with asyncio.timeout(options.recovery_timeout_s):
+            receipt = await request_solve("cold")
+            while not any(
+                receipt.is_answered_by(summary, "cold")
+                for summary in (await driver.get_leader_status()).history
+            ):
+                await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def report_time() -> None:
         total_s = int(options.duration_s)
@@ -119,7 +123,7 @@ async def record_history(
             faults = [asyncio.ensure_future(inject_faults(recorder, load))] if inject_faults else []
             await join_tasks([*map(asyncio.create_task, operations), *faults])
             on_progress("Reading after the repair", 0, 1)
-            await load.finish(options.recovery_timeout_s, request_nightly, wait_for_cold_solve, run_audit)
+            await load.finish(options.recovery_timeout_s, request_solve, wait_for_cold_solve, run_audit)
             on_progress("Reading after the repair", 1, 1)
         finally:
             async with session:
@@ -147,6 +151,13 @@ async def run_chaos(
         fault_options.max_duration_s,
         has_etcd=cluster_options.coordinator_count > 1,
     )
+    if fault_options.loss_interval_s is not None:
+        faults += plan_losses(
+            load_options.seed,
+            load_options.duration_s,
+            fault_options.loss_interval_s,
+            fault_options.max_duration_s,
+        )
 
     async def inject_faults(recorder: Recorder, load: ClientLoad) -> None:
         await FaultInjector(cluster, recorder, load, hubs).run_faults(faults, load_options.duration_s)
