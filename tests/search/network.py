@@ -18,9 +18,7 @@ HOP_S = 0.05
 BACKTRACKING_ONLY = SearchOptions(has_counting=False, scheduler=SearchOptions.textbook().scheduler)
 EAGER_SPACES = SearchOptions(
     has_counting=False,
-    scheduler=SchedulerOptions(
-        stall_dead_end_count=1, stall_tick_count=0, global_stall_tick_count=0, min_conflicts_tick_count=0
-    ),
+    scheduler=SchedulerOptions(stall_dead_end_count=1, global_stall_level=1, min_conflicts_tick_count=0),
     regions=RegionOptions(space_delay_s=0),
     spaces=SpaceOptions(count=64, max_count=128),
 )

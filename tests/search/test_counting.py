@@ -33,7 +33,7 @@ from tests.search.random_instances import (
     solve_centrally,
 )
 
-COUNTING_AT_ONCE = SchedulerOptions(stall_activity=0, stall_tick_count=10**6, global_stall_tick_count=10**6)
+COUNTING_AT_ONCE = SchedulerOptions(stall_dead_end_count=1, global_stall_level=10**9)
 EAGER = replace(SearchOptions.textbook(), has_counting=True, counting_delay_s=0.0, scheduler=COUNTING_AT_ONCE)
 
 

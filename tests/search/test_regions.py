@@ -36,7 +36,7 @@ TIMEOUT_S = 20.0
 
 LANES = SearchOptions(
     has_counting=False,
-    scheduler=SchedulerOptions(global_stall_tick_count=3, min_conflicts_tick_count=0),
+    scheduler=SchedulerOptions(global_stall_level=1, min_conflicts_tick_count=0),
     spaces=SpaceOptions(count=0),
 )
 

@@ -35,8 +35,7 @@ EAGER_SEARCH = SearchOptions(
     scheduler=SchedulerOptions(
         stall_activity=0.2,
         stall_dead_end_count=1,
-        stall_tick_count=0,
-        global_stall_tick_count=0,
+        global_stall_level=1,
         min_conflicts_tick_count=2,
     ),
     regions=RegionOptions(space_delay_s=0.0),

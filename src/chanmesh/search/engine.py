@@ -29,6 +29,7 @@ _COUNTER_NAMES = (
     "solver_count",
     "space_import_count",
     "space_nogood_count",
+    "stall_count",
     "wave_timeout_count",
 )
 

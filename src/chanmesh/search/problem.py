@@ -290,6 +290,18 @@ class LocalProblem:
                 del self.violated_arcs[arc]
                 self.changed_arcs.pop(arc, None)
 
+    def check_rules(self) -> None:
+        """Remove from `unchecked_cells` those that have a value and satisfy their rules."""
+        self.unchecked_cells = {
+            cell: None
+            for cell in self.unchecked_cells
+            if not cell.value
+            or any(
+                cell.compute_mask(rule.get_conflicts(index, [each.channel for each in cells])) & cell.value
+                for rule, index, cells in cell.rules
+            )
+        }
+
     def set_initial_channels(self, committed: Mapping[str, int]) -> dict[str, int]:
         """Return each cell's `committed` channel, or else the one that it has on the air, if any."""
         channels = {}

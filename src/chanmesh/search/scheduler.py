@@ -50,8 +50,8 @@ class Scheduler:
         self._conflict_tick_counts: Counter[Cell] = Counter()
         """The ticks of min-conflicts that each cell has had."""
         self._adoption_count = 0
-        self._stalled_until = -inf
-        """Until then, conflicts go to min-conflicts and to new regions, and not to backtracking."""
+        self._resting_until = -inf
+        """Until then the candidate is at rest: this agent is in a dense region, or recently was."""
         self._adopting_until = -inf
         """Until then, the neighbours' adopted values are under way, and conflicts mean nothing."""
         self._suspended_at = inf
@@ -128,23 +128,20 @@ class Scheduler:
     def step(self, now: float) -> None:
         scope, problem = self.scope, self.scope.problem
         is_tick = self._ticker.take_tick(now)
-        if is_tick:
-            self._stall.record_tick()
         adopted = self._step_regions(is_tick, now) if self._table is not None else {}
         if scope.is_refuted:
             return
         is_suspended = self._is_suspended(now)
         moves = self._repair_conflicts(now) if is_suspended and is_tick and not adopted else {}
-        is_checked = not problem.unchecked_cells
         self.backtracking.step(now, adopted or moves, self._get_resume_time(is_suspended, now))
         if scope.is_refuted:
             return
-        if moves and is_checked:
-            problem.unchecked_cells = {}  # Min-conflicts satisfies the own rules.
+        if is_suspended and problem.unchecked_cells:
+            problem.check_rules()
         self._record_activity(adopted or moves, now)
         if self._counting is not None:
             self._counting.step(now)
-        if self._table is not None or self._stall.remaining_tick_count is not None:
+        if self._table is not None or self._stall.is_stalled:
             self._finish_step(is_tick, now)
 
     def _step_regions(self, is_tick: bool, now: float) -> Mapping[Cell, int]:
@@ -190,12 +187,16 @@ class Scheduler:
     def _is_suspended(self, now: float) -> bool:
         """Return whether another search has this agent's conflicts, in place of backtracking."""
         regions, problem = self._list_regions(), self.scope.problem
-        if any(region.plan.is_dense for region in regions):
-            self._stalled_until = now + self._options.quiet_s
-            return True
-        if now >= self._stalled_until:
-            return False
-        return bool(problem.violated_arcs or not problem.unchecked_cells)
+        if any(region.plan.is_dense or now < self._resting_until for region in regions):
+            self._resting_until = now + self._options.rest_s
+        if now < self._resting_until:
+            return bool(
+                regions or problem.violated_arcs or not problem.unchecked_cells or now < self._adopting_until
+            )
+        return self._stall.is_stalled and any(
+            self._may_run_min_conflicts(arc.cell) and not self._find_region(arc.cell)
+            for arc in problem.violated_arcs
+        )
 
     def _get_resume_time(self, is_suspended: bool, now: float) -> float:
         """Return when backtracking may decide next. A long suspension is interrupted for two ticks."""
@@ -205,7 +206,9 @@ class Scheduler:
         self._suspended_at = min(self._suspended_at, now)
         turn_at = self._suspended_at + self._options.max_suspension_s
         if now < turn_at:
-            return max(self._adopting_until, min(turn_at, self._stalled_until))
+            return max(
+                self._adopting_until, min(turn_at, self._resting_until if now < self._resting_until else inf)
+            )
         if now >= self._adopting_until:
             self._suspended_at = now
         return self._adopting_until
@@ -216,15 +219,13 @@ class Scheduler:
         cells = {arc.cell: None for arc in scope.problem.violated_arcs if not self._find_region(arc.cell)}
         if not cells or now < self._adopting_until:
             return {}
-        if scope.context.is_cold:
-            self._stalled_until = now + self._options.quiet_s
         for cell in list(cells):
+            counts[cell] += 1
             if not self._may_run_min_conflicts(cell):
                 del cells[cell]
                 self._start_region(cell, now)
         if not cells:
             return {}
-        counts.update(cells.keys())
         scope.counters["min_conflicts_tick_count"] += 1
         self._min_conflicts = self._min_conflicts or MinConflicts(scope, self._get_random())
         return self._min_conflicts.run_tick(cells)
@@ -257,26 +258,28 @@ class Scheduler:
                 region.is_contested = True
         if backtracking.is_pruning:
             moved_cells = []  # That is no thrashing, and a local search would show the neighbour's list.
-        cells = [cell for cell in failed_cells + moved_cells if cell.arcs]
-        is_stalled = bool(cells) and self._stall.record_activity(moved_cells, failed_cells)
-        if failed_cells and self._stall.remaining_tick_count is not None:
+        was_stalled = self._stall.is_stalled
+        self._stall.record_activity(moved_cells, failed_cells)
+        self.scope.counters["stall_count"] += self._stall.is_stalled > was_stalled
+        if failed_cells and self._stall.level >= 1:
             self._get_counting().record_dead_end(failed_cells, now)
-        if is_stalled and (cells := [cell for cell in cells if not self._find_region(cell)]):
-            if self._may_run_min_conflicts(cells[0]):
-                self._stalled_until = now + self._options.quiet_s
-            else:
-                self._start_region(cells[0], now)
+        for cell in failed_cells + moved_cells if self._stall.is_stalled else ():
+            if cell.arcs and not (self._find_region(cell) or self._may_run_min_conflicts(cell)):
+                self._start_region(cell, now)
+                break
 
     def _finish_step(self, is_tick: bool, now: float) -> None:
         """Send what a new region has to, and request the next step."""
         scope, options, regions = self.scope, self._options, self._list_regions()
         violated_cells = {arc.cell: None for arc in scope.problem.violated_arcs}
-        has_work = now < self._stalled_until and not all(map(self._find_region, violated_cells))
+        if not (is_suspended := self._is_suspended(now)) and self._suspended_at < inf:
+            scope.outbox.request_step(now)
+        has_work = is_suspended and not all(map(self._find_region, violated_cells))
         if is_tick and violated_cells and self._suspended_at < inf:
             self._get_counting().record_dead_end(violated_cells, now)
         for region in regions:
             region.send_probes()
-        if regions or has_work or self._stall.remaining_tick_count:
+        if regions or has_work:
             interval_s = options.tick_s + options.lateness_factor * self._ticker.lateness_s
             interval_s = max([region.plan.tick_s for region in regions], default=interval_s)
             scope.outbox.request_step(self._ticker.request_tick(round_interval(interval_s, options), now))

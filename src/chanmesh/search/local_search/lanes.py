@@ -73,7 +73,7 @@ class Lanes:
         self.costs: Costs = np.zeros(1, np.float32)
         """By lane: the sum over the steps. It is positive if any step began with a conflict."""
         self.violation_rates = np.zeros(edge_count)
-        """By edge: the sum over the steps of the fraction of the lanes that chose to violate it."""
+        """By edge: over all steps, the fraction of the lanes that had no free channel and violated it."""
         self.has_work = True
         """False if the next step would find no conflict and make no move."""
 
@@ -151,7 +151,7 @@ class Lanes:
             costs += np.take_along_axis(partner_costs, answers, axis=1)
             channel_costs = channel_costs + partner.rules.channel_costs.take(answers)
         chosen = (costs + channel_costs + self._draw_noise(costs)).argmin(axis=1)
-        self._raise_weights(lanes, rows * self._channel_count + chosen)
+        self._raise_weights(lanes, rows * self._channel_count + chosen, costs.min(axis=1) > 0)
         is_accepted = np.full(len(lanes), rules.allow_values(chosen))
         if partner is not None:
             is_accepted &= partner.rules.allow_values(answers[positions, chosen])
@@ -171,13 +171,13 @@ class Lanes:
         noise *= options.temperature + options.relative_temperature / self._channel_count * total_costs
         return noise
 
-    def _raise_weights(self, lanes: Indices, tuples: Indices) -> None:
-        """`tuples` has a flat index into the table for each edge and each of `lanes`."""
+    def _raise_weights(self, lanes: Indices, tuples: Indices, is_blocked: NDArray[np.bool_]) -> None:
+        """For each of `lanes`: a flat table index for each edge, and whether no channel is free."""
         options, weights = self._options, self._weights.take(lanes, axis=1)
         violations = self._table.take(tuples)
         is_violated = violations > 0
         self.costs[lanes] += np.add.reduce(violations * weights)
-        self.violation_rates += np.add.reduce(is_violated, axis=1) / len(self.values)
+        self.violation_rates += np.add.reduce(is_violated & is_blocked, axis=1) / len(self.values)
         self._raise_tuple_weights(tuples[is_violated])
         weights += (1 - weights) * options.weight_decay + is_violated * np.float32(options.weight_increment)
         self._weights[:, lanes] = weights

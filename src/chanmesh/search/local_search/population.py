@@ -91,6 +91,7 @@ class Population:
     def send_values(self, cell: Cell, receivers: Iterable[Peer]) -> None:
         item, key = self._values[self._scope.operator, cell.name], ("lanes", cell.name)
         for peer in receivers:
+            self.cells[cell].shown.report_item(peer, item)
             self._scope.outbox.send_item(peer, key, item)
 
     def enter_wave(self, wave: int, sources: bytes, imported: Mapping[Cell, int]) -> None:

@@ -38,7 +38,7 @@ class Planner:
         sources = best_lane
         if phase is not Phase.ADOPT:
             sources = select_lanes(total.costs, total.retunings, total.max_lane_count, self._options.lanes)
-        is_growing = phase is Phase.SEARCH and best_cost > 0
+        is_growing = phase is Phase.SEARCH and best_cost > 0 and total.is_contested
         is_dense = (
             cell_count >= options.dense_cell_count and total.edge_count >= options.dense_degree * cell_count
         )

@@ -33,8 +33,7 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
     SchedulerOptions: {
         "stall_activity": [0.2],
         "stall_dead_end_count": [1],
-        "stall_tick_count": [0],
-        "global_stall_tick_count": [0],
+        "global_stall_level": [1.0],
         "min_conflicts_tick_count": [0, 2],
     },
     RegionOptions: {"space_delay_s": [0.0], "size_limit": [4], "failure_timeout_s": [1.0]},
