@@ -12,6 +12,7 @@ from chanmesh.search.abt.exchange import NogoodExchange
 from chanmesh.search.abt.messages import Backtrack, PriorityUpdate
 from chanmesh.search.abt.store import NogoodStore
 from chanmesh.search.abt.subscriptions import Subscriber
+from chanmesh.search.priority import MAX_GENERATION, MAX_HOP_COUNT, Generation, build_priority, get_generation
 from chanmesh.search.sealing import LiteralCipher
 from chanmesh.search.wire_types import Nogood
 from tests.search.network import ATTEMPT_TAG, BACKTRACKING_ONLY, SearchNetwork
@@ -21,12 +22,18 @@ from tests.search.scenarios import start_engine
 SEED_COUNT = 150
 
 
-def is_decided(seed):
+def is_decided(seed, is_change=False):
     """Return whether a run with a tiny store, and with lost disks on odd seeds, gives the right verdict."""
     random = Random(seed)
     documents = random.choice([build_cycle, build_near_clique])(random)
     options = replace(BACKTRACKING_ONLY, max_unpinned_nogoods=random.choice([1, 100]))
-    network = SearchNetwork(documents, options, seed).start()
+    committed = {
+        each.operator: {
+            name: Random(f"{seed}/{each.operator}").choice(cell.channels) for name, cell in each.cells.items()
+        }
+        for each in documents
+    }
+    network = SearchNetwork(documents, options, seed, committed if is_change else None).start()
     for _ in range(seed % 2 * 4):
         if network.run(network.now + 0.1 + random.random()) == "timeout":
             network.restart(random.choice(documents).operator, is_disk_lost=True)
@@ -54,8 +61,9 @@ MUTATIONS = {
 }
 
 
-def test_every_run_is_decided():
-    assert [seed for seed in range(SEED_COUNT) if not is_decided(seed)] == []
+@pytest.mark.parametrize("is_change", [False, True], ids=["cold", "with-inheritance"])
+def test_every_run_is_decided(is_change):
+    assert [seed for seed in range(SEED_COUNT) if not is_decided(seed, is_change)] == []
 
 
 @pytest.mark.parametrize("rule", MUTATIONS)
@@ -95,11 +103,27 @@ def follow_views(engine, channels):
     return taken
 
 
+def test_generations_are_finite():
+    """Each value of the neighbour has no support, under a generation above the cell's last."""
+    engine = start_engine({"x": Cell((1,))}, peer_priority=())
+    numbers = []
+    for _ in range(2 * MAX_GENERATION):
+        generation = Generation(6, max(2, get_generation(engine.priority).number), 255)
+        engine.set_view("b", {"x": 0})
+        engine.set_view("b", {"x": 1})
+        engine.receive("b", build_priority(generation, MAX_HOP_COUNT, 1), [])
+        output = engine.step(0.0)
+        numbers.append(get_generation(engine.priority).number)
+        if any(isinstance(item, Backtrack) for _, _, item in output.items):
+            break
+    assert numbers[-2:] == [MAX_GENERATION] * 2
+
+
 def test_restorations_are_finite():
     engine = start_engine({"x": Cell((1, 2))}, committed={"x": 1})
     assert follow_views(engine, [1, 9] * 5) == [2, 1] * 3 + [2, 2] * 2
 
 
-def test_an_arc_to_a_lower_agent_causes_one_voluntary_move():
+def test_an_arc_to_a_lower_agent_causes_one_optional_move():
     engine = start_engine({"x": Cell((1, 2))}, peer_priority=())
     assert follow_views(engine, [1, 2, 1, 2]) == [2, 2, 2, 2]

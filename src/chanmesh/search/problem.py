@@ -13,7 +13,7 @@ from chanmesh.model.rules import BaseRule, Constraint, Rule
 from chanmesh.search.interface import BoundConstraint, Priority
 from chanmesh.search.local_solver.arc_consistency import compute_mask, prune_domains
 from chanmesh.search.options import MAX_CACHE_SIZE
-from chanmesh.search.priority import TOP_RANK, UNKNOWN_PRIORITY, compute_rank, compute_tie_break
+from chanmesh.search.priority import OFFLINE_RANK, UNKNOWN_PRIORITY, compute_rank, compute_tie_break
 
 
 def iterate_bits(mask: int) -> Iterator[int]:
@@ -109,7 +109,7 @@ class Peer:
     @property
     def is_offline(self) -> bool:
         """Whether it is fixed at its view in this attempt, and so outranks every agent."""
-        return self.rank == TOP_RANK
+        return self.rank == OFFLINE_RANK
 
 
 class Arc:

@@ -119,7 +119,7 @@ class NogoodExchange:
                 owner = scope.learn_priority(sealed[0], ())
                 if self._subscriber.get_count(owner) >= limits.MAX_SUBSCRIPTION_COUNT:
                     raise PeerProtocolError(f"nogood {nogood.id.hex()} exceeds the subscription limit")
-                literals.append(store.get_literal(sealed, owner))
+                literals.append(store.get_or_create_literal(sealed, owner))
         clause = tuple([scope.keyring.open_token(token, sender) for token in own_tokens])
         store.add_nogood(StoredNogood(nogood, literals, own_tokens, clause))
         return True

@@ -7,12 +7,10 @@ if all its other agents outrank this one.
 
 from collections.abc import Callable, Iterable
 
-from chanmesh.search.priority import TOP_RANK
+from chanmesh.search.local_solver.restrictions import Clause, RankedClause
+from chanmesh.search.priority import UNCONDITIONAL_RANK
 from chanmesh.search.problem import Peer
 from chanmesh.search.wire_types import Nogood, SealedLiteral
-
-Clause = tuple[int, ...]
-"""Wide masks. It is violated when the values intersect every one of them."""
 
 
 def is_clause_violated(clause: Clause, state: int) -> bool:
@@ -35,20 +33,18 @@ class Literal:
         self.watchers: dict[StoredNogood, None] = {}
 
 
-class StoredNogood:
-    __slots__ = ("clause", "is_binding", "is_pinned", "last_used", "literals", "nogood", "own_tokens", "rank")
+class StoredNogood(RankedClause):
+    """Its clause is the wide mask of each of `own_tokens`, which is empty if the token cannot be opened."""
+
+    __slots__ = ("is_pinned", "last_used", "literals", "nogood", "own_tokens")
 
     def __init__(
         self, nogood: Nogood, literals: list[Literal], own_tokens: list[bytes], clause: Clause
     ) -> None:
+        super().__init__(clause)
         self.nogood = nogood
         self.literals = literals
         self.own_tokens = own_tokens
-        self.clause = clause
-        """The wide mask of each of `own_tokens`. That of a token that cannot be opened is empty."""
-        self.rank = 0
-        """If live: the lowest rank among the owners of `literals`."""
-        self.is_binding = False
         self.is_pinned = False
         """Whether it has excluded this agent's values since it became binding. It is then never evicted."""
         self.last_used = 0
@@ -67,7 +63,7 @@ class NogoodStore:
         self._on_new_literal = on_new_literal
         self._own_rank = self._state = self._clock = 0
 
-    def get_literal(self, sealed: SealedLiteral, owner: Peer) -> Literal:
+    def get_or_create_literal(self, sealed: SealedLiteral, owner: Peer) -> Literal:
         """Return the literal of `sealed`. A new one is true until its owner corrects that."""
         known = self.literals.setdefault(owner, {})
         literal = known.get(sealed[1])
@@ -118,7 +114,7 @@ class NogoodStore:
         self._state = state
 
     def _update_watches(self, stored: StoredNogood) -> None:
-        rank = TOP_RANK
+        rank = UNCONDITIONAL_RANK
         for literal in stored.literals:
             if not literal.is_true:
                 self._remove_watches(stored)

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from operator import attrgetter
 
-from chanmesh.search.priority import TOP_RANK
+from chanmesh.search.priority import UNCONDITIONAL_RANK
 from chanmesh.search.problem import Peer
 from chanmesh.search.spaces.variable import Literal, Variable
 from chanmesh.search.wire_types import Nogood
@@ -77,7 +77,7 @@ class Reason:
         self.update_rank()
 
     def update_rank(self) -> None:
-        self.rank = min(map(_get_variable_rank, self.literals), default=TOP_RANK)
+        self.rank = min(map(_get_variable_rank, self.literals), default=UNCONDITIONAL_RANK)
 
 
 def choose_reasons(candidates: list[Reason], full_mask: int) -> list[Reason]:

@@ -126,6 +126,9 @@ class DisclosureDecoder(Observer):
             if opened is None or opened[1][-1] - opened[1][0] == 1:
                 continue
             constraints = [each for each in bind_constraints(own, other) if each.own_cell == opened[0]]
+            sent = self._channels.get((owner, opened[0], sealer), {})
+            if all(bound - index % 2 in sent for index, bound in enumerate(opened[1])):
+                continue  # Its bounds are the receiver's own values.
             source = AMBIGUOUS_SOURCE if len(constraints) > 1 else Backtrack.__name__
             for each in constraints:
                 self._add_channels(
