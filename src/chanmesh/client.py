@@ -123,7 +123,8 @@ class AgentClient:
         The saved `accepted` and `declined` stay if a mapping omits them, or if a `Document` has no entries
         there. Without `force`, a change of consent raises `ConsentChangeError`.
         """
-        return await self._write_document("PUT", "document", document, if_match, idempotency_key, force)
+        reply = await self.write_document("PUT", "document", document, if_match, idempotency_key, force)
+        return reply.revision
 
     async def patch_document(
         self,
@@ -134,25 +135,29 @@ class AgentClient:
         force: bool = False,
     ) -> int:
         """Apply a JSON Merge Patch atomically, and return the new revision, which is durable."""
-        return await self._write_document("PATCH", "document", patch, if_match, idempotency_key, force)
+        reply = await self.write_document("PATCH", "document", patch, if_match, idempotency_key, force)
+        return reply.revision
 
     async def revert_document(
         self, *, if_match: int | None = None, idempotency_key: str | None = None, force: bool = False
     ) -> int:
         """Save the document in force as a new revision, and return that revision."""
-        return await self._write_document("POST", "revert", {}, if_match, idempotency_key, force)
+        reply = await self.write_document("POST", "revert", {}, if_match, idempotency_key, force)
+        return reply.revision
 
     async def accept_constraints(self, constraints: Iterable[NeighbourConstraint | ConsentRequest]) -> int:
         """Consent to `constraints` on exactly these terms, and return the new revision."""
-        return await self._write_document(
+        reply = await self.write_document(
             "POST", "consent", {"decision": "accept", "constraints": [*constraints]}
         )
+        return reply.revision
 
     async def decline_constraints(self, constraints: Iterable[NeighbourConstraint | ConsentRequest]) -> int:
         """Refuse `constraints`, even if they were accepted, and return the new revision."""
-        return await self._write_document(
+        reply = await self.write_document(
             "POST", "consent", {"decision": "decline", "constraints": [*constraints]}
         )
+        return reply.revision
 
     async def run_what_if(
         self,
@@ -268,7 +273,7 @@ class AgentClient:
     async def get_disclosure(self) -> dict[str, CellDisclosure]:
         return (await self._send_request("GET", "disclosure", dict[str, CellDisclosure]))[0]
 
-    async def _write_document(
+    async def write_document(
         self,
         method: str,
         resource: str,
@@ -276,7 +281,8 @@ class AgentClient:
         if_match: int | None = None,
         idempotency_key: str | None = None,
         is_forced: bool = False,
-    ) -> int:
+    ) -> WriteReply:
+        """Send any write, such as "PATCH" of "document", and return its whole reply."""
         # aiohttp repeats a PUT whose connection drops. Without a key, the repeat would be a second write.
         headers = {
             "Idempotency-Key": secrets.token_urlsafe(12) if idempotency_key is None else idempotency_key
@@ -287,7 +293,7 @@ class AgentClient:
         reply, _ = await self._send_request(
             method, resource, WriteReply, query=query, headers=headers, body=body
         )
-        return reply.revision
+        return reply
 
     async def _send_request(
         self,

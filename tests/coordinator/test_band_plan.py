@@ -20,7 +20,9 @@ async def test_running_agent_enforces_the_plan_until_its_removal(tmp_path):
     async with Cooperative(tmp_path) as cooperative:
         service = await cooperative.start_agent("alder", "birch")
         patch = {"cells": {"south": {"channels": [9]}}}
-        await cooperative.client.publish_band_plan(NARROW_PLAN)
+        with pytest.raises(ConflictError, match="withdraws channels"):
+            await cooperative.client.publish_band_plan(NARROW_PLAN)
+        await cooperative.client.publish_band_plan(NARROW_PLAN, is_confirmed=True)
         await wait_until(lambda: read_band_plan(tmp_path / "alder"))
         with pytest.raises(InputError, match="outside the band plan"):
             await service.patch_document(patch)

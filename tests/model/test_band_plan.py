@@ -83,3 +83,17 @@ def test_only_changed_entries_are_checked():
     check_document(KILOHERTZ_PLAN, Document("alder", {**previous.cells, "south": Cell((450_025,))}), previous)
     with pytest.raises(InputError, match=r"^cells\.south"):
         check_document(KILOHERTZ_PLAN, Document("alder", {**previous.cells, "south": Cell((3,))}), previous)
+
+
+def test_withdrawn_channel_is_the_lowest_that_enumeration_finds():
+    generator = random.Random(0)
+
+    def draw_plan():
+        starts_and_steps = [(start, generator.choice([1, 1, 2, 3])) for start in (0, 13)]
+        bands = [Band(start, start + step * generator.randrange(5), step) for start, step in starts_and_steps]
+        return BandPlan(1, tuple(bands))
+
+    for _ in range(2_000):
+        old, new = draw_plan(), draw_plan()
+        expected = min(set(old.list_channels(0, 30)) - set(new.list_channels(0, 30)), default=None)
+        assert new.find_withdrawn_channel(old) == expected

@@ -14,6 +14,7 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.errors import ConflictError, EpochUnavailableError, RevisionMismatchError
 from chanmesh.model.consent import ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
+from chanmesh.model.replies import WriteReply
 from chanmesh.model.result import AgentStatus, InForce, Result
 
 DOCUMENT = {
@@ -113,7 +114,7 @@ class MemoryBackend:
             fingerprint, revision = self._idempotent_writes[idempotency[0]]
             if fingerprint != idempotency[1]:
                 raise ConflictError("the key was used for another request")
-            return revision
+            return WriteReply(self.operator, revision)
         if if_match not in (None, self.revision):
             raise RevisionMismatchError(f"the saved revision is {self.revision}")
         document = edit.apply(self.document)
@@ -130,7 +131,7 @@ class MemoryBackend:
             self._idempotent_writes[idempotency[0]] = idempotency[1], self.revision
         if self.after_write:
             self.after_write()
-        return self.revision
+        return WriteReply(self.operator, self.revision, changes=tuple(changes))
 
     async def read_assignment(self, *, epoch, after, revision, timeout_s):
         if epoch is not None:

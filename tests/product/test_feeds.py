@@ -137,3 +137,20 @@ def test_command_gets_no_token_and_an_export_is_private(operators, monkeypatch):
     for name in ("new.csv", "new.json", "existing.csv"):
         alder.run_command(f"export -o {name}")
         assert Path(name).stat().st_mode & 0o777 == 0o600 and "solved" in Path(name).read_text()
+
+
+def test_command_is_told_whether_the_constraints_of_its_channels_are_enforced(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1]}})
+    birch = live.add_operator("birch", cells={"y": {"channels": [2]}})
+    line = "watch --state watch.json --exec 'cat >> events.jsonl' --count 1"
+    birch.run_command("add constraint k y alder/x --distance 1 --wait", exit_code=5)
+    birch.run_command(line)
+    alder.run_command("accept birch --wait")
+    birch.run_command(line)
+    events = [json.loads(text) for text in Path("events.jsonl").read_text().splitlines()]
+    assert [
+        (event["status"], event["is_enforced"], event["unenforced"], event["changes"]) for event in events
+    ] == [
+        ("incomplete", False, ["k"], {"y": [None, 2]}),
+        ("solved", True, [], {}),
+    ]

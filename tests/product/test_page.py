@@ -169,7 +169,7 @@ def test_consent_what_if_and_revert_on_real_agents(browser, live):
     wait_for_text(browser, "#cells", "north 2 ")
     assert not read_text(browser, "#requests")
     press_button(browser, "summary", "Revert to revision 2")
-    answer_dialog(browser)
+    assert "drops your acceptance of constraint 'far' of birch" in answer_dialog(browser)
     wait_for_text(browser, "#summary", "solved")
 
     press_button(browser, "requests", "Decline", "far")

@@ -187,7 +187,7 @@ def test_workbook_to_exported_megahertz_on_real_processes(shell):  # noqa: F811
     assert "needs the cooperative's band plan" in shell.run_line(f"{apply_line} # exit code 2")
 
     # A running agent receives the plan, and a member that joins later has it from the start.
-    shell.run_line("chanmesh cooperative band-plan band-plan.toml")
+    shell.run_line("chanmesh cooperative band-plan band-plan.toml --yes")
     poll_until(lambda: "12.5 kHz" in shell.run_line("chanmesh get band-plan --data-dir alder"))
     shell.run_line("chanmesh join BIRCH_TOKEN --data-dir birch")
     shell.run_line("chanmesh agent --data-dir birch 2> birch.log &")

@@ -39,11 +39,15 @@ def list_incoming_constraints(
     for peer in sorted(peers):
         own = index.get_declaration(peer)
         bound = _find_bound_terms(own, links[peer])
+        committed = links[peer].own.declaration
+        in_force = bound if committed == own else _find_bound_terms(committed, links[peer])
         for name, constraint in links[peer].peer.declaration.constraints:
             key, entry = f"{peer}/{name}", mirror_constraint(constraint, peer)
             cell = entry.cells[0]
             consent: ConsentState
-            if bound.get(name) != constraint:
+            if name in in_force and name not in bound:
+                consent = "withdrawing"
+            elif bound.get(name) != constraint:
                 consent = "declined" if have_same_terms(document.declined.get(key), entry) else "waiting"
             elif cell not in own.restricted:
                 consent = "standing"
@@ -83,7 +87,7 @@ def find_declined(document: Document, links: Mapping[str, Link], names: Iterable
                 yield name
 
 
-def _subtract_grants(first: Document, second: Document) -> set[Grant]:
+def subtract_grants(first: Document, second: Document) -> set[Grant]:
     """Return the grants of `first` that `second` lacks."""
     grants: set[Grant] = set()
     for name in find_changed_names(second.cells, first.cells).keys() & first.cells.keys():
@@ -98,15 +102,15 @@ def _subtract_grants(first: Document, second: Document) -> set[Grant]:
 
 def update_withdrawals(withdrawals: Set[Grant], old: Document, new: Document) -> set[Grant]:
     """Return the grants that stay withdrawn once `new` replaces `old`. Removing a cell withdraws none."""
-    withdrawn = {grant for grant in _subtract_grants(old, new) if grant.cell in new.cells}
-    return withdrawn | (set(withdrawals) - _subtract_grants(new, old)) if withdrawals else withdrawn
+    withdrawn = {grant for grant in subtract_grants(old, new) if grant.cell in new.cells}
+    return withdrawn | (set(withdrawals) - subtract_grants(new, old)) if withdrawals else withdrawn
 
 
 def _find_unbindings(
     old_index: DeclarationIndex, new: Document, links: Mapping[str, Link], is_strict: bool
 ) -> Iterator[str]:
     old = old_index.document
-    lost = _subtract_grants(old, new)
+    lost = subtract_grants(old, new)
     peers = {grant.peer for grant in lost}
     for before, after in ((old.constraints, new.constraints), (old.accepted, new.accepted)):
         changed = find_changed_names(before, after).keys() & before.keys()
@@ -135,7 +139,7 @@ def _find_unbindings(
 
 def _find_resharings(index: DeclarationIndex, new: Document, withdrawals: Set[Grant]) -> Iterator[str]:
     old = index.document
-    added = _subtract_grants(new, old)
+    added = subtract_grants(new, old)
     pairs = {(grant.peer, grant.cell) for grant in added}
     for name in find_changed_names(old.constraints, new.constraints).keys() & new.constraints.keys():
         cell, reference = new.constraints[name].cells

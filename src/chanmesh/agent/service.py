@@ -10,24 +10,27 @@ from pathlib import Path
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from chanmesh.agent import consent
+from chanmesh.agent import consent, protections
 from chanmesh.agent.api.backend import Edit, Idempotency
 from chanmesh.agent.memory import estimate_growth_bytes, require_memory, translate_memory_error
 from chanmesh.agent.reads import establish_read, read_result
 from chanmesh.agent.runner import AgentRunner
 from chanmesh.coordinator.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
-from chanmesh.errors import ConflictError, InputError, RevisionMismatchError, UndecidedError
+from chanmesh.errors import ChanmeshError, ConflictError, InputError, RevisionMismatchError, UndecidedError
 from chanmesh.model.band_plan import BandPlan, check_document, find_violations
 from chanmesh.model.connectivity import Connectivity
 from chanmesh.model.consent import CellDisclosure, ConsentChange, ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.parsing import apply_patch
+from chanmesh.model.replies import WriteReply
 from chanmesh.model.result import AgentStatus, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
 
 MAX_LISTED_VIOLATION_COUNT = 20
+WITHDRAWAL_TIMEOUT_S = 3.0
+"""How long the reply to a withdrawal of consent waits for its verdict."""
 
 _WITHDRAWALS_KEY = "withdrawals"
 
@@ -41,6 +44,10 @@ def _get_committed_values(core: Agent) -> dict[str, int]:
     return {} if core.in_force is None else core.in_force.assignment
 
 
+def _list_pending_withdrawals(core: Agent) -> list[str]:
+    return list(protections.describe_withdrawals(core.document_in_force, core.document))
+
+
 def _describe_stale_links(core: Agent) -> str:
     """Return why `core.links` may lack a constraint or a value, or "" if they are up to date."""
     if not core.is_ready:
@@ -51,7 +58,7 @@ def _describe_stale_links(core: Agent) -> str:
         unverified = core.get_result().unverified
     except UndecidedError as error:
         return str(error)
-    return f"{unverified[0]} has been offline since this agent lost its disk" if unverified else ""
+    return f"the link to {unverified[0]}, which is offline, is not verified" if unverified else ""
 
 
 class AgentService:
@@ -91,6 +98,8 @@ class AgentService:
         core, plan = self._runner.get_core(), self.get_band_plan()
         status = core.get_status()
         violations = () if plan is None else find_violations(plan, core.document)
+        pending = _list_pending_withdrawals(core)
+        pending += protections.describe_pending_locks(core.document, _get_committed_values(core))
         return replace(
             status,
             consent_requests=consent.remove_answered_requests(core.document, status.consent_requests),
@@ -99,6 +108,7 @@ class AgentService:
             connectivity=self._get_connectivity(),
             band_plan=plan,
             band_plan_violations=tuple(islice(violations, MAX_LISTED_VIOLATION_COUNT)),
+            pending_protections=tuple(pending[:MAX_LISTED_VIOLATION_COUNT]),
         )
 
     def list_neighbour_constraints(self) -> list[IncomingConstraint]:
@@ -147,45 +157,54 @@ class AgentService:
     async def replace_document(
         self, document: Document, if_match: int | None = None, idempotency: Idempotency | None = None
     ) -> int:
-        return await self.edit_document(Edit(lambda _: document, is_replacement=True), if_match, idempotency)
+        edit = Edit(lambda _: document, is_replacement=True)
+        return (await self.edit_document(edit, if_match, idempotency)).revision
 
     async def patch_document(
         self, patch: object, if_match: int | None = None, idempotency: Idempotency | None = None
     ) -> int:
-        return await self.edit_document(Edit(lambda saved: apply_patch(saved, patch)), if_match, idempotency)
+        edit = Edit(lambda saved: apply_patch(saved, patch))
+        return (await self.edit_document(edit, if_match, idempotency)).revision
 
     async def edit_document(
         self, edit: Edit, if_match: int | None = None, idempotency: Idempotency | None = None
-    ) -> int:
-        """Return the new revision, once it is durable."""
+    ) -> WriteReply:
+        """Return once the new revision is durable. The reply says if a withdrawal is not in force yet."""
+        runner = self._runner
+        earlier = _list_pending_withdrawals(runner.get_core())
         try:
-            revision = self._save_edit(edit, if_match, idempotency)
+            reply = self._save_edit(edit, if_match, idempotency)
         except UndecidedError:
             # A restored store saves nothing until it has caught up.
             with contextlib.suppress(UndecidedError):
-                await establish_read(self._runner)
-            revision = self._save_edit(edit, if_match, idempotency)
-        await self._runner.wait_until_durable()
-        return revision
+                await establish_read(runner)
+            reply = self._save_edit(edit, if_match, idempotency)
+        core = runner.get_core()
+        await runner.wait_until_durable()
+        if core.is_ready and set(_list_pending_withdrawals(core)).difference(earlier):
+            with contextlib.suppress(ChanmeshError, TimeoutError):
+                async with asyncio.timeout(WITHDRAWAL_TIMEOUT_S):
+                    await read_result(runner, None, None, reply.revision, None)
+        return replace(reply, warning=" ".join(_list_pending_withdrawals(core)[:MAX_LISTED_VIOLATION_COUNT]))
 
-    def _save_edit(self, edit: Edit, if_match: int | None, idempotency: Idempotency | None) -> int:
+    def _save_edit(self, edit: Edit, if_match: int | None, idempotency: Idempotency | None) -> WriteReply:
         core = self._runner.get_core()
-        revision = None if idempotency is None else core.find_idempotent_revision(*idempotency)
-        if revision is None:
-            if if_match is not None and if_match != core.saved_revision:
-                raise RevisionMismatchError(f"the saved revision is {core.saved_revision}, not {if_match}")
-            document, changes = self._check_edit(core, edit)
-            if unconfirmed := [change for change in changes if change.kind not in edit.confirmed]:
-                raise ConsentChangeError(unconfirmed)
-            withdrawals = _load_withdrawals(core)
-            updated = consent.update_withdrawals(withdrawals, core.document, document)
-            revision = core.save_document(document, idempotency, edit.is_replacement, edit.keeps_consent)
-            if updated != withdrawals:
-                core.set_metadata(_WITHDRAWALS_KEY, msgpack.encode(sorted(updated)))
-        return revision
+        if idempotency is not None and (revision := core.find_idempotent_revision(*idempotency)) is not None:
+            return WriteReply(self.operator, revision)
+        if if_match is not None and if_match != core.saved_revision:
+            raise RevisionMismatchError(f"the saved revision is {core.saved_revision}, not {if_match}")
+        document, changes = self._check_edit(core, edit)
+        if any(change.kind not in (*edit.confirmed, "drop") for change in changes):
+            raise ConsentChangeError([change for change in changes if change.kind not in edit.confirmed])
+        withdrawals = _load_withdrawals(core)
+        updated = consent.update_withdrawals(withdrawals, core.document, document)
+        revision = core.save_document(document, idempotency, edit.is_replacement, edit.keeps_consent)
+        if updated != withdrawals:
+            core.set_metadata(_WITHDRAWALS_KEY, msgpack.encode(sorted(updated)))
+        return WriteReply(self.operator, revision, changes=tuple(changes))
 
     def _check_edit(self, core: Agent, edit: Edit) -> tuple[Document, list[ConsentChange]]:
-        """Return the valid document that `edit` makes, and its effects on consent."""
+        """Return the valid document that `edit` makes, and its effects on consent and locks."""
         saved = core.document
         with translate_memory_error("the change"):
             document = edit.apply(saved)
@@ -198,6 +217,11 @@ class AgentService:
         changes = consent.find_consent_changes(
             core.declarations, document, core.links, _load_withdrawals(core), is_strict
         )
+        changes += protections.find_dropped(saved, document)
+        if edit.is_replacement:
+            changes += protections.find_removed_cells(
+                document, core.links, saved if self.has_lost_revisions else None
+            )
         return document, changes
 
     # What-ifs

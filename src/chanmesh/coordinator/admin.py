@@ -72,6 +72,8 @@ class PublishBandPlan(Request, frozen=True):
     """None removes the plan."""
     is_forced: bool = False
     """Allow a plan in which channel numbers mean other frequencies."""
+    is_confirmed: bool = False
+    """Allow a plan that withdraws channels. `is_forced` does too."""
 
 
 class RaiseFeatureLevel(Request, frozen=True):

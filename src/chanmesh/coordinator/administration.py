@@ -13,6 +13,7 @@ from chanmesh.coordinator.rotation import RotationRecord
 from chanmesh.coordinator.schedule import Schedule
 from chanmesh.coordinator.tables import Table
 from chanmesh.errors import ConflictError, IncompatibleReplicaError
+from chanmesh.model.band_plan import describe_withdrawal
 from chanmesh.net import pki
 from chanmesh.versions import Build, get_build
 
@@ -110,6 +111,9 @@ class Administration:
                 f"every saved channel would change its frequency: {old.describe_unit()} today, and "
                 f"{new.describe_unit()} in the new plan; to publish it anyway, use --force"
             )
+        warning = None if new is None else describe_withdrawal(old, new, len(self.membership.members))
+        if warning and not (request.is_confirmed or request.is_forced):
+            raise ConflictError(f"{warning}; to publish it, use --yes (confirm=1 in the API)")
         version = max(int(now * MICROSECONDS_PER_S), self.band_plan.version + 1)
         self._band_plans["current"] = VersionedBandPlan(version, new)
 

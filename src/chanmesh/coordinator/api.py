@@ -143,9 +143,8 @@ class CooperativeApi:
             plan = parse_band_plan(
                 decode_json(await read_verified_body(request), "request body"), "request body"
             )
-        await self._call_leader(
-            admin.PublishBandPlan(plan, _parse_query(request, "force", bool, False)), NoneType
-        )
+        is_forced, is_confirmed = (_parse_query(request, name, bool, False) for name in ("force", "confirm"))
+        await self._call_leader(admin.PublishBandPlan(plan, is_forced, is_confirmed), NoneType)
         logger.info("band plan removed" if plan is None else "band plan published")
         return create_json_response(plan)
 

@@ -113,8 +113,10 @@ class CooperativeClient:
     async def change_settings(self, changes: Mapping[str, object]) -> admin.Settings:
         return await self._call("PATCH", "settings", admin.Settings, changes)
 
-    async def publish_band_plan(self, plan: BandPlan, is_forced: bool = False) -> None:
-        await self._send_request("PUT", f"band-plan?force={int(is_forced)}", plan)
+    async def publish_band_plan(
+        self, plan: BandPlan, is_forced: bool = False, is_confirmed: bool = False
+    ) -> None:
+        await self._send_request("PUT", f"band-plan?force={int(is_forced)}&confirm={int(is_confirmed)}", plan)
 
     async def remove_band_plan(self) -> None:
         await self._send_request("DELETE", "band-plan", None)

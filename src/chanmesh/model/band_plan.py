@@ -54,8 +54,12 @@ class BandPlan(Struct, frozen=True):
     display_unit: FrequencyUnit = "MHz"
     """The default unit of frequencies in results."""
 
+    def _find_band(self, channel: int) -> Band:
+        """Return the only band that may have `channel`."""
+        return self.bands[bisect_right(self.bands, channel, key=attrgetter("first")) - 1]
+
     def has_channel(self, channel: int) -> bool:
-        band = self.bands[bisect_right(self.bands, channel, key=attrgetter("first")) - 1]
+        band = self._find_band(channel)
         return band.first <= channel <= band.last and (channel - band.first) % band.step == 0
 
     def list_channels(self, first: int, last: int) -> Iterator[int]:
@@ -123,6 +127,17 @@ class BandPlan(Struct, frozen=True):
         origin = f"{format_frequency(self.origin_hz, self.display_unit)} + " if self.origin_hz else ""
         return f"channel n is {origin}n * {format_frequency(self.unit_hz)}"
 
+    def find_withdrawn_channel(self, previous: "BandPlan | None") -> int | None:
+        """Return the lowest channel of `previous` that this plan lacks. Without a plan, all are valid."""
+        for band in (previous or build_unrestricted_plan(self.unit_hz)).bands:
+            channel = band.first
+            while channel <= band.last:
+                if not self.has_channel(channel):
+                    return channel
+                own = self._find_band(channel)
+                channel += band.step * (1 if band.step % own.step else (own.last - channel) // band.step + 1)
+        return None
+
     def has_same_frequencies(self, other: "BandPlan") -> bool:
         """Return whether every channel number means the same frequency in `other`."""
         return (self.unit_hz, self.origin_hz) == (other.unit_hz, other.origin_hz)
@@ -131,6 +146,18 @@ class BandPlan(Struct, frozen=True):
 def build_unrestricted_plan(unit_hz: int, origin_hz: int = 0) -> BandPlan:
     """Return the plan in which every channel number is valid."""
     return BandPlan(unit_hz, (Band(0, limits.MAX_CHANNEL),), origin_hz)
+
+
+def describe_withdrawal(previous: BandPlan | None, plan: BandPlan, member_count: int) -> str | None:
+    """Return what has to be confirmed before `plan` replaces `previous`, or None if it can retune nobody."""
+    channel = plan.find_withdrawn_channel(previous)
+    if channel is None or not member_count:
+        return None
+    example = "" if previous is None else f", such as {previous.format_channel(channel)}"
+    return (
+        f"the plan withdraws channels{example}. Agents will move every cell off them, which can retune "
+        f"every member ({member_count:,} today)"
+    )
 
 
 def _check_integer(field: str, value: object, minimum: int, maximum: int) -> int:
@@ -221,7 +248,7 @@ def _list_channels(entry: Cell | Rule) -> Iterable[int]:
 def find_violations(plan: BandPlan, document: Document, previous: Document | None = None) -> Iterator[str]:
     """Yield a message for each entry of `document` that names a channel outside `plan`.
 
-    Entries that are equal in `previous` are skipped.
+    A channel that the entry names in `previous` too is skipped, unless the entry newly locks it.
     """
     valid_channels: set[int] = set()
     for section in ("cells", "rules", "constraints"):
@@ -230,9 +257,13 @@ def find_violations(plan: BandPlan, document: Document, previous: Document | Non
         for name in find_changed_names(old_entries, entries):
             if (entry := entries.get(name)) is None:
                 continue
+            old = old_entries.get(name)
+            known: set[int | None] = set() if old is None else set(_list_channels(old))
+            if isinstance(entry, Cell) and isinstance(old, Cell) and entry.locked != old.locked:
+                known.discard(entry.locked)
             try:
                 for channel in _list_channels(entry):
-                    if channel not in valid_channels:
+                    if channel not in valid_channels and channel not in known:
                         check_channel(plan, channel)
                         valid_channels.add(channel)
             except InputError as error:
@@ -240,9 +271,9 @@ def find_violations(plan: BandPlan, document: Document, previous: Document | Non
 
 
 def check_document(plan: BandPlan | None, document: Document, previous: Document | None = None) -> None:
-    """Raise `InputError` if an entry that is new or changed since `previous` is outside `plan`.
+    """Raise `InputError` if `document` names a channel outside `plan` where `previous` does not.
 
-    Unchanged entries pass, so a document that predates `plan` can be corrected one entry at a time.
+    So an edit of an entry that predates `plan` passes.
     """
     if plan is not None and (message := next(find_violations(plan, document, previous), None)):
         raise InputError(message)

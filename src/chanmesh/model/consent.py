@@ -15,8 +15,9 @@ from chanmesh.model.parsing import apply_patch, prefix_errors
 from chanmesh.model.rules import Constraint
 from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
 
-ConsentState = Literal["standing", "accepted", "mirrored", "waiting", "declined"]
-ChangeKind = Literal["unbind", "reshare"]
+ConsentState = Literal["standing", "accepted", "mirrored", "waiting", "declined", "withdrawing"]
+ChangeKind = Literal["unbind", "reshare", "drop"]
+"""A `drop` of a lock, a decision or a shared cell is reported, and needs no confirmation."""
 
 CHANGE_KINDS: tuple[ChangeKind, ...] = get_args(ChangeKind)
 MAX_DESCRIBED_CHANGE_COUNT = 10
@@ -27,7 +28,10 @@ class IncomingConstraint(NeighbourConstraint, frozen=True):
 
     cell: str
     consent: ConsentState
-    """`standing` is consent through `shared_with`, and `mirrored` through an equal own constraint."""
+    """`standing` is consent through `shared_with`, and `mirrored` through an equal own constraint.
+
+    `withdrawing`: the constraint still binds, because the revision that withdraws consent is not in force.
+    """
     bound: Constraint | None
     """The consented terms: `constraint`, or earlier terms while an edit is waiting or declined."""
     retuning_count: int = 0
@@ -47,7 +51,7 @@ class ConsentDecision(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ConsentChange(Struct, frozen=True):
-    """An effect of a write that needs confirmation."""
+    """An effect of a write on what protects the operator's cells."""
 
     kind: ChangeKind
     message: str

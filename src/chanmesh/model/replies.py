@@ -9,7 +9,9 @@ class WriteReply(Struct, frozen=True, omit_defaults=True):
     operator: str
     revision: int
     warning: str = ""
-    """Set if the write replaced lost revisions."""
+    """Set if the write replaced lost revisions, or if a lock or a withdrawal of consent is not in force."""
+    changes: tuple[ConsentChange, ...] = ()
+    """The write's effects on consent, locks and shared cells. Empty in the reply to a repeat."""
 
 
 class ErrorReply(Struct, frozen=True, omit_defaults=True):

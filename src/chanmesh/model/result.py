@@ -52,9 +52,9 @@ class Result(Struct, frozen=True, omit_defaults=True):
     A neighbour's constraint is named "operator/name".
     """
     unverified: tuple[str, ...] = ()
-    """Neighbours that have been offline since this agent lost its disk.
+    """Neighbours whose constraints and consent are unknown.
 
-    Every constraint with them still holds, but `unbound` cannot list those that they have not consented to.
+    They have been offline since the document first named them, or since state was lost.
     """
     refuted_count: int = 0
     """How many operators' saved revisions the epoch leaves out as refuted."""
@@ -118,3 +118,5 @@ class AgentStatus(Struct, frozen=True):
     band_plan: BandPlan | None = None
     band_plan_violations: tuple[str, ...] = ()
     """The first entries of the saved document that are outside `band_plan`."""
+    pending_protections: tuple[str, ...] = ()
+    """A sentence for each of the first saved locks and withdrawals of consent that are not in force."""

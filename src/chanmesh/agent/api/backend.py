@@ -7,6 +7,7 @@ from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CellDisclosure, ChangeKind, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
+from chanmesh.model.replies import WriteReply
 from chanmesh.model.result import AgentStatus, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
 
@@ -39,8 +40,10 @@ class Backend(Protocol):
 
     async def get_document_in_force(self) -> tuple[int, Document]: ...
 
-    async def edit_document(self, edit: Edit, if_match: int | None, idempotency: Idempotency | None) -> int:
-        """Return the new revision once it is durable."""
+    async def edit_document(
+        self, edit: Edit, if_match: int | None, idempotency: Idempotency | None
+    ) -> WriteReply:
+        """Return once the new revision is durable."""
 
     async def run_what_if(
         self, edit: Edit, is_local: bool, timeout_s: float, is_disclosing: bool

@@ -5,6 +5,7 @@ from functools import partial
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from chanmesh.agent.api.backend import Backend, Edit
 from chanmesh.agent.api.requests import check_query, parse_flag, parse_timeout, read_write_request
@@ -14,7 +15,7 @@ from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Document
 from chanmesh.model.editing import CONSENT_SECTIONS
 from chanmesh.model.parsing import apply_patch, check_fields, parse_document, require_object
-from chanmesh.model.replies import ErrorReply, WriteReply
+from chanmesh.model.replies import ErrorReply
 from chanmesh.net.responses import create_json_response
 
 DEFAULT_WHAT_IF_TIMEOUT_S = 30.0
@@ -72,13 +73,13 @@ async def _write_document(
         edit = edit._replace(confirmed=consent.CHANGE_KINDS)
     is_recovery = edit.is_replacement and service.has_lost_revisions
     try:
-        revision = await service.edit_document(edit, write.if_match, write.idempotency)
+        reply = await service.edit_document(edit, write.if_match, write.idempotency)
     except consent.ConsentChangeError as error:
         return create_json_response(ErrorReply(str(error), "consent_change", error.changes), 409)
-    warning = ""
     if is_recovery:
         warning = consent.describe_recovery((await service.get_document())[1], edit.keeps_consent)
-    return create_json_response(WriteReply(operator, revision, warning), revision=revision)
+        reply = replace(reply, warning=f"{warning} {reply.warning}".rstrip())
+    return create_json_response(reply, revision=reply.revision)
 
 
 async def get_document(request: web.Request, operator: str, service: Backend) -> web.Response:

@@ -10,6 +10,7 @@ import click
 import msgspec
 
 from chanmesh.cli.operator import output
+from chanmesh.cli.operator.changes import print_pending_protections
 from chanmesh.cli.operator.connection import (
     STATUS_EXIT_CODES,
     add_epoch_option,
@@ -67,6 +68,7 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
             print_listing(listing, plan)
         return
     _, document = await client.get_document()
+    await print_pending_protections(client)
     if is_json:
         output.print_json(document if resource == "document" else get_section(document, resource))
     elif resource == "document":

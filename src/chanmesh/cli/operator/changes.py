@@ -8,7 +8,7 @@ from typing import Any
 
 import click
 from click.core import ParameterSource
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from chanmesh import limits
 from chanmesh.cli.operator.connection import (
@@ -31,6 +31,7 @@ from chanmesh.errors import ExitCode, RevisionMismatchError
 from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError, describe_recovery
 from chanmesh.model.document import Document
 from chanmesh.model.editing import Patch, create_patch, get_section
+from chanmesh.model.replies import WriteReply
 
 MAX_WRITE_ATTEMPT_COUNT = 8
 
@@ -118,6 +119,14 @@ def _find_removed_sharing(old: Document, new: Document) -> dict[str, list[str]]:
     }
 
 
+def _is_only_locking(change: _Change) -> bool:
+    old, new = (
+        {name: replace(cell, locked=None) for name, cell in each.cells.items()}
+        for each in (change.old, change.new)
+    )
+    return change.patch.keys() == {"cells"} and old == new
+
+
 def _print_change(change: _Change, consent_changes: Iterable[ConsentChange]) -> None:
     for section, entries in change.patch.items():
         names: dict[str, list[str]] = {"Add": [], "Change": [], "Remove": []}
@@ -135,6 +144,17 @@ def _print_change(change: _Change, consent_changes: Iterable[ConsentChange]) -> 
         print_line(f"This change {consent_change.message}.")
 
 
+async def print_pending_protections(client: AgentClient) -> bool:
+    """Say which saved locks and withdrawals of consent are not in force. Return whether there are any."""
+    status = await client.get_status()
+    for sentence in status.pending_protections:
+        print_line(sentence, is_error=True)
+    if status.pending_protections and status.state in ("refuted", "blocked"):
+        remedy = "Correct it, or run `chanmesh revert` and repeat the withdrawal."
+        print_line(f"Revision {status.saved_revision} is {status.state}. {remedy}", is_error=True)
+    return bool(status.pending_protections)
+
+
 def is_interactive() -> bool:
     return sys.stdin is not None and sys.stdin.isatty()
 
@@ -146,16 +166,18 @@ def _ask_to_save(warning: str) -> bool:
 
 async def _save_change(
     client: AgentClient, change: _Change, options: ChangeOptions, confirmed: tuple[ChangeKind, ...]
-) -> tuple[int, tuple[ConsentChange, ...]]:
-    """Return the new revision, and the changes of consent that the agent reported before it saved."""
-
-    async def write_change(is_forced: bool) -> int:
+) -> WriteReply:
+    async def write_change(is_forced: bool) -> WriteReply:
         if change.is_replacement:
             sections = asdict(change.new)
             if change.keeps_consent:
                 del sections["accepted"]
-            return await client.replace_document(sections, if_match=change.revision, force=is_forced)
-        return await client.patch_document(change.patch, if_match=change.revision, force=is_forced)
+            return await client.write_document(
+                "PUT", "document", sections, change.revision, is_forced=is_forced
+            )
+        return await client.write_document(
+            "PATCH", "document", change.patch, change.revision, is_forced=is_forced
+        )
 
     if change.is_replacement and (await client.get_status()).lost_revisions:
         warning = describe_recovery(change.new, change.keeps_consent)
@@ -165,18 +187,20 @@ async def _save_change(
             raise click.Abort
     may_contradict = any(any(change.patch.get(section, {}).values()) for section in ("cells", "rules"))
     reason = describe_contradiction(change.new) if may_contradict and not options.is_forced else None
+    if reason and _is_only_locking(change) and describe_contradiction(change.old):
+        reason = None  # A lock is most needed while the saved revision is refuted.
     if reason and not _ask_to_save(f"The document contradicts itself: {reason}."):
         raise ContradictionError(f"the document contradicts itself: {reason}; pass --force to save it anyway")
     try:
-        return await write_change(is_forced=False), ()
+        return await write_change(is_forced=False)
     except ConsentChangeError as error:
         changes = error.changes
     unconfirmed = [item for item in changes if item.kind not in confirmed and not options.is_forced]
-    if unconfirmed and not _ask_to_save(
+    if any(item.kind != "drop" for item in unconfirmed) and not _ask_to_save(
         f"This change {format_names([item.message for item in unconfirmed])}."
     ):
         raise ConsentChangeError(unconfirmed, "pass --force to confirm")
-    return await write_change(is_forced=True), changes
+    return await write_change(is_forced=True)
 
 
 async def _try_change(client: AgentClient, change: _Change, options: ChangeOptions) -> ExitCode:
@@ -229,7 +253,8 @@ async def submit_change(
         is_saving = is_replacement or bool(change.patch)
         try:
             if is_saving:
-                revision, consent_changes = await _save_change(client, change, options, confirmed)
+                reply = await _save_change(client, change, options, confirmed)
+                revision, consent_changes = reply.revision, reply.changes
             break
         except RevisionMismatchError:
             if attempt_number == MAX_WRITE_ATTEMPT_COUNT:
@@ -244,8 +269,12 @@ async def submit_change(
             print_json(
                 {"operator": client.operator, "revision": revision, "saved": is_saving, "patch": change.patch}
             )
+    is_withdrawal = "unbind" in confirmed or any(item.kind == "unbind" for item in consent_changes)
     if not options.is_waiting:
-        return ExitCode.DONE
+        is_pending = is_withdrawal and await print_pending_protections(client)
+        return ExitCode.UNDECIDED if is_pending else ExitCode.DONE
     result = await wait_for_revision(client, revision, options.timeout_s)
     print_result(result, options.is_json, await read_display_plan(client, options.is_json))
+    if is_withdrawal:
+        await print_pending_protections(client)
     return STATUS_EXIT_CODES[result.status]

@@ -68,6 +68,8 @@ def _describe_status(status: AgentStatus, result: Result | None) -> Iterator[tup
             "Left out",
             f"the unsatisfiable changes of {output.format_count(result.refuted_count, 'operator')}",
         )
+    for sentence in status.pending_protections:
+        yield "Not in force", sentence
     if status.what_ifs:
         authors = Counter(item.operator for item in status.what_ifs).most_common()
         yield "What-ifs", output.format_names([f"{count} from {operator}" for operator, count in authors])

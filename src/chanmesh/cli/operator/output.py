@@ -98,8 +98,8 @@ def describe_result(result: Result) -> str:
         )
     if result.unverified:
         sentences.append(
-            "Consent is not confirmed for the neighbours that have been offline since the agent lost its "
-            f"disk: {format_names(result.unverified)}."
+            "Constraints and consent are not confirmed for neighbours that are offline: "
+            f"{format_names(result.unverified)}."
         )
     if result.refuted_count:
         owners = format_count(result.refuted_count, "operator")
@@ -181,6 +181,8 @@ def print_requests(requests: Iterable[ConsentRequest | IncomingConstraint], plan
 
 
 def _describe_consent(item: IncomingConstraint, plan: BandPlan | None) -> str:
+    if item.consent == "withdrawing":
+        return "still binds; its withdrawal is not in force"
     if item.bound is None or item.bound == item.constraint:
         return item.consent
     terms = f"{describe_relation(item.bound, plan)} ({', '.join(item.bound.cells)})"

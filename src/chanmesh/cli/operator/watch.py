@@ -20,11 +20,22 @@ from chanmesh.model.result import Result, compare_assignments
 
 
 class WatchState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The last change of the channels that was delivered."""
+    """The last change of the channels, or of their enforcement, that was delivered."""
 
     operator: str
     epoch: int
     assignment: dict[str, int]
+    is_enforced: bool = True
+    """Every saved constraint on the operator's cells holds for `assignment`."""
+    unenforced: tuple[str, ...] = ()
+    """Those that are known not to. "operator/*" stands for any constraint with that neighbour."""
+
+
+def _build_state(result: Result) -> WatchState:
+    unenforced = (*result.unbound, *result.excluded, *(f"{peer}/*" for peer in result.unverified))
+    return WatchState(
+        result.operator, result.epoch, result.channels or {}, result.status == "solved", unenforced
+    )
 
 
 def _load_state(path: Path, operator: str) -> WatchState | None:
@@ -77,7 +88,7 @@ def _print_update(result: Result, channels: dict[str, int], plan: BandPlan | Non
     "--exec",
     "command",
     metavar="COMMAND",
-    help="Run this shell command on each change of the channels in force, with JSON on its standard input.",
+    help="Run this shell command when the channels in force or their enforcement change. It reads JSON.",
 )
 @click.option(
     "--state", "state_path", type=FILE, help="Record each delivered change here, and resume after it."
@@ -116,14 +127,13 @@ async def watch_command(
             output.print_result(result, is_json, plan)
         else:
             _print_update(result, state.assignment, plan)
-        if result.channels is not None and (
-            changes := compare_assignments(state.assignment, result.channels)
-        ):
-            state = WatchState(client.operator, result.epoch, result.channels)
+        if result.channels is not None and replace(state, epoch=result.epoch) != _build_state(result):
+            changes, state = compare_assignments(state.assignment, result.channels), _build_state(result)
             if command:
                 event = {
                     **msgspec.structs.asdict(state),
                     "changes": changes,
+                    "status": result.status,
                     "is_latest": result.latest_epoch is None,
                 }
                 if plan is not None:

@@ -7,11 +7,13 @@ import { createTable } from "./common/table.js";
 // In order of urgency.
 const CONDITION_TEXTS = {
   unavailable: "cannot write to its disk, or has lost its data",
+  outside_band_plan: "transmits on a channel outside the band plan",
   expired: "certificate expired: invite it with --replace",
   outdated: "agent too old: it must upgrade",
   expiring: "certificate expires soon",
   old_authority: "certificate not renewed in this rotation",
   never_started: "joined but never started",
+  old_band_plan: "has not received the band plan, so may transmit outside it",
   offline: "offline",
 };
 

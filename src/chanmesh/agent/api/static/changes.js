@@ -4,8 +4,11 @@ import { showNotice } from "./common/notices.js";
 import { LARGE_REQUEST } from "./state.js";
 
 // `change` has `description`, `method`, `resource`, and optionally `body` (JSON text) and the expected `revision`.
-export function saveChange(session, { description, method, resource, body, revision }, handleSave) {
+// Its optional `confirmChange(client)` resolves to false if the user cancels.
+export function saveChange(session, change, handleSave) {
+  const { description, method, resource, body, revision, confirmChange } = change;
   return session.runWrite(description, async (client) => {
+    if (confirmChange && !(await confirmChange(client))) return null;
     const send = (query) =>
       client.sendRequest(method, resource + query, { body, revision, ...LARGE_REQUEST });
     let reply;

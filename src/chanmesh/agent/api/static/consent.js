@@ -8,7 +8,11 @@ import { describeRelation, getEntry } from "./entries.js";
 import { tryChange } from "./what-if.js";
 
 const HEADER = ["Constraint", "Neighbour's cell", "Your cell", "Requirement"];
-const CONSENT_TEXTS = { standing: "standing (shared_with)", mirrored: "you declare it too" };
+const CONSENT_TEXTS = {
+  standing: "standing (shared_with)",
+  mirrored: "you declare it too",
+  withdrawing: "still binds",
+};
 
 // The terms are part of the key, so that an edit takes the focus away from the row's buttons.
 const getKey = ({ operator, name, constraint }) => [operator, name, constraint];

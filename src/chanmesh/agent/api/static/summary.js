@@ -3,6 +3,7 @@
 import { saveChange } from "./changes.js";
 import { createButton, createFigures, createNote, renderContent } from "./common/dom.js";
 import { formatCount, formatNames } from "./common/format.js";
+import { LARGE_REQUEST } from "./state.js";
 
 function describeResult(result) {
   if (!result)
@@ -15,7 +16,7 @@ function describeResult(result) {
     !inForce && !result.assignment && "No channels are in force.",
     unbound && `Not enforced until a neighbour consents: ${formatNames(unbound)}.`,
     unverified &&
-      `Consent is unknown for neighbours that are offline since the disk was lost: ${formatNames(unverified)}.`,
+      `Constraints and consent are not confirmed for neighbours that are offline: ${formatNames(unverified)}.`,
     excluded && `Not enforced, because they are part of an unsatisfiable change: ${formatNames(excluded)}.`,
     refutedCount &&
       `This epoch leaves out the unsatisfiable changes of ${formatCount(refutedCount, "operator")}.`,
@@ -31,15 +32,25 @@ function describeAgent(status) {
     status.waiting_for.length && `Waiting for ${formatNames(status.waiting_for)}.`,
     status.lost_revisions &&
       `Revisions ${status.lost_revisions.join(" to ")} are lost. Restore a backup, or apply the whole document.`,
+    ...status.pending_protections,
     ...status.band_plan_violations,
   ];
 }
 
 function createRevertButton(session, savedRevision, revisionInForce) {
   const change = { description: "Reverting", method: "POST", resource: "revert", revision: savedRevision };
-  return createButton(`Revert to revision ${revisionInForce}`, () => {
-    if (confirm(`Withdraw every change after revision ${revisionInForce}?`)) saveChange(session, change);
-  });
+  // A local what-if names the locks and decisions that the revision in force lacks.
+  const confirmRevert = async (client) => {
+    const inForce = await client.readResource("document?in_force=true", LARGE_REQUEST);
+    const body = JSON.stringify({ document: { accepted: {}, declined: {}, ...inForce } });
+    const answer = await client.sendRequest("POST", "what-if?local=true", { body, ...LARGE_REQUEST });
+    const drops = (answer.body.consent_changes ?? []).filter(({ kind }) => kind === "drop");
+    const effects = drops.map(({ message }) => `This ${message}.\n`).join("");
+    return confirm(`${effects}Withdraw every change after revision ${revisionInForce}?`);
+  };
+  return createButton(`Revert to revision ${revisionInForce}`, () =>
+    saveChange(session, { ...change, confirmChange: confirmRevert }),
+  );
 }
 
 export function renderSummary({ status, result, isStale }, session) {

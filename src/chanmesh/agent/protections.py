@@ -1,0 +1,63 @@
+"""Names the protections that a write drops, and those that are saved but not in force."""
+
+from collections.abc import Iterator, Mapping
+
+from chanmesh.agent.consent import subtract_grants
+from chanmesh.core.agent import Link
+from chanmesh.model.consent import ConsentChange
+from chanmesh.model.derived_dict import find_changed_names
+from chanmesh.model.document import Document, split_reference
+
+
+def find_dropped(saved: Document, new: Document) -> Iterator[ConsentChange]:
+    """Yield the locks and decisions on remaining cells that `saved` has and `new` lacks."""
+    for name in sorted(find_changed_names(saved.cells, new.cells).keys() & saved.cells.keys()):
+        locked = saved.cells[name].locked
+        if locked is not None and name in new.cells and new.cells[name].locked != locked:
+            yield ConsentChange("drop", f"drops the lock of {name!r} on channel {locked}")
+    for noun, old_entries, new_entries in (
+        ("acceptance", saved.accepted, new.accepted),
+        ("refusal", saved.declined, new.declined),
+    ):
+        for key in sorted(find_changed_names(old_entries, new_entries).keys() & old_entries.keys()):
+            entry = old_entries[key]
+            is_kept = key in new.accepted or new.declined.get(key) == entry
+            if not is_kept and entry.cells[0] in new.cells:
+                peer, name = split_reference(key)
+                yield ConsentChange("drop", f"drops your {noun} of constraint {name!r} of {peer}")
+
+
+def find_removed_cells(
+    new: Document, links: Mapping[str, Link], unknown_to: Document | None
+) -> Iterator[ConsentChange]:
+    """Yield each cell that has a channel on a link, and that `new` lacks.
+
+    `unknown_to` is the saved document of a store that lost later revisions. Its operator may not know of a
+    cell that it lacks too, so that removal needs confirmation.
+    """
+    peers_by_cell: dict[str, list[str]] = {}
+    for peer, link in links.items():
+        for cell in link.own.declaration.cells:
+            if cell not in new.cells:
+                peers_by_cell.setdefault(cell, []).append(peer)
+    for cell, peers in sorted(peers_by_cell.items()):
+        others = f" and {len(peers) - 1} more" if len(peers) > 1 else ""
+        yield ConsentChange(
+            "drop" if unknown_to is None or cell in unknown_to.cells else "unbind",
+            f"removes cell {cell!r}, which is in force and shared with {min(peers)}{others}",
+        )
+
+
+def describe_withdrawals(in_force: Document, saved: Document) -> Iterator[str]:
+    """Yield a sentence for each consent on a remaining cell that `saved` withdraws from `in_force`."""
+    for peer, cell, name in sorted(subtract_grants(in_force, saved)):
+        if cell in saved.cells:
+            consent = f"consent to constraint {name!r} of {peer}" if name else f"standing consent to {peer}"
+            yield f"Your {consent} on {cell!r} still holds, because its withdrawal is not in force."
+
+
+def describe_pending_locks(saved: Document, values: Mapping[str, int]) -> Iterator[str]:
+    """Yield a sentence for each lock of `saved` on another channel than that in force, in `values`."""
+    for name, cell in saved.cells.items():
+        if cell.locked is not None and values.get(name, cell.locked) != cell.locked:
+            yield f"The lock of {name!r} on channel {cell.locked} is not in force: it is on {values[name]}."

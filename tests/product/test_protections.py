@@ -1,0 +1,75 @@
+"""Locks and withdrawals of consent while the saved revision is refuted, between real agents."""
+
+import pytest
+
+from tests.product.live import poll_until
+
+
+@pytest.fixture
+def operators(live):
+    """alder/x = 1 has accepted birch's constraint k. alder's saved revision is refuted."""
+    alder = live.add_operator("alder", cells={"x": {"channels": [1, 2, 3], "current": 1}})
+    birch = live.add_operator("birch", cells={"y": {"channels": [2]}})
+    birch.run_command("add constraint k y alder/x --distance 1")
+    birch.run_command("add constraint far y alder/x --distance 9 --wait", exit_code=5)
+    alder.run_command("accept birch k --wait")
+    alder.run_command("add cell p --channels 7")
+    alder.run_command("add rule never p --type forbidden --tuples 7 --force --wait", exit_code=3)
+    return alder, birch
+
+
+def read_consent(operator, name):
+    return next(
+        item["consent"] for item in operator.read_json("get neighbour-constraints") if item["name"] == name
+    )
+
+
+@pytest.mark.parametrize("line", ["decline birch k", "unshare x birch"])
+def test_withdrawal_behind_a_refuted_revision_does_not_look_effective(operators, line):
+    alder, birch = operators
+    sentence = "Your consent to constraint 'k' of birch on 'x' still holds"
+    assert sentence in alder.run_command(line, exit_code=4)
+    assert read_consent(alder, "k") == "withdrawing" and "k" not in birch.get_result().unbound
+    for command in ("status", "get declined", "get cells"):
+        assert sentence in alder.run_command(command)
+    reply = alder.call_client(lambda client: client.write_document("PATCH", "document", {}))
+    assert sentence in reply.warning
+    alder.run_command("remove rule never --wait")
+    assert read_consent(alder, "k") != "withdrawing" and "k" in birch.get_result().unbound
+    assert "still holds" not in alder.run_command("status")
+
+
+def test_withdrawal_returns_once_it_is_in_force(operators):
+    alder, birch = operators
+    alder.run_command("revert --wait")
+    assert "still holds" not in alder.run_command("decline birch k")
+    assert "k" in birch.get_result().unbound
+
+
+@pytest.mark.parametrize("interface", ["command", "client"])
+def test_revert_names_the_locks_and_decisions_that_it_drops(operators, interface):
+    alder, _ = operators
+    alder.run_command("lock x")
+    alder.run_command("decline birch far")
+    if interface == "command":
+        output = alder.run_command("revert")
+    else:
+        output = str(alder.call_client(lambda client: client.write_document("POST", "revert", {})).changes)
+    assert "drops the lock of 'x' on channel 1" in output
+    assert "drops your refusal of constraint 'far' of birch" in output
+
+
+def test_replacement_names_the_locks_and_shared_cells_that_it_drops(operators, tmp_path):
+    alder, _ = operators
+    alder.run_command("lock x")
+    (tmp_path / "cells.csv").write_text("cell,channels\nx,1-3\n")
+    assert "drops the lock of 'x' on channel 1" in alder.run_command("apply --replace cells.csv --wait")
+    output = alder.apply_document("--force", cells={"z": {"channels": [5]}})
+    assert "removes cell 'x', which is in force and shared with birch" in output
+
+
+def test_lock_on_another_channel_is_shown_as_not_in_force(operators):
+    alder, _ = operators
+    alder.run_command("set x --locked 3 --force")
+    poll_until(lambda: alder.get_result().status == "unsatisfiable")
+    assert "The lock of 'x' on channel 3 is not in force: it is on 1." in alder.run_command("get cells")
