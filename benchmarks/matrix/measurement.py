@@ -18,6 +18,8 @@ from chanmesh.testing.workloads.network import Workload
 
 PROGRESS_INTERVAL_S = 30.0
 PROBE_TIMEOUT_S = 20.0
+SETUP_TIMEOUT_S = 120.0
+"""The least timeout of the solve from valid channels that precedes the changes."""
 MIN_ORDINARY_S = 10.0
 """Ordinary additions continue for at least this long, and until every hard change is decided."""
 CONFIRMATION_TIMEOUT_S = 2.0
@@ -83,7 +85,7 @@ class Measurement:
 
     async def measure_case(self, timeout_s: float) -> None:
         inputs, record, results = self._inputs, self._record, None
-        async with self._measure_phase(timeout_s):
+        async with self._measure_phase(max(timeout_s, SETUP_TIMEOUT_S) if inputs.changes else timeout_s):
             outcome = await self._driver.solve("cold")
             results, record["time_s"] = outcome.results, round(outcome.duration_s, 2)
         if results is None:

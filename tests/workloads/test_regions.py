@@ -2,12 +2,15 @@ import msgspec
 import pytest
 from click.testing import CliRunner
 
+from chanmesh.checkers.problem import is_satisfied
 from chanmesh.checkers.verify import check_relations, verify_results
 from chanmesh.cli.scenarios import generate_command
+from chanmesh.errors import InputError
 from chanmesh.model.document import Document
 from chanmesh.testing.workloads.central import flatten_documents, solve_centrally
 from chanmesh.testing.workloads.changes import apply_changes
-from chanmesh.testing.workloads.regions import kinds, towns
+from chanmesh.testing.workloads.regions import country, kinds, towns
+from chanmesh.testing.workloads.regions.cache import Area, GrowthCache
 
 
 @pytest.fixture(autouse=True)
@@ -65,3 +68,78 @@ def test_command_writes_valid_current_channels_reproducibly(tmp_path):
     cells = [cell for document in documents for cell in document.cells.values()]
     assert all(cell.current in cell.channels for cell in cells)
     assert list(check_relations(flatten_documents(documents), [cell.current for cell in cells])) == []
+
+
+def list_conflicting_cells(documents):
+    problem = flatten_documents(documents)
+    current = [cell.current for document in documents for cell in document.cells.values()]
+    assert all(channel in domain for channel, domain in zip(current, problem.domains, strict=True))
+    return {
+        cell
+        for _, _, cells, definition in problem.relations
+        if not is_satisfied(definition, [current[cell] for cell in cells])
+        for cell in cells
+    }
+
+
+def test_on_air_country_is_the_country_with_one_to_two_percent_of_its_cells_in_conflict():
+    documents = kinds.generate_embedding("onair-disk", 1000, seed=1).workload.documents
+    problem = flatten_documents(documents)
+    assert problem == flatten_documents(
+        kinds.generate_embedding("country-disk", 1000, seed=1).workload.documents
+    )
+    assert 0.01 <= len(list_conflicting_cells(documents)) / len(problem.cells) <= 0.02
+    region_sets = [{name.partition("_")[0] for name in each.cells if "_" in name} for each in documents]
+    assert sum(len(regions) == 5 for regions in region_sets) == len(country.HUB_SHARES)
+
+
+@pytest.mark.parametrize("model", ["sectors", "buildings"])
+def test_withdrawal_takes_three_channels_in_use_from_every_operator(model):
+    workload, changes = kinds.generate_embedding(f"withdrawal-{model}", 200, seed=1)
+    assert not list_conflicting_cells(workload.documents)
+    cells = [(name, cell) for each in workload.documents for name, cell in each.cells.items()]
+    assert {cell.current for name, cell in cells if "_" in name} >= set(country.WITHDRAWN_CHANNELS)
+    assert len({change.operator for change in changes}) == 200
+    assert changes[-1].at_s <= 30
+    remaining = workload._replace(documents=apply_changes(workload.documents, changes)).list_channels()
+    assert set(workload.list_channels()) - set(remaining) == set(country.WITHDRAWN_CHANNELS)
+
+
+def test_additions_arrive_within_two_minutes_and_none_has_a_free_channel():
+    workload, changes = kinds.generate_embedding("additions-disk", 300, seed=1, region_count=3)
+    assert 3 <= len(changes) <= 9
+    assert changes[-1].at_s <= 120
+    problem = flatten_documents(apply_changes(workload.documents, changes))
+    channels = [workload.solution[operator].get(name) for operator, name in problem.cells]
+    for cell in (cell for cell, channel in enumerate(channels) if channel is None):
+        for channel in problem.domains[cell]:
+            assert any(check_relations(problem, [*channels[:cell], channel, *channels[cell + 1 :]]))
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("kind", [kind for kind in kinds.SIZED_KINDS if kind.startswith("chain-")])
+def test_shorter_side_of_a_chain_is_the_least_retuning(kind, seed):
+    cp_sat = pytest.importorskip("chanmesh.testing.workloads.central.cp_sat")
+    (region,) = kinds.generate_regions(kind, seed, span=8)
+    (step,) = region.steps
+    for cells, rule in region.relations + step.relations:
+        assert rule.holds([region.final_channels[cell] for cell in cells])
+    moved = [cell for cell, channel in region.channels.items() if region.final_channels[cell] != channel]
+    assert len({region.owners[cell] for cell in moved}) >= 8
+    workload, changes = kinds.generate_embedding(kind, None, seed, span=8)
+    problem = flatten_documents(apply_changes(workload.documents, changes))
+    assert cp_sat.compute_minimum_retuning(problem, workload.solution, 60, 1) == (len(moved), True)
+
+
+def test_ring_with_an_even_site_count_is_refused():
+    with pytest.raises(InputError, match="span: 8 .* is even"):
+        kinds.generate_embedding("ring-halves", None, seed=1, span=8)
+
+
+def test_cached_area_equals_the_grown_one_and_is_not_grown_again(tmp_path, monkeypatch):
+    areas = [Area(towns.grow_corridor, "disk", 1, number, (20,)) for number in (0, 1)]
+    expected = [growth.build_region() for growth in GrowthCache().grow_areas(areas)]
+    assert expected[0] != expected[1]
+    assert [growth.build_region() for growth in GrowthCache(tmp_path, 2).grow_areas(areas)] == expected
+    monkeypatch.delattr(towns, "_grow_area")
+    assert [growth.build_region() for growth in GrowthCache(tmp_path).grow_areas(areas)] == expected
