@@ -13,7 +13,7 @@ import msgspec
 
 from benchmarks.instances import INSTANCES
 from benchmarks.matrix.rows import Case
-from chanmesh.checkers.problem import Problem
+from chanmesh.checkers.problem import Problem, is_satisfied
 from chanmesh.model.document import Document
 from chanmesh.testing.launcher.layout import count_cores
 from chanmesh.testing.workloads.central import flatten_documents
@@ -124,6 +124,19 @@ def split_regions(problem: Problem) -> list[Problem]:
     return list(parts.values())
 
 
+def count_disjoint_conflicts(problem: Problem, current: Solution) -> int:
+    """Return a number of violated relations that share no cell, each of which needs a retuning."""
+    channels = [current[operator].get(name) for operator, name in problem.cells]
+    covered: set[int] = set()
+    conflict_count = 0
+    for _, _, cells, definition in problem.relations:
+        values = [channels[cell] for cell in cells]
+        if None not in values and covered.isdisjoint(cells) and not is_satisfied(definition, values):
+            covered.update(cells)
+            conflict_count += 1
+    return conflict_count
+
+
 def compute_retuning_bound(inputs: Inputs, cache_directory: Path) -> tuple[int, bool]:
     """Return the sum of the regions' least retunings from `current`, and whether CP-SAT proved each one."""
     from chanmesh.testing.workloads.central.cp_sat import compute_minimum_retuning
@@ -145,7 +158,12 @@ def compute_retuning_bound(inputs: Inputs, cache_directory: Path) -> tuple[int, 
                     parts,
                 )
             )
-        bound = sum(each.cell_count for each in retunings), all(each.is_exact for each in retunings)
+        # After a timeout, CP-SAT's lower bound can be 0.
+        cell_count = sum(
+            max(each.cell_count, count_disjoint_conflicts(part, current))
+            for each, part in zip(retunings, parts, strict=True)
+        )
+        bound = cell_count, all(each.is_exact for each in retunings)
         cache_directory.mkdir(parents=True, exist_ok=True)
         path.write_text(json.dumps(bound))
     return tuple(json.loads(path.read_text()))

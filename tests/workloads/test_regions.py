@@ -132,7 +132,7 @@ def test_shorter_side_of_a_chain_is_the_least_retuning(kind, seed):
 
 
 def test_ring_with_an_even_site_count_is_refused():
-    with pytest.raises(InputError, match="span: 8 .* is even"):
+    with pytest.raises(InputError, match=r"span: 8 .* is even"):
         kinds.generate_embedding("ring-halves", None, seed=1, span=8)
 
 
