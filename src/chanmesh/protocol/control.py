@@ -47,11 +47,16 @@ class ChangeState(StrEnum):
     COMMITTED = "committed"
 
 
-class Revision(Struct, frozen=True, array_like=True, gc=False):
+class Revision(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """A revision number with a random identifier, which detects a number reused after a restore."""
 
     number: Counter = 0
     identifier: Identifier = b""
+    deferred: tuple[OperatorName, ...] = ()
+    """The offline members whose declarations are left out of the document (`core.agent.link.deferral`)."""
+
+    def is_newer_than(self, other: "Revision") -> bool:
+        return (self.number, len(other.deferred)) > (other.number, len(self.deferred))
 
 
 NO_REVISION = Revision()

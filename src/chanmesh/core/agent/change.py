@@ -99,7 +99,7 @@ class ChangeScheduler:
             self._repair_count, self._repair_at = 0, -inf
         if attempt is self._repair and closure.outcome is Outcome.REFUTED:
             self._repair_at = inf
-        if attempt is self._repair or not self._is_own(attempt) or attempt.revision != self._revision:
+        if attempt is self._repair or not self._is_own(attempt) or not self._is_latest(attempt):
             return
         if closure.outcome is Outcome.CANCELLED:
             self._block_change((), inf)
@@ -117,7 +117,7 @@ class ChangeScheduler:
     def on_reachability_changed(self, peer: str, now: float) -> None:
         peers = self._context.peers
         if peer not in peers.unreachable or peers.is_absent(peer):
-            if peer in self.waiting_for:
+            if peer in self.waiting_for or peer in self._context.committed.header.in_force.deferred:
                 self.request_retry(now + _PRESENCE_DELAY_S)
             if peer in self._context.committed.unverified:
                 self._repair_at = min(self._repair_at, now + _PRESENCE_DELAY_S)
@@ -139,6 +139,9 @@ class ChangeScheduler:
     def _is_own(self, attempt: AttemptState) -> bool:
         return attempt.id.kind is AttemptKind.CHANGE and attempt.id.initiators == (self._context.operator,)
 
+    def _is_latest(self, attempt: AttemptState) -> bool:
+        return attempt.revision.number == self._revision.number
+
     def schedule_attempts(self, now: float) -> float:
         """Start and withdraw the own attempts. Return when to call again."""
         header = self._context.committed.header
@@ -147,12 +150,10 @@ class ChangeScheduler:
         return min(self._schedule_repair(now), self._schedule_change(now))
 
     def _schedule_change(self, now: float) -> float:
-        options, own = self._context.options, self._withdraw_outdated()
+        options, own = self._context.options, self._withdraw_outdated(now)
         if self.state is _BLOCKED and now >= self._retry_at:
             self._apply_event(Event.RETRY)
-        self._apply_event(
-            Event.START if any(each.revision == self._revision for each in own) else Event.ABORT
-        )
+        self._apply_event(Event.START if any(map(self._is_latest, own)) else Event.ABORT)
         if self.state is not _QUEUED:
             return self._retry_at if self.state is _BLOCKED else inf
         start_at = max(self._retry_at, own[-1].started_at + options.overtake_delay_s if own else -inf)
@@ -160,23 +161,30 @@ class ChangeScheduler:
             return inf
         if now < start_at:
             return start_at
+        committed, revision = self._context.committed, self._attempts.select_saved()
+        if committed.is_in_force and not revision.is_newer_than(committed.header.in_force):
+            self._block_change(revision.deferred, inf)
+            return inf
         if len(own) >= options.max_own_attempt_count:
             # The ages stay geometrically spaced, so that continual saves starve no search of any length.
             ages = [max(now - each.started_at, 1e-3) for each in own]
             index = max(range(1, len(own)), key=lambda index: ages[index] / ages[index - 1], default=0)
             self._attempts.leave_attempt(own[index].id.number)
-        self._attempts.start_attempt(AttemptKind.CHANGE, self._revision, self._retry_count, now)
+        self._attempts.start_attempt(AttemptKind.CHANGE, revision, self._retry_count, now)
         self._apply_event(Event.START)
         return inf
 
-    def _withdraw_outdated(self) -> list[AttemptState]:
-        """Leave the own attempts that a verdict has overtaken. Return the others, oldest first."""
+    def _withdraw_outdated(self, now: float) -> list[AttemptState]:
+        """Leave the own attempts that can no longer commit. Return the others, oldest first."""
         committed, remaining = self._context.committed, []
-        in_force = committed.header.in_force.number if committed.is_in_force else 0
+        in_force = committed.header.in_force if committed.is_in_force else NO_REVISION
         for attempt in [
             each for each in self._attempts.open.values() if self._is_own(each) and each is not self._repair
         ]:
-            if attempt.revision.number <= in_force or self.state is _REFUTED:
+            # The presence of a new neighbour arrives only after the attempt has started.
+            is_young = now < attempt.started_at + self._context.options.peer_timeout_s
+            defers_too_few = is_young and attempt.revision.is_newer_than(self._attempts.select_saved())
+            if not attempt.revision.is_newer_than(in_force) or defers_too_few or self.state is _REFUTED:
                 self._attempts.leave_attempt(attempt.id.number)
             else:
                 remaining.append(attempt)

@@ -33,13 +33,13 @@ class ChangeTable:
     def add_revision(self, operator: str, revision: Revision) -> None:
         change = self._changes.get(operator)
         known = change.revision if change else self._registry.get_record(operator).in_force
-        if revision.number > known.number:
+        if revision.is_newer_than(known):
             self._changes[operator] = PendingChange(
                 revision, change.saved_at if change else self._wall_clock()
             )
 
     def on_committed(self, operator: str, revision: Revision) -> None:
-        if (saved := self.get_saved(operator)).number <= revision.number:
+        if not (saved := self.get_saved(operator)).is_newer_than(revision):
             self.remove_change(operator)
         elif revision != self._registry.get_record(operator).in_force:
             self._changes[operator] = PendingChange(saved, self._wall_clock())

@@ -69,8 +69,9 @@ class CommitRule:
         """Return whether the revision and the skipped links of `vote` agree with the registry."""
         registry = self._registry
         record = registry.get_record(operator)
-        lowest = max(record.in_force.number + 1, record.refuted.number if record.state_epoch else 0)
-        if vote.is_locking and vote.revision != record.in_force and vote.revision.number < lowest:
+        is_overtaken = bool(record.state_epoch) and vote.revision.number < record.refuted.number
+        is_outdated = is_overtaken or not vote.revision.is_newer_than(record.in_force)
+        if vote.is_locking and vote.revision != record.in_force and is_outdated:
             return False
         return all(
             registry.is_in_force(peer) == (link.skip_reason is SkipReason.KEPT)

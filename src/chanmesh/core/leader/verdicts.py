@@ -18,7 +18,7 @@ def derive_role(report: ProofReport | None, in_force: Revision, saved: Revision)
         return ProofRole.VOID
     if in_force in report.containing:
         return ProofRole.NEUTRAL if saved in report.containing else ProofRole.PENDING_RELAXATION
-    is_owner = saved in report.containing and saved.number > in_force.number
+    is_owner = saved in report.containing and saved.is_newer_than(in_force)
     return ProofRole.OWNER if is_owner else ProofRole.VOID
 
 

@@ -150,7 +150,7 @@ class AttemptState:
             self.vote = None
             self._builder.invalidate_vote(reached)
         if is_state_changed:
-            if self.revision.number <= committed.header.in_force.number:
+            if not self.revision.is_newer_than(committed.header.in_force):
                 self.revision = committed.header.in_force
             overlay.rebase_state(overlay.index if self._is_unsaved else committed.get_index(self.revision))
             if run is not None:

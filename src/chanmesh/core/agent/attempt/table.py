@@ -4,13 +4,15 @@ from collections import deque
 from collections.abc import Container
 from math import inf
 
+from msgspec.structs import replace
+
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.io import AgentOutput
 from chanmesh.errors import PeerProtocolError
 from chanmesh.model.what_if import NeighbourWhatIf
-from chanmesh.protocol.control import Closure, Outcome, Revision
+from chanmesh.protocol.control import Closure, Outcome, Presence, Revision
 from chanmesh.protocol.peer import AttemptId, AttemptKind, Frame
 
 MAX_CLOSED_COUNT = 1_024
@@ -98,7 +100,23 @@ class AttemptTable:
             return revision if is_usable else None
         if len(attempt.initiators) == 1:
             return None
-        return committed.base_revision if committed.header.refuted == saved else saved
+        return committed.base_revision if committed.header.refuted == saved else self.select_saved()
+
+    def select_saved(self) -> Revision:
+        """Return the saved revision, which defers the offline members that it names for the first time."""
+        committed, peers, saved = self._context.committed, self._context.peers, self._context.revisions.saved
+        if not peers.unreachable:
+            return saved
+        named, previous = committed.get_index(saved).declarations, set(committed.header.recorded.deferred)
+        deferred = [
+            peer
+            for peer in peers.unreachable
+            if peer in named and not (peer in committed.links or peer in committed.index.declarations)
+            # A store that has lost its links cannot tell which members are new.
+            if (peer in previous and not peers.is_absent(peer))
+            or (peers.presence.get(peer) is Presence.OFFLINE and not committed.header.is_rejoining)
+        ]
+        return replace(saved, deferred=tuple(sorted(deferred)))
 
     def _add_attempt(
         self, attempt: AttemptId, revision: Revision, now: float, index: DeclarationIndex | None = None

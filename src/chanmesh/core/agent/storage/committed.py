@@ -6,6 +6,8 @@ other, because naming an operator in force for the first time needs that operato
 
 from collections.abc import Callable, Mapping
 
+from msgspec.structs import replace
+
 from chanmesh.core.agent.link.binding import bind_constraints, find_unbound
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
@@ -97,7 +99,11 @@ class CommittedState:
         }
 
     def list_unbound(self) -> tuple[str, ...]:
-        return tuple(sorted(name for names in self._unbound.values() for name in names))
+        unbound = [name for names in self._unbound.values() for name in names]
+        if deferred := self.header.in_force.deferred:
+            whole = self.get_index(replace(self.header.in_force, deferred=()))
+            unbound += [name for peer in deferred for name, _ in whole.get_declaration(peer).constraints]
+        return tuple(sorted(unbound))
 
     def list_lost_links(self) -> tuple[str, ...]:
         """Return the neighbours whose consent to this operator's constraints was lost with the link."""

@@ -206,7 +206,8 @@ class LogReplayer:
     def _record_result(self, epoch: int, moves: tuple[Move, ...]) -> None:
         committed, header = self._committed, self._committed.header
         if committed.is_in_force:
-            lists = (committed.list_unbound(), committed.list_excluded(), committed.list_lost_links())
+            unverified = tuple(sorted({*committed.list_lost_links(), *header.in_force.deferred}))
+            lists = (committed.list_unbound(), committed.list_excluded(), unverified)
             time = self._wall_clock() if moves else None
             entry = Entry(
                 epoch, header.in_force.number, header.values, *lists, header.refuted.number, moves, time

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Container
 
+from chanmesh.core.agent.link.deferral import remove_peers
 from chanmesh.core.agent.storage.document_rows import DocumentRows
 from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import format_number
@@ -20,6 +21,7 @@ class RevisionLog:
         self._identifiers = {int(key): row for key, row in transaction.load_all("revision/", bytes)}
         self._rows = DocumentRows(transaction)
         self._documents = self._rows.load_documents()
+        self._reduced: dict[Revision, Document] = {}
         self._requests = {
             name: (fingerprint, int(key))
             for key, (name, fingerprint) in transaction.load_all("idempotency/", tuple[str, bytes])
@@ -38,7 +40,12 @@ class RevisionLog:
     def find_document(self, revision: Revision) -> Document | None:
         if revision.number == 0:
             return self._empty
-        return self._documents.get(revision.number) if self.contains(revision) else None
+        document = self._documents.get(revision.number) if self.contains(revision) else None
+        if document is None or not revision.deferred:
+            return document
+        if revision not in self._reduced:
+            self._reduced[revision] = remove_peers(document, revision.deferred)
+        return self._reduced[revision]
 
     def save(self, document: Document, number: int, idempotency: tuple[str, bytes] | None) -> None:
         self.saved = Revision(number, self._random_bytes(8))
@@ -82,6 +89,7 @@ class RevisionLog:
             if number not in (in_force, self.saved.number) and number not in retained:
                 del self._documents[number]
         self._rows.retain_documents(self._documents)
+        self._reduced = {key: row for key, row in self._reduced.items() if key.number in self._documents}
         for number in [each for each in self._identifiers if each < in_force and each not in self._documents]:
             del self._identifiers[number]
             self._transaction.delete(f"revision/{format_number(number)}")
