@@ -17,6 +17,10 @@ Cell = tuple[str, str]
 class SavedRevision(NamedTuple):
     number: int
     document: JsonObject
+    deferred: tuple[str, ...] = ()
+    """The members whose declarations are left out of `document`."""
+    whole: "SavedRevision | None" = None
+    """With `deferred`: the revision as it was saved."""
 
 
 class Epoch(NamedTuple):

@@ -1,10 +1,11 @@
 """Builds a `History` from the events of a cluster. It is the one module that reads the stores' rows."""
 
 from collections.abc import Callable, Mapping
+from copy import deepcopy
 
 from msgspec import msgpack
 
-from chanmesh.checkers.problem import JsonObject
+from chanmesh.checkers.problem import JsonObject, get_neighbour
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import derive_literal_key, map_values
 from chanmesh.core.agent.storage import rows as agent_rows
@@ -200,6 +201,18 @@ class Recorder(Observer):
         self._last_epoch = header.epoch
         self.is_awaiting_first_solve = header.hold == "first" and not header.is_cold_due
 
+    def _find_in_force(self, revision: Revision) -> SavedRevision:
+        whole, deferred = self._revisions[Revision(revision.number, revision.identifier)], revision.deferred
+        if not deferred:
+            return whole
+        document = deepcopy(whole.document)
+        for cell in document["cells"].values():
+            cell["shared_with"] = [peer for peer in cell.get("shared_with", ()) if peer not in deferred]
+        for section in document.keys() & {"constraints", "accepted"}:
+            entries = document[section].items()
+            document[section] = {name: each for name, each in entries if get_neighbour(each) not in deferred}
+        return SavedRevision(whole.number, document, deferred, whole)
+
     def _record_epoch(self, header: RegistryHeader, rows: Mapping[str, bytes]) -> None:
         records = {
             key.removeprefix("member/"): msgpack.decode(data, type=MemberRecord)
@@ -207,7 +220,7 @@ class Recorder(Observer):
             if key.startswith("member/")
         }
         in_force = {
-            name: self._revisions[row.in_force] for name, row in records.items() if row.in_force.number
+            name: self._find_in_force(row.in_force) for name, row in records.items() if row.in_force.number
         }
         refuted = {name: self._revisions[row.refuted] for name, row in records.items() if row.refuted.number}
         committed = {

@@ -21,7 +21,8 @@ def _check_epoch_order(history: History) -> Iterator[str]:
             continue
         for operator, old in earlier.in_force.items():
             new = later.in_force.get(operator, old)
-            if new != old and new.number <= old.number:
+            is_completed = (new.whole or new) == old.whole and set(new.deferred) < set(old.deferred)
+            if new != old and new.number <= old.number and not is_completed:
                 yield f"epoch {later.number} replaces revision {old.number} of {operator} by {new.number}"
 
 

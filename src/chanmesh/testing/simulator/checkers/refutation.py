@@ -48,7 +48,10 @@ def _has_lost_document(history: History, epoch: Epoch, owner: str) -> bool:
     """Return whether `owner` may lack its revision in force, and so cannot compare a proof with it."""
     if owner not in epoch.in_force:
         return False
-    saved_at = min(time for time, revision in history.saves[owner] if revision == epoch.in_force[owner])
+    in_force = epoch.in_force[owner]
+    saved_at = min(
+        time for time, revision in history.saves[owner] if revision == (in_force.whole or in_force)
+    )
     return any(saved_at <= time <= epoch.time for time in history.lost_disks.get(owner, ()))
 
 

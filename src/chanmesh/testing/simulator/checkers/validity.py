@@ -41,7 +41,7 @@ def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
         for result in history.results.get((operator, epoch.number), ())[:1]:
             yield from _check_channels(history, epoch, result, assignment)
             for peer in result.unverified:
-                if not _has_lost_state(history, epoch, (operator, peer)):
+                if peer not in revision.deferred and not _has_lost_state(history, epoch, (operator, peer)):
                     yield f"{operator} has an unverified link to {peer}, but no state was lost"
             if operator not in epoch.refuted:
                 yield from _check_status(epoch, result, problem, whole)
@@ -58,7 +58,8 @@ def _check_channels(
     """Only its disk holds the channels of an operator's private cells, so they can be lost with it."""
     operator = result.operator
     if result.channels is None:
-        saved_at = min(time for time, each in history.saves[operator] if each == epoch.in_force[operator])
+        saved = epoch.in_force[operator].whole or epoch.in_force[operator]
+        saved_at = min(time for time, each in history.saves[operator] if each == saved)
         if operator not in epoch.refuted or not history.was_disk_lost(operator, saved_at, inf):
             yield f"{operator} reports no channels for its revision in force"
         return
@@ -78,7 +79,11 @@ def _has_lost_state(history: History, epoch: Epoch, ends: tuple[str, str]) -> bo
 
 def _check_status(epoch: Epoch, result: Result, problem: Problem, whole: Problem) -> Iterator[str]:
     operator = result.operator
-    declared = epoch.in_force[operator].document.get("constraints", {})
+    revision = epoch.in_force[operator]
+    declared = (revision.whole or revision).document.get("constraints", {})
+    deferred = {name for name, each in declared.items() if get_neighbour(each) in revision.deferred}
+    if not (deferred.issubset(result.unbound) and set(revision.deferred).issubset(result.unverified)):
+        yield f"{result} does not list the deferred {revision.deferred} and their constraints"
     reported, expected = (
         sorted(name for name in names if get_neighbour(declared[name]) not in result.unverified)
         for names in (result.unbound, problem.unbound.get(operator, ()))
