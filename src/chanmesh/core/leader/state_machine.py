@@ -32,6 +32,8 @@ from chanmesh.protocol.control import AgentMessage, ChangeState, Outcome, Presen
 from chanmesh.protocol.peer import FIRST_AUDIT_ROUND
 
 MAINTENANCE_INTERVAL_S = 0.5
+MAX_REVISION_NUMBER = 1 << 53
+"""An agent continues from the number that the registry has, so a wrong one must not overflow its store."""
 
 
 class Leader:
@@ -216,7 +218,7 @@ class Leader:
 
     def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
         sessions, registry = self._sessions, self._registry
-        if not registry.is_possible_epoch(sync.applied_epoch):
+        if not registry.is_possible_epoch(sync.applied_epoch) or sync.saved.number > MAX_REVISION_NUMBER:
             self.counters["bad_message_count"] += 1
             return
         previous = sessions.sessions.get(operator)
