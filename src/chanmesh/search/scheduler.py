@@ -154,7 +154,7 @@ class Scheduler:
             if not region.is_over:
                 region.advance_wave(now)
             if is_tick and not region.is_over and region.plan.phase is Phase.SEARCH:
-                table.offer_cells(region.invite_cells(region.lanes.run_tick()), region.plan, now)
+                table.offer_cells(region.run_lanes(), region.plan, now)
         for region in self._list_regions():
             region.send_probes()
             is_due = not region.is_over and region.spaces.is_due(region.plan.round_number)

@@ -107,7 +107,7 @@ class Population:
                 )
             self._publish_values(member, self.receivers.get(cell, ()))
 
-    def run_tick(self) -> list[CellId]:
+    def run_tick(self, min_violation_rate: float) -> list[CellId]:
         """Move each member in the lanes in which it has a conflict. Return the frozen cells that block."""
         blocking_cells = []
         for member in self.cells.values():
@@ -117,9 +117,7 @@ class Population:
             elif member.lanes.has_work:
                 self._move_cell(member)
                 if member.frozen_edges:
-                    blocking_cells += member.take_blocking_cells(
-                        self._scope.options.regions.invitation_violation_rate
-                    )
+                    blocking_cells += member.take_blocking_cells(min_violation_rate)
         return blocking_cells
 
     def _move_cell(self, member: CellLanes) -> None:

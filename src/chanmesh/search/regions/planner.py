@@ -79,7 +79,7 @@ class Planner:
     def _advance_round(self, cell_count: int, is_dense: bool, now: float) -> int:
         """Return the round of the spaces, or 0 while the lanes run alone.
 
-        The lanes solve most towns with a third of the CPU, and only they solve a region above the size limit.
+        The lanes solve most towns with a third of the CPU, and only they solve a region above half the size limit.
         """
         options, spaces = self._options.regions, self._options.spaces
         if not spaces.count or now < self._spaces_at:
@@ -89,7 +89,7 @@ class Planner:
             self._round_at = now + spaces.round_s * min(1 + self._round_number / 10, 16)
             if is_dense and self._round_number == spaces.narrow_round_count:
                 self._spaces_at = now + options.lane_period_s
-            elif cell_count > options.size_limit:
+            elif 2 * cell_count > options.size_limit:
                 self._spaces_at = now + 4 * (self._round_at - now)
                 self._round_at += self._spaces_at - now
         return self._round_number

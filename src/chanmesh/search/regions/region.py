@@ -133,10 +133,11 @@ class Region:
         else:
             self._wave.echoes[sender] = item
 
-    def invite_cells(self, cells: Iterable[tuple[str, str]]) -> list[Cell]:
-        """Invite those of the frozen `cells` that the size limit allows. Return the own ones among them."""
-        scope, own_cells = self._scope, []
-        for operator, name in dict.fromkeys(cells):
+    def run_lanes(self) -> list[Cell]:
+        """Run a tick, and invite the blocking cells that the size limit allows. Return the own ones."""
+        scope, options, own_cells = self._scope, self._scope.options.regions, []
+        factor = max(1.0, self.plan.cell_count / (2 * options.dense_cell_count)) ** 2
+        for operator, name in dict.fromkeys(self.lanes.run_tick(factor * options.invitation_violation_rate)):
             if self._random.random() >= self.plan.growth:
                 continue
             if operator == scope.operator:
