@@ -47,9 +47,7 @@ class SourceMachine(Machine):
         self._prefix = ["env", f"PYTHONPATH={source}"] if source else []
 
     def build_command(self, name: str) -> list[str]:
-        # A single coordinator has no replica to reach, and 0.2.0 refuses the option.
-        arguments = (each for each in super().build_command(name) if not each.startswith("--replica-port="))
-        return [*self._prefix, *arguments]
+        return [*self._prefix, *super().build_command(name)]
 
 
 class RunState:

@@ -19,7 +19,8 @@ CITY_WINDOW, CITY_REJECTION_COUNT = 60, 42
 ADDITION_COUNT = 5
 OPEN_OCCUPANCY = 0.4, 0.75
 """The range of an open town's cell count, relative to that of a full one."""
-CORRIDOR_OCCUPANCY = 0.85
+CORRIDOR_OCCUPANCY = 0.5
+"""At about this fraction of a full town's density, a corridor rejects as many candidates as a city."""
 CORRIDOR_WIDTH = 1.5
 """In interference radii."""
 
@@ -113,10 +114,11 @@ def grow_corridor(model_type: type[PropagationModel], random: Random, cell_count
 
 
 def _grow_area(model: PropagationModel, cell_count: int | None) -> Growth:
-    """Admit `cell_count` cells, or fewer if the area becomes dense. Keep only the last solution."""
+    """Admit `cell_count` cells, or with None until the area is dense. Keep only the last solution."""
     growth, solver = Growth(model, CITY_CONFLICT_LIMIT), IncrementalSolver()
     admissions: deque[bool] = deque(maxlen=CITY_WINDOW)
-    while admissions.count(False) < CITY_REJECTION_COUNT and len(growth.transmitters) != cell_count:
+    rejection_limit = CITY_REJECTION_COUNT if cell_count is None else CITY_WINDOW
+    while admissions.count(False) < rejection_limit and len(growth.transmitters) != cell_count:
         admissions.append(growth.try_candidate(solver))
     for solution in growth.solutions[:-1]:
         solution.clear()
