@@ -1,8 +1,11 @@
 """The audit's check of counting claims and certificates."""
 
+import lzma
+from pathlib import Path
 from random import Random
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
@@ -10,9 +13,17 @@ from chanmesh.model.parsing import apply_patch
 from chanmesh.search.derivation import LOG_PREFIX, Certificate, CountedCell, Derivation, decode_derivation
 from chanmesh.search.wire_types import Footprint, Nogood
 from tests.search.network import ATTEMPT_TAG, SearchNetwork
-from tests.search.overfull_instances import OVERFULL_BUILDERS, build_unequal_lists, relax_instance
+from tests.search.overfull_instances import (
+    COUNTABLE_BUILDERS,
+    OVERFULL_BUILDERS,
+    build_unequal_lists,
+    relax_instance,
+)
 from tests.search.random_instances import DIFFERENT, build_clique, build_documents, solve_centrally
 from tests.search.test_counting import EAGER
+
+STORED_PROOFS = Path(__file__).with_name("counting-proofs-0.3.0.msgpack.xz")
+"""By builder: the log rows of `refute_instance(builder(6, Random(1)))` under version 0.3.0."""
 
 
 def verify_step(network, derivation, premises):
@@ -34,16 +45,14 @@ def refute_instance(instance):
     rows = (row for rows in network.rows.values() for key, row in rows.items() if key.startswith(LOG_PREFIX))
     log = {derivation.nogood.id: derivation for derivation in map(decode_derivation, rows)}
     proof = [log[network.refutation.nogood_id]]
-    assert proof[0].certificates
+    assert network.get_total("counting_nogood_count")
     for derivation in proof:
         proof += [log[premise.id] for premise in derivation.premises]
     return network, [(each, [log[premise.id].nogood for premise in each.premises]) for each in proof]
 
 
-@pytest.mark.parametrize("build_instance", OVERFULL_BUILDERS)
-def test_proof_fails_against_every_satisfiable_relaxation(build_instance):
-    instance = build_instance(6, Random(1))
-    network, proof = refute_instance(instance)
+def assert_proof_is_exact(instance, proof):
+    network = SearchNetwork(build_documents(*instance))
     assert all(verify_step(network, *step) for step in proof)
     satisfiable_count = 0
     for seed in range(25):
@@ -54,10 +63,66 @@ def test_proof_fails_against_every_satisfiable_relaxation(build_instance):
     assert satisfiable_count
 
 
-@pytest.mark.parametrize("build_instance", OVERFULL_BUILDERS)
-def test_refutation_needs_every_member_and_every_premise(build_instance):
+@pytest.mark.parametrize("build_instance", COUNTABLE_BUILDERS)
+def test_proof_fails_against_every_satisfiable_relaxation(build_instance):
+    instance = build_instance(6, Random(1))
+    assert_proof_is_exact(instance, refute_instance(instance)[1])
+
+
+@pytest.mark.parametrize("build_instance", COUNTABLE_BUILDERS)
+def test_refutation_needs_every_member_exclusion_and_block(build_instance):
     network, [(derivation, premises), *_] = refute_instance(build_instance(7, Random(1)))
-    (certificate,) = derivation.certificates
+    *others, last = premises
+    blocks = (*last.claim.blocks, (900, 901))
+    for forged in (
+        others,
+        [*others, others[0]],
+        [*others, replace(last, claim=replace(last.claim, blocks=blocks))],
+        [replace(each, claim=replace(each.claim, blocks=blocks)) for each in premises],
+        [replace_cells(each, excluded=()) for each in premises[:2]] + premises[2:],
+    ):
+        assert verify_step(network, derivation, forged) is None
+
+
+def replace_cells(nogood, **fields):
+    cells = tuple(replace(cell, **fields) for cell in nogood.claim.cells)
+    return replace(nogood, claim=replace(nogood.claim, cells=cells))
+
+
+def test_claim_with_a_false_range_exclusion_or_equality_is_refused():
+    network, [_, (derivation, premises), *_] = refute_instance(build_unequal_lists(7, Random(1)))
+    nogood, claim = derivation.nogood, derivation.nogood.claim
+    (cell,) = claim.cells
+    for forged in (
+        replace(nogood, claim=replace(claim, blocks=claim.blocks[2:])),
+        replace(nogood, claim=replace(claim, blocks=((0, 6),))),
+        replace_cells(nogood, aliases=(*cell.aliases, cell.excluded[0])),
+        replace_cells(nogood, aliases=(*cell.aliases, b"unknown cell")),
+        replace_cells(nogood, aliases=(b"unknown cell",)),
+        replace_cells(nogood, excluded=(b"unknown cell",)),
+    ):
+        assert verify_step(network, replace(derivation, nogood=forged), premises) is None
+
+
+@pytest.fixture(scope="module", params=OVERFULL_BUILDERS)
+def stored_proof(request):
+    """The instance, and the (derivation, premises) of the proof by counting that 0.3.0 logged for it."""
+    with lzma.open(STORED_PROOFS) as file:
+        proof = list(map(decode_derivation, msgpack.decode(file.read())[request.param.__name__]))
+    nogoods = {each.nogood.id: each.nogood for each in proof}
+    steps = [(each, [nogoods[premise.id] for premise in each.premises]) for each in proof]
+    return request.param(6, Random(1)), steps
+
+
+def test_stored_proof_keeps_its_ids_and_fails_against_every_satisfiable_relaxation(stored_proof):
+    instance, proof = stored_proof
+    assert all(derivation.compute_id(ATTEMPT_TAG) == derivation.nogood.id for derivation, _ in proof)
+    assert_proof_is_exact(instance, proof)
+
+
+def test_certificate_needs_every_member_and_every_premise(stored_proof):
+    instance, [(derivation, premises), *_] = stored_proof
+    network, (certificate,) = SearchNetwork(build_documents(*instance)), derivation.certificates
     *others, last = certificate.cells
     wider = replace(last, footprint=Footprint(99))
     for cells in (others, [*others, others[0]], [*others, wider], [*others, replace(last, channels=(999,))]):
@@ -66,29 +131,14 @@ def test_refutation_needs_every_member_and_every_premise(build_instance):
     assert verify_step(network, derivation, premises[1:]) is None
 
 
-def test_claim_with_a_false_range_exclusion_or_equality_is_refused():
-    network, [_, (derivation, premises), *_] = refute_instance(build_unequal_lists(7, Random(1)))
-    claim = derivation.nogood.claim
-    (cell,) = claim.cells
-    for forged in (
-        replace(claim, cells=(replace(cell, channels=cell.channels[2:]),)),
-        replace(claim, cells=(replace(cell, aliases=(*cell.aliases, cell.exclusions[0][0])),)),
-        replace(claim, cells=(replace(cell, aliases=(*cell.aliases, b"unknown cell")),)),
-        replace(claim, cells=(replace(cell, exclusions=((b"unknown cell", 0),)),)),
-        replace(claim, footprints=(Footprint(2),)),
-    ):
-        nogood = replace(derivation.nogood, claim=forged)
-        assert verify_step(network, replace(derivation, nogood=nogood), premises) is None
-
-
 def test_each_member_is_told_exactly_its_entries_in_the_clique():
     owners, domains, edges = build_unequal_lists(7, Random(1))
     owners[1] = owners[0]
     clique_entries = {f"{kind}{number}" for kind in "rk" for number in range(len(edges))}
     edges += [(member, 7, DIFFERENT) for member in range(7)]
     network, proof = refute_instance(([*owners, owners[2]], [*domains, range(20)], edges))
-    assert len(proof) == 6
-    for derivation, premises in proof:
+    assert len(proof) == 7
+    for derivation, premises in proof[1:]:
         operator = derivation.nogood.author
         used = verify_step(network, derivation, premises)
         names = used.rules | {name for _, name, _ in used.constraints}

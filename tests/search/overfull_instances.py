@@ -143,19 +143,23 @@ def build_private_exclusions(size, random):
     return [*owners[:size], *owners[1:4]], domains, edges
 
 
-OVERFULL_BUILDERS = [
+COUNTABLE_BUILDERS = [
     build_raster,
     build_unequal_lists,
+    build_bonded_channels,
+    build_several_cells,
+    build_private_copies,
+]
+"""Counting between operators refutes these. One operator's own counting also refutes the others."""
+OVERFULL_BUILDERS = [
+    *COUNTABLE_BUILDERS,
     build_mixed_widths,
     build_guard_bands,
     build_band_plans,
-    build_bonded_channels,
     build_mixed_bonding,
     build_partial_tables,
     build_adjacent_interference,
     build_unaligned_bonding,
-    build_several_cells,
-    build_private_copies,
     build_foreign_copies,
     build_private_exclusions,
 ]

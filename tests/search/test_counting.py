@@ -12,16 +12,17 @@ from pysat.solvers import Solver
 from chanmesh.checkers.central_sat import Encoder
 from chanmesh.checkers.problem import build_problem
 from chanmesh.core.agent.link.state import derive_literal_key
-from chanmesh.errors import PeerProtocolError
-from chanmesh.search.counting.messages import CountingReply, CountingRequest, Stage
+from chanmesh.search.counting.blocks import build_interval_blocks
+from chanmesh.search.counting.messages import CountingReply, CountingRequest
+from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.search.messages import SearchItem
 from chanmesh.search.options import SearchOptions
-from chanmesh.search.wire_types import ALIAS_BYTES, CellClaim, CountingClaim, Footprint, Nogood
+from chanmesh.search.wire_types import BlockClaim
 from chanmesh.testing.simulator.checkers.counting_claims import index_variables_by_alias, iterate_violations
 from tests.search.network import ATTEMPT_TAG, SearchNetwork
 from tests.search.overfull_instances import (
+    COUNTABLE_BUILDERS,
     OVERFULL_BUILDERS,
-    build_foreign_copies,
     build_unequal_lists,
     relax_instance,
 )
@@ -37,20 +38,31 @@ EAGER = replace(SearchOptions.textbook(), has_counting=True, counting_delay_s=0.
 
 
 def record_items(network):
-    """Return the growing list of (sender, receiver, stage, is request, claim), checked against the codec."""
+    """Return the growing list of (sender, receiver, item), checked against the codec."""
     records = []
 
     def record_frame(sender, receiver, items):
         for item in items:
             if isinstance(item, CountingRequest | CountingReply):
                 assert msgspec.msgpack.decode(msgspec.msgpack.encode(item), type=SearchItem) == item
-                is_request = isinstance(item, CountingRequest)
-                claim = item.conjecture if is_request else item.nogood.claim
-                records.append((sender, receiver, Stage(item.id % len(Stage)), is_request, claim))
+                records.append((sender, receiver, item))
         return items
 
     network.on_frame = record_frame
     return records
+
+
+def list_claims(network):
+    rows = (row for rows in network.rows.values() for key, row in rows.items() if key.startswith(LOG_PREFIX))
+    return [each.nogood.claim for each in map(decode_derivation, rows) if each.nogood.claim is not None]
+
+
+def has_blocks(item):
+    return isinstance(item, CountingRequest) and bool(item.conjecture.blocks)
+
+
+def is_claim(item):
+    return isinstance(item, CountingReply) and item.nogood_id is not None
 
 
 def assert_claims_hold(network, claims):
@@ -74,7 +86,7 @@ def assert_claims_hold(network, claims):
             assert not any(map(solver.solve, iterate_violations(claim, by_alias)))
 
 
-@pytest.mark.parametrize("build_instance", OVERFULL_BUILDERS)
+@pytest.mark.parametrize("build_instance", COUNTABLE_BUILDERS)
 def test_overfull_clique_is_refuted_by_counting_and_passes_the_audit(build_instance):
     network = SearchNetwork(build_documents(*build_instance(12, Random(1)))).start()
     assert network.run(30) == "unsatisfiable"
@@ -84,60 +96,57 @@ def test_overfull_clique_is_refuted_by_counting_and_passes_the_audit(build_insta
 
 def test_claims_exclude_no_solution_and_refute_no_satisfiable_instance():
     totals = Counter()
-    for seed in range(120):
+    for seed in range(160):
         random = Random(seed)
         documents = build_documents(*relax_instance(random.choice(OVERFULL_BUILDERS)(6, random), random))
         network = SearchNetwork(documents, EAGER, seed)
-        records = record_items(network)
         verdict = network.start().run(3)
         check_derivations(network)
         if solve_centrally(documents) == "solved":
             assert verdict != "unsatisfiable", seed
-            claims = [claim for _, _, stage, is_request, claim in records if stage and not is_request]
-            assert_claims_hold(network, claims)
-            totals["exclusion"] += sum(len(cell.exclusions) for claim in claims for cell in claim.cells)
+            assert_claims_hold(network, claims := list_claims(network))
+            totals["claim"] += len(claims)
         totals["refutation"] += network.get_total("counting_nogood_count")
-    assert totals["exclusion"] > 1_000 and totals["refutation"] > 5
+    assert totals["claim"] > 50 and totals["refutation"] > 5
 
 
-def test_reply_is_true_whatever_the_request_conjectures():
-    """Requests with random footprints and channels reach cases that an initiator's guesses rarely do."""
-    kept_count = 0
+def test_claim_is_true_whatever_the_request_conjectures():
+    """Requests with random blocks reach cases that an initiator's guesses rarely do."""
+    totals = Counter()
     for seed in range(80):
         random = Random(seed)
         owners, domains, edges = relax_instance(random.choice(OVERFULL_BUILDERS)(6, random), random)
         network = SearchNetwork(build_documents(owners, domains, edges), EAGER, seed)
-        records, record_frame = record_items(network), network.on_frame
 
-        def distort_item(item, random=random):
-            if not isinstance(item, CountingRequest) or item.stage is Stage.TOPOLOGY:
+        def distort_item(item, random=random, domains=domains):
+            if not has_blocks(item):
                 return item
-            footprints = [
-                Footprint(
-                    each.width and random.randint(1, 9), tuple(random.sample(each.slots, len(each.slots)))
-                )
-                if random.random() < 0.5
-                else each
-                for each in item.conjecture.footprints
-            ]
-            cells = [
-                CellClaim(each.aliases, each.footprint, each.exclusions, (1,))
-                for each in item.conjecture.cells
-            ]
-            return msgspec.structs.replace(
-                item, stage=Stage.CHANNELS, conjecture=CountingClaim(tuple(footprints), tuple(cells))
+            values = [channel for channel in sorted(set().union(*domains)) if random.random() < 0.95]
+            conjecture = BlockClaim(
+                build_interval_blocks(values, random.randint(1, 3)), item.conjecture.cells
             )
+            return CountingRequest(item.id, conjecture, 99)
 
-        network.on_frame = lambda a, b, items, record=record_frame: record(a, b, [*map(distort_item, items)])
+        network.on_frame = lambda sender, receiver, items, distort=distort_item: list(map(distort, items))
         network.start().run(1)
-        claims = [claim for _, _, stage, is_request, claim in records if stage and not is_request]
-        assert_claims_hold(network, claims)
-        check_derivations(network)
-        kept_count += sum(len(cell.exclusions) for claim in claims for cell in claim.cells)
-    assert kept_count > 100
+        assert_claims_hold(network, claims := list_claims(network))
+        totals["exclusion"] += sum(len(cell.excluded) for claim in claims for cell in claim.cells)
+    assert totals["exclusion"] > 100
 
 
-def test_channels_are_named_only_within_the_clique_and_are_reported():
+@pytest.mark.parametrize(
+    ("values", "distance", "expected"),
+    [
+        ([1, 3, 5], 2, ((1, 3), (3, 5), (5, 6))),
+        ([1, 2, 9, 10, 11], 3, ((1, 3), (9, 12))),
+        ([4, 5], 1, ((4, 5), (5, 6))),
+    ],
+)
+def test_interval_blocks_are_bounded_by_values(values, distance, expected):
+    assert build_interval_blocks(values, distance) == expected
+
+
+def test_blocks_are_sent_only_within_the_clique():
     owners, domains, edges = build_unequal_lists(9, Random(1))
     for member in range(9):
         edges.append((member, len(owners), DIFFERENT))
@@ -146,20 +155,14 @@ def test_channels_are_named_only_within_the_clique_and_are_reported():
     network = SearchNetwork(build_documents(owners, domains, edges), EAGER)
     records = record_items(network)
     assert network.start().run(30) == "unsatisfiable"
-    named = [
-        (a, b, is_request, cell.channels) for a, b, _, is_request, claim in records for cell in claim.cells
-    ]
-    assert any(channels for *_, channels in named)
-    for sender, receiver, is_request, channels in named:
-        if channels:
-            assert "bystander" not in sender + receiver
-            index = owners.index(sender)
-            requested = set() if is_request else set(domains[owners.index(receiver)])
-            assert set(channels) == requested.union(domains[index])
-            assert set(channels) - requested <= network.shown[sender, receiver, f"c{index}"]
+    assert any(has_blocks(item) for *_, item in records)
+    for sender, receiver, item in records:
+        assert receiver in network.sharings[sender].declarations
+        if "bystander" in sender + receiver:
+            assert not has_blocks(item) and not getattr(item, "answers", ())
 
 
-def test_no_channel_is_named_without_a_clique_that_is_larger_than_its_lists():
+def test_no_blocks_are_sent_without_a_clique_that_is_larger_than_its_lists():
     """A cycle of five cells, joined to a clique of four, needs seven channels but has no clique of seven."""
     edges = [(a, b, DIFFERENT) for a, b in combinations(range(9), 2) if b >= 5 or b - a in (1, 4)]
     network = SearchNetwork(
@@ -167,19 +170,21 @@ def test_no_channel_is_named_without_a_clique_that_is_larger_than_its_lists():
     )
     records = record_items(network)
     network.start().run(5)
-    assert {stage for _, _, stage, _, _ in records} <= {Stage.TOPOLOGY, Stage.EXCLUSIONS}
-    assert records and not any(cell.channels for *_, claim in records for cell in claim.cells)
+    assert records and not any(has_blocks(item) for *_, item in records)
 
 
-def test_relayed_items_stay_on_links_and_name_no_channel():
-    network = SearchNetwork(build_documents(*build_foreign_copies(9, Random(1))), EAGER)
+def test_member_takes_a_channel_outside_the_blocks_as_its_candidate():
+    """Only op0 has channel 50, and it starts on a channel of the others."""
+    size = 9
+    domains = [[0, 50], *[range(size - 1)] * (size - 1)]
+    edges = [(*pair, DIFFERENT) for pair in combinations(range(size), 2)]
+    documents = build_documents([f"op{index}" for index in range(size)], domains, edges)
+    committed = {f"op{index}": {f"c{index}": index} for index in range(size - 1)} | {f"op{size - 1}": {}}
+    network = SearchNetwork(documents, EAGER, committed=committed)
     records = record_items(network)
-    assert network.start().run(30) == "unsatisfiable"
-    assert all(receiver in network.sharings[sender].declarations for sender, receiver, *_ in records)
-    relayed = [
-        claim for a, b, stage, _, claim in records if {a, b} == {"op0", "op9"} and stage is Stage.CHANNELS
-    ]
-    assert relayed and not any(cell.channels for claim in relayed for cell in claim.cells)
+    assert network.start().run(30) == "solved" and network.get_values()["op0"] == {"c0": 50}
+    answers = [answer for *_, item in records for answer in getattr(item, "answers", ())]
+    assert any(50 in answer.values for answer in answers)
 
 
 def test_easy_solve_sends_no_counting_item():
@@ -188,19 +193,19 @@ def test_easy_solve_sends_no_counting_item():
     assert not network.get_total("counting_request_count")
 
 
-def run_until_stage(stage, is_request):
-    """Return a network whose lowest agent's count of an overfull clique has just reached `stage`."""
+def run_until_item(is_expected):
+    """Return a network that is counting an overfull clique, and the ends of its first `is_expected` item."""
     network = SearchNetwork(build_clique([f"op{index}" for index in range(10)], 9), EAGER)
     records, deadline_s = record_items(network), 0.0
     network.start()
-    while not (matches := [record for record in records if record[2:4] == (stage, is_request)]):
+    while not (matches := [record for record in records if is_expected(record[2])]):
         assert network.run(deadline_s := deadline_s + 0.01) == "timeout" and deadline_s < 30
     return network, *matches[0][:2]
 
 
-@pytest.mark.parametrize("stage", [Stage.TOPOLOGY, Stage.EXCLUSIONS, Stage.CHANNELS])
-def test_count_is_repeated_after_all_replies_of_a_stage_are_lost(stage):
-    network, _, _ = run_until_stage(stage, is_request=True)
+@pytest.mark.parametrize("is_expected", [bool, has_blocks], ids=["topology", "blocks"])
+def test_count_is_repeated_after_all_replies_of_a_round_are_lost(is_expected):
+    network, _, _ = run_until_item(is_expected)
     healed_at = network.now + 3
     network.on_frame = lambda sender, receiver, items: [
         item for item in items if network.now > healed_at or not isinstance(item, CountingReply)
@@ -210,14 +215,14 @@ def test_count_is_repeated_after_all_replies_of_a_stage_are_lost(stage):
 
 
 def test_count_survives_a_restart_of_a_member():
-    network, member, _ = run_until_stage(Stage.CHANNELS, is_request=False)
+    network, member, _ = run_until_item(is_claim)
     network.restart(member)
     assert network.run(120) == "unsatisfiable"
     check_derivations(network)
 
 
 def test_link_that_is_removed_during_the_last_round_justifies_no_refutation():
-    network, member, initiator = run_until_stage(Stage.CHANNELS, is_request=False)
+    network, member, initiator = run_until_item(is_claim)
     network.engines[initiator].remove_link(member)
     network.engines[initiator].set_view = lambda peer, values: None
     network.on_frame = lambda sender, receiver, items: [
@@ -226,22 +231,7 @@ def test_link_that_is_removed_during_the_last_round_justifies_no_refutation():
     assert network.run(network.now + 2) != "unsatisfiable"
 
 
-@pytest.mark.parametrize(
-    ("footprints", "message"),
-    [
-        ((), "footprint index is 0"),
-        ((Footprint(1), Footprint(0, ((1, 2),))), "footprints mix"),
-        ((Footprint(0, ((2, 1),)),), "increasing boundaries"),
-        ((Footprint(0, ((2,),)),), "even number"),
-    ],
-)
-def test_malformed_claim_is_refused(footprints, message):
-    encoded = msgspec.msgpack.encode((footprints, (CellClaim((bytes(ALIAS_BYTES),), 0, ()),)))
-    with pytest.raises(msgspec.ValidationError, match=message):
-        msgspec.msgpack.decode(encoded, type=CountingClaim)
-
-
-def test_reply_without_a_claim_is_refused():
-    engines = SearchNetwork(build_clique(["a", "b"], 2)).start().engines
-    with pytest.raises(PeerProtocolError, match="has no claim"):
-        engines["a"].receive("b", engines["b"].priority, [CountingReply(1, Nogood(bytes(16), "b", ()))])
+@pytest.mark.parametrize("block", [(2, 1), (2,)])
+def test_malformed_block_is_refused(block):
+    with pytest.raises(msgspec.ValidationError, match="even number of increasing boundaries"):
+        msgspec.msgpack.decode(msgspec.msgpack.encode({"blocks": [block], "cells": []}), type=BlockClaim)

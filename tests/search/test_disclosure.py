@@ -56,7 +56,9 @@ def test_one_constraint_and_one_change_reveal_no_channel_of_a_list(constraint, i
     assert network.shown["owner", "prober", "x"] <= {228}
 
 
-def test_the_first_nogoods_of_a_separation_name_sent_values_and_later_ones_are_reported():
+def test_literals_of_a_separation_are_bounded_by_sent_values():
     network, literals = probe_list(Separation(("x", "owner/x"), 150), range(150, 300))
-    assert literals == [*((each, each + 1) for each in range(150, 158)), (266 - 149, 203 + 150)]
-    assert network.shown["owner", "prober", "x"] - {228} == {203, 266}
+    assert literals[0] == (150, 151) and any(stop - start > 1 for start, stop in literals)
+    sent = network.shown["prober", "owner", "x"]
+    assert all(start in sent and stop - 1 in sent for start, stop in literals)
+    assert network.shown["owner", "prober", "x"] <= {228}

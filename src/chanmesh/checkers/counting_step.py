@@ -7,7 +7,7 @@ This module restates footprints on purpose, and searches for nothing: it shares 
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Mapping, Sequence
-from itertools import product
+from itertools import combinations, product
 from typing import NamedTuple
 
 from chanmesh.checkers.derivation_step import CHANNEL_LIMIT, Membership, Terms
@@ -31,12 +31,13 @@ class Occupant(NamedTuple):
 
 
 class CellFacts(NamedTuple):
-    """`occupant` has the channel of its `copies`, overlaps none of `excluded`, and has one of `channels`."""
+    """`occupant` has the channel of its `copies`, overlaps none of `excluded`, and is within `boundaries`."""
 
     occupant: Occupant
     copies: Sequence[str]
     excluded: Sequence[Occupant]
-    channels: Sequence[int] | None
+    boundaries: tuple[int, ...] | None
+    """Those of the intervals of its possible channels, in increasing order."""
 
 
 class Entry(NamedTuple):
@@ -47,10 +48,42 @@ class Entry(NamedTuple):
     definition: JsonObject
 
 
+def unite_slots(*slots: Sequence[int]) -> tuple[int, ...]:
+    """Return the boundaries of the union of `slots`, each of which is the boundaries of its intervals."""
+    boundaries: list[int] = []
+    for start, stop in sorted(pair for slot in slots for pair in zip(slot[::2], slot[1::2], strict=True)):
+        if boundaries and start <= boundaries[-1]:
+            boundaries[-1] = max(boundaries[-1], stop)
+        else:
+            boundaries += (start, stop)
+    return tuple(boundaries)
+
+
+def unite_channels(channels: Iterable[int]) -> tuple[int, ...]:
+    return unite_slots(*((channel, channel + 1) for channel in channels))
+
+
 def _exclude_channels(cell: str, channels: Iterable[int]) -> Membership:
     """Return the atom "`cell` has none of `channels`"."""
-    gaps = (bound for channel in sorted(set(channels)) for bound in (channel, channel + 1))
-    return Membership(cell, (0, *gaps, CHANNEL_LIMIT))
+    return Membership(cell, (0, *unite_channels(channels), CHANNEL_LIMIT))
+
+
+def are_claims_contradictory(claims: Sequence[CellFacts]) -> bool:
+    """Return whether `claims` confine more cells to the same slots than there are, and no two to one slot."""
+    slots = claims[0].occupant.slots if claims else ()
+    union = unite_slots(*slots)
+    cells = [
+        (
+            {facts.occupant.cell, *facts.copies},
+            {other.cell for other in facts.excluded if other[1:] == (0, slots)},
+        )
+        for facts in claims
+        if facts.occupant[1:] == (0, slots) and facts.boundaries == union
+    ]
+    return len(cells) > len(slots) and all(
+        first_names & second_excluded or second_names & first_excluded
+        for (first_names, first_excluded), (second_names, second_excluded) in combinations(cells, 2)
+    )
 
 
 def _list_overlaps(occupant: Occupant, channel: int, other: Occupant) -> list[tuple[int, ...]]:
@@ -109,15 +142,15 @@ class CountingReduction:
 
     def add_claim(self, facts: CellFacts) -> bool:
         """Return whether `facts` are well formed and about an own cell."""
-        occupant, copies, excluded, channels = facts
+        occupant, copies, excluded, boundaries = facts
         domain = self._domains.get(occupant.cell)
         if domain is None or not _have_same_units([occupant, *excluded]):
             return False
         self.named_cells.add(occupant.cell)
         self.goals += _expand_equalities(occupant.cell, copies, domain)
         self._add_exclusions(occupant, copies, excluded, domain)
-        if channels is not None and (outside := self._list_outside(occupant.cell, channels)):
-            self.goals.append([outside])
+        if boundaries is not None and not all(bisect_right(boundaries, each) % 2 for each in domain):
+            self.goals.append([[Membership(occupant.cell, (0, *boundaries, CHANNEL_LIMIT))]])
         return True
 
     def add_certificate(
@@ -150,11 +183,16 @@ class CountingReduction:
 
     def _list_outside(self, cell: str, channels: Sequence[int]) -> list[Membership]:
         """Return the atom "`cell` has none of `channels`", unless its domain or a premise makes it false."""
-        ranges = [facts.channels for facts in self._premises if facts.occupant.cell == cell]
+        counted = unite_channels(channels)
+        is_false = any(
+            facts.occupant.cell == cell
+            and facts.boundaries is not None
+            and counted == unite_slots(counted, facts.boundaries)
+            for facts in self._premises
+        )
         if cell in self._domains:
             self.named_cells.add(cell)
-            ranges.append(self._domains[cell])
-        is_false = any(known is not None and set(known) <= set(channels) for known in ranges)
+            is_false |= set(self._domains[cell]) <= set(channels)
         return [] if is_false else [_exclude_channels(cell, channels)]
 
     def _add_exclusions(

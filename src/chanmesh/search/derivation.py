@@ -17,9 +17,10 @@ from chanmesh.model.channel_sets import ChannelSet
 from chanmesh.search.sealing import LiteralCipher, hash_cell_name
 from chanmesh.search.wire_types import (
     NOGOOD_ID_BYTES,
+    BlockClaim,
     Codebook,
-    CountingClaim,
     Footprint,
+    LegacyClaim,
     Nogood,
     SealedLiteral,
     SealedTerm,
@@ -80,7 +81,7 @@ def compute_nogood_id(
     author: str,
     terms: tuple[SealedTerm, ...],
     premises: tuple[Premise, ...],
-    claim: CountingClaim | None = None,
+    claim: BlockClaim | LegacyClaim | None = None,
 ) -> bytes:
     content = msgspec.msgpack.encode((attempt_tag, author, terms, premises, claim))
     return blake2b(content, digest_size=NOGOOD_ID_BYTES).digest()

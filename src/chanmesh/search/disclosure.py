@@ -1,4 +1,4 @@
-"""The budget for showing a neighbour channels of a cell beyond the cell's values.
+"""The budget for the values that a cell holds concurrently with its candidate, and the record of them.
 
 A link starts with none, and earns it through dead ends, where textbook ABT would be enumerating the list.
 """
@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterable
 
 from chanmesh.search.outbox import Outbox
-from chanmesh.search.problem import Cell, Peer, iterate_bits
+from chanmesh.search.problem import Arc, Cell, Peer
 
 
 class DisclosureBudget:
@@ -18,6 +18,7 @@ class DisclosureBudget:
         self._cell_dead_end_counts: Counter[Cell] = Counter()
         self._disclosed: dict[tuple[str, str], set[int]] = {}
         """The channels that were charged to the budget, by (peer, own cell)."""
+        self._peer_values: dict[Arc, set[int]] = {}
 
     def record_dead_end(self, peers: Iterable[Peer]) -> None:
         """Count one dead end, of this agent or of the peer, on the link to each of `peers`."""
@@ -38,12 +39,12 @@ class DisclosureBudget:
         """Return whether the own `cell` has had or caused dead ends repeatedly."""
         return self._cell_dead_end_counts[cell] > 1
 
-    def get_dead_end_count(self, peer: Peer) -> int:
-        return self._dead_end_counts[peer.name]
-
-    def get_shown_mask(self, peer: Peer, cell: Cell) -> int:
-        """Return the channels of `cell` that `peer` already knows, which cost nothing."""
-        return cell.value | sum(map(cell.find_value, self._disclosed.get((peer.name, cell.name), ())))
+    def record_peer_value(self, arc: Arc) -> set[int]:
+        """Return the values that the peer's cell has had at the dead ends of `arc`, including this one."""
+        assert arc.peer_channel is not None
+        values = self._peer_values.setdefault(arc, set())
+        values.add(arc.peer_channel)
+        return values
 
     def get_allowance(self, peer: Peer, cell: Cell) -> int:
         """Return how many more channels of `cell` may be shown to `peer`."""
@@ -51,15 +52,8 @@ class DisclosureBudget:
         return earned_count - len(self._disclosed.get((peer.name, cell.name), ()))
 
     def record_channels(self, peer: Peer, cell: Cell, channels: Iterable[int]) -> None:
-        """Charge and report `channels` of `cell` that a counting argument shows to `peer`."""
+        """Charge and report the held values `channels` of `cell`, which an item shows to `peer`."""
         disclosed = self._disclosed.setdefault((peer.name, cell.name), set())
         if added := set(channels) - disclosed:
             disclosed |= added
             self._outbox.output.disclosed.append((peer.name, cell.name, tuple(sorted(added))))
-
-    def try_disclose(self, peer: Peer, cell: Cell, mask: int) -> bool:
-        """Return whether `peer` may be shown the channels in `mask`, and if so charge and report them."""
-        if (mask & ~self.get_shown_mask(peer, cell)).bit_count() > max(0, self.get_allowance(peer, cell)):
-            return False
-        self.record_channels(peer, cell, [cell.channels[index] for index in iterate_bits(mask)])
-        return True

@@ -1,6 +1,6 @@
 """The bounded field types of search items, and the nogood."""
 
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
 
@@ -52,7 +52,7 @@ class Codebook(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Footprint(Struct, frozen=True, array_like=True, gc=False, cache_hash=True):
-    """The units of spectrum that a cell occupies, as a function of its channel."""
+    """The units of spectrum that a cell occupies, as a function of its channel. No search item has one."""
 
     width: Channel = 0
     """Unless 0: channel c occupies the units from 2c - width up to, but excluding, 2c + width."""
@@ -60,38 +60,44 @@ class Footprint(Struct, frozen=True, array_like=True, gc=False, cache_hash=True)
     """Otherwise: the channels in the set `slots[i]` occupy unit i."""
 
 
-class CellClaim(Struct, frozen=True, array_like=True, gc=False):
-    """What holds for one shared cell in every solution. Footprints are indices into the claim's."""
-
+class ClaimedCell(Struct, frozen=True, array_like=True, gc=False):
     aliases: Annotated[tuple[Alias, ...], Meta(min_length=1)]
-    """These cells have the same channel. The first is the cell on the link that carries the claim."""
-    footprint: Counter
-    exclusions: tuple[tuple[Alias, Counter], ...]
-    """The (cell, footprint) pairs that never share a unit with it."""
-    channels: Annotated[tuple[Channel, ...], Meta(max_length=2 * limits.MAX_CHANNEL_COUNT)] | None = None
-    """A superset of its channels."""
-    clique_demand: Counter | None = None
-    """In a request: the most units that a clique with this cell may need."""
+    """These cells have the same channel."""
+    excluded: tuple[Alias, ...]
+    """The cells that are never in the same block as it."""
 
 
-class CountingClaim(Struct, frozen=True, array_like=True, gc=False):
-    """One operator's part of a counting argument: a compact set of nogoods over one or two shared cells."""
+class BlockClaim(Struct, frozen=True, gc=False):
+    """One operator's part of a counting argument: in every solution, each of `cells` is in one of `blocks`.
 
-    footprints: tuple[Footprint, ...]
-    cells: tuple[CellClaim, ...]
+    It is encoded as a map, which distinguishes it from a `LegacyClaim`.
+    """
+
+    blocks: tuple[tuple[Boundary, ...], ...]
+    """Sets of channels. Each of their intervals lies between two values that the clique's cells have held."""
+    cells: tuple[ClaimedCell, ...]
 
     def __post_init__(self) -> None:
-        """Refuse a malformed claim while it is decoded, in a search item or in the audit."""
-        kinds = {(footprint.width > 0, len(footprint.slots)) for footprint in self.footprints}
-        if len(kinds) > 1:
-            raise ValueError(f"footprints mix {len(kinds)} kinds; expected widths, or one slot count")
-        for slot in (slot for footprint in self.footprints for slot in footprint.slots):
-            if len(slot) % 2 or list(slot) != sorted(set(slot)):
-                raise ValueError("a slot is not an even number of increasing boundaries")
-        for cell in self.cells:
-            index = max([cell.footprint, *(each for _, each in cell.exclusions)])
-            if index >= len(self.footprints):
-                raise ValueError(f"a footprint index is {index}; expected below {len(self.footprints)}")
+        for block in self.blocks:
+            if len(block) % 2 or list(block) != sorted(set(block)):
+                raise ValueError("a block is not an even number of increasing boundaries")
+
+
+class LegacyCell(Struct, frozen=True, array_like=True, gc=False):
+    """Its footprints are indices into the claim's."""
+
+    aliases: Annotated[tuple[Alias, ...], Meta(min_length=1)]
+    footprint: Counter
+    exclusions: tuple[tuple[Alias, Counter], ...]
+    channels: tuple[Channel, ...] | None = None
+    clique_demand: Counter | None = None
+
+
+class LegacyClaim(NamedTuple):
+    """A claim in a proof that 0.3.0 stored. Only the audit reads it. A nogood's id covers its encoding."""
+
+    footprints: tuple[Footprint, ...]
+    cells: tuple[LegacyCell, ...]
 
 
 class Nogood(Struct, frozen=True, array_like=True, gc=False):
@@ -103,7 +109,7 @@ class Nogood(Struct, frozen=True, array_like=True, gc=False):
     terms: Annotated[tuple[SealedTerm, ...], Meta(max_length=limits.MAX_NOGOOD_TERM_COUNT)]
     offline: OperatorNames = ()
     """The claim holds only while these operators keep their values."""
-    claim: CountingClaim | None = None
+    claim: BlockClaim | LegacyClaim | None = None
 
     @property
     def is_empty(self) -> bool:

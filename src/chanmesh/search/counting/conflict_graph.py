@@ -5,7 +5,7 @@ channels. So a clique stays visible when an operator shows each neighbour anothe
 """
 
 from bisect import bisect_right
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property, partial
 from itertools import pairwise
 
@@ -18,11 +18,11 @@ from chanmesh.model.channel_sets import (
     complement_set,
     has_channel,
     intersect_sets,
-    list_intervals,
     unite_sets,
 )
 from chanmesh.model.rules import Allowed, BaseRule, Forbidden, MaxDistinct, Offset, Separation
 from chanmesh.search.counting.footprints import compute_overlaps
+from chanmesh.search.local_solver.arc_consistency import compute_mask
 from chanmesh.search.problem import Cell, LocalProblem
 from chanmesh.search.wire_types import Footprint
 
@@ -110,28 +110,34 @@ class Edge:
         return distance
 
     @cached_property
-    def is_equality(self) -> bool:
-        if any(self._separations):
-            return False
-        return all(self.get_conflicts(each) == complement_set((each, each + 1)) for each in self._channels)
+    def capacity(self) -> int:
+        """How many cells fit into the vertex's channels, greedily, if the relations hold between all."""
+        channels = sorted(self._channels)
+        count, free = 0, (1 << len(channels)) - 1
+        while free:
+            lowest = free & -free
+            free &= ~(lowest | compute_mask(channels, self.get_conflicts(channels[lowest.bit_length() - 1])))
+            count += 1
+        return count
 
     def prevents_overlap(self, own: Footprint, other: Footprint) -> bool:
         """Return whether the vertex with `own` and the neighbour with `other` never share a unit."""
         if own.width:
             return own.width + other.width <= 2 * self.distance
         if (own, other) not in self._exclusions:
-            self._exclusions[own, other] = all(
-                _is_subset(compute_overlaps(own, channel, other), self.get_conflicts(channel))
-                for channel in self._channels
-            )
+            overlaps = ((channel, compute_overlaps(own, channel, other)) for channel in self._channels)
+            self._exclusions[own, other] = self.forbids_all(overlaps)
         return self._exclusions[own, other]
 
-
-def _is_subset(channels: ChannelSet, superset: ChannelSet) -> bool:
-    return all(
-        (index := bisect_right(superset, start)) % 2 and stop <= superset[index]
-        for start, stop in list_intervals(channels)
-    )
+    def forbids_all(self, pairs: Iterable[tuple[int, ChannelSet]]) -> bool:
+        """Return whether each channel of the vertex in `pairs` conflicts with the whole set beside it."""
+        for channel, others in pairs:
+            conflicts = self.get_conflicts(channel)
+            for start in range(0, len(others), 2):
+                index = bisect_right(conflicts, others[start])
+                if index % 2 == 0 or others[start + 1] > conflicts[index]:
+                    return False
+        return True
 
 
 def build_vertices(problem: LocalProblem) -> dict[Cell, Vertex]:

@@ -1,250 +1,157 @@
-"""Looks for an overfull clique around a vertex that keeps having dead ends, and derives the empty nogood.
+"""Looks for an overfull clique around one vertex, and derives the empty nogood from its members' claims.
 
-Each round asks the owners of the remaining candidates about one conjecture. A candidate leaves when the
-cliques that it may be in demand no more than its own channels or the vertex's can hold. Channels are only
-named among the candidates that survive this.
+Each round selects a clique with more members than its held values have blocks, and asks the members whether
+they are confined to those blocks. Every other answer adds a value, or removes an edge or a member, so the
+rounds are finite. A member is sent only values of its own neighbours.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 
 from chanmesh.search.counting.aliases import AliasGraph
-from chanmesh.search.counting.candidates import Statements, append_slots, build_adjacency, build_conjectures
-from chanmesh.search.counting.claims import (
-    Statement,
-    decode_claim,
-    encode_claim,
-    evaluate_conjecture,
-    list_peers,
-)
-from chanmesh.search.counting.conflict_graph import Vertex
-from chanmesh.search.counting.conjectures import NO_FOOTPRINT, iterate_conjectures
-from chanmesh.search.counting.footprints import compute_capacity, compute_max_demand, compute_units
-from chanmesh.search.counting.full_cliques import (
-    Candidate,
-    FullClique,
-    bound_clique_demand,
-    iterate_full_cliques,
-)
-from chanmesh.search.counting.messages import MAX_RELAY_COUNT, Stage
-from chanmesh.search.counting.requests import RequestScheduler, Task
-from chanmesh.search.derivation import Certificate, CountedCell
-from chanmesh.search.problem import Arc, Peer, iterate_bits
+from chanmesh.search.counting.blocks import build_conflict_blocks, build_interval_blocks
+from chanmesh.search.counting.conflict_graph import Edge, Vertex
+from chanmesh.search.counting.footprints import compute_capacity
+from chanmesh.search.counting.full_cliques import Candidate, iterate_full_cliques
+from chanmesh.search.counting.messages import CountingReply
+from chanmesh.search.derivation import Premise
+from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.wire_types import Footprint, Nogood
+from chanmesh.search.wire_types import BlockClaim, ClaimedCell, Footprint
 
-
-class _Member(NamedTuple):
-    alias: bytes
-    source: Vertex | Arc
-    """An own vertex, or a constraint with the peer's cell."""
+Owner = Peer | None
+"""None is this agent."""
+Replies = dict[Owner, CountingReply]
+Ask = Callable[[Mapping[Owner, BlockClaim], int], Generator[None, None, Replies]]
+"""Sends each owner its conjecture with the size of the clique, and yields until they answer or time out."""
+Cells = dict[bytes, ClaimedCell]
+"""By their first aliases. The initiator's vertex is the first."""
 
 
 class CliqueCount:
-    """One run of the protocol for `vertex`. Each round waits at most `timeout_s` for its replies."""
-
-    def __init__(
-        self,
-        scope: AttemptScope,
-        graph: AliasGraph,
-        scheduler: RequestScheduler,
-        vertex: Vertex,
-        seen_values: Iterable[tuple[Arc, int]],
-        timeout_s: float,
-    ) -> None:
+    def __init__(self, scope: AttemptScope, graph: AliasGraph, vertex: Vertex, ask: Ask) -> None:
         self._scope = scope
-        self._graph = graph
-        self._scheduler = scheduler
         self._vertex = vertex
-        self._timeout_s = timeout_s
-        self._seen_values: dict[Arc, list[int]] = {}
-        for arc, channel in seen_values:
-            self._seen_values.setdefault(arc, []).append(channel)
-        self._links = {each: graph.get_links(each) for each in (vertex, *vertex.edges)}
-        self._own = {next(iter(aliases)): each for each, (aliases, _) in self._links.items() if aliases}
-        self._members = [_Member(alias, each) for alias, each in self._own.items()]
-        self._members += [_Member(alias, arc) for alias, (arc, _) in self._links[vertex].neighbours.items()]
-        self._premises: dict[Peer, Nogood] = {}
-        """The answers of the last round."""
+        self._ask = ask
+        self._alias = next(iter(graph.get_aliases(vertex)))
+        self._owners: dict[bytes, Owner] = {self._alias: None}
+        self._edges: dict[bytes, Edge] = {}
+        """To the other operators' cells. A rule never shapes a block, because that would describe it."""
+        for alias, (peer, edge, sibling) in graph.get_neighbours(vertex).items():
+            if sibling is None:
+                self._owners[alias], self._edges[alias] = peer, edge
+            elif alias == next(iter(graph.get_aliases(sibling))):
+                self._owners[alias] = None
+        self._values: dict[bytes, set[int]] = {alias: set() for alias in self._owners}
 
-    def refute_clique(self) -> Task[None]:
-        """Test the conjectures with widths and those with slots concurrently."""
-        vertex, indices = self._vertex, range(len(self._members))
-        if not self._links[vertex].aliases:
-            return
-        edges = [vertex.edges[each] for each in self._own.values() if each is not vertex]
-        edges += [edge for _, edge in self._links[vertex].neighbours.values()]
-        with_widths, with_slots = [], []
-        for guess in iterate_conjectures(vertex.channels, edges):
-            if guess[0].width:
-                with_widths.append(guess)
-            else:
-                with_slots.append(
-                    [guess[each] if self._may_show_channels(each) else NO_FOOTPRINT for each in indices]
-                )
-        # Slots can name a neighbour's channels, which a relaying operator must not see.
-        tasks = [self._test_conjectures(with_widths, MAX_RELAY_COUNT), self._test_conjectures(with_slots, 0)]
-        while tasks := self._scheduler.resume_tasks(tasks):
-            yield
-
-    def _test_conjectures(self, conjectures: Iterable[Sequence[Footprint]], relay_count: int) -> Task[None]:
-        topology: Statements = {}
-        for footprints in conjectures:
-            demands = list(filter(None, map(compute_max_demand, footprints)))
-            is_large = len(demands) >= self._scope.options.min_clique_size
-            if not is_large or sum(demands) <= compute_capacity(footprints[0], self._vertex.channels):
-                continue
-            if not topology:
-                blank = [Statement((alias,), NO_FOOTPRINT, {}) for alias, _ in self._members]
-                topology = yield from self._ask_owners(dict(enumerate(blank)), Stage.TOPOLOGY, relay_count)
-                adjacency = build_adjacency(topology, len(footprints))
-            if (yield from self._narrow_candidates(footprints, topology, adjacency, relay_count)):
-                return
-
-    def _may_show_channels(self, index: int) -> bool:
-        """Return whether the owner of candidate `index` receives the vertex's values."""
-        source = self._members[index].source
-        return isinstance(source, Vertex) or source.cell in self._vertex.cells
-
-    def _narrow_candidates(
-        self, footprints: Sequence[Footprint], answers: Statements, adjacency: list[int], relay_count: int
-    ) -> Task[bool]:
-        """Return whether the empty nogood follows from the `footprints`, starting from the topology."""
-        previous_bounds, contributors = None, {0}
-        while True:
-            bounds = self._bound_cliques(footprints, answers, adjacency)
-            conjectures = build_conjectures(footprints, answers, bounds)
-            if not bounds or not self._find_clique(
-                self._estimate_channels(footprints, conjectures), adjacency
-            ):
-                return False
-            if bounds != previous_bounds:
-                answers = yield from self._ask_owners(conjectures, Stage.EXCLUSIONS, relay_count)
-                previous_bounds, adjacency = bounds, build_adjacency(answers, len(footprints))
-            elif uncovered := self._list_uncovered(footprints, bounds.keys() - contributors):
-                contributors.add(index := max(uncovered, key=lambda each: (bounds[each], each)))
-                answer = yield from self._ask_owners({index: conjectures[index]}, Stage.SLOTS, relay_count)
-                if index in answer:
-                    previous_bounds, footprints = None, append_slots(footprints, answers, answer[index])
-            else:
-                return (yield from self._prove_clique(footprints, answers, bounds, relay_count))
-
-    def _prove_clique(
-        self,
-        footprints: Sequence[Footprint],
-        answers: Statements,
-        bounds: Mapping[int, int],
-        relay_count: int,
-    ) -> Task[bool]:
-        """Ask the candidates in `bounds` for their channels, and return whether the empty nogood follows."""
-        while True:
-            conjectures = {
-                index: conjecture._replace(channels=self._conjecture_channels(index, footprints))
-                for index, conjecture in build_conjectures(footprints, answers, bounds).items()
+    def refute_clique(self) -> Generator[None, None, None]:
+        blank = {alias: ClaimedCell((alias,), ()) for alias in self._owners}
+        topology, _ = yield from self._ask_owners(blank, ())
+        for footprint in self._iterate_footprints(topology):
+            cells = {
+                alias: cell
+                for alias, cell in topology.items()
+                if alias not in self._edges or self._edges[alias].prevents_overlap(footprint, footprint)
             }
-            answers = yield from self._ask_owners(conjectures, Stage.CHANNELS, relay_count)
-            if not (clique := self._find_clique(answers, build_adjacency(answers, len(footprints)))):
-                return False
-            if len(clique.members) == len(bounds):
-                return self._derive_refutation(clique, answers)
-            # Claims about the clique alone keep other constraints out of the explanation.
-            bounds = {index: bounds[index] for index in clique.members}
+            while (yield from self._run_round(cells, footprint)):
+                pass
 
-    def _bound_cliques(
-        self, footprints: Sequence[Footprint], statements: Statements, adjacency: Sequence[int]
-    ) -> dict[int, int]:
-        """Return a bound of the demand of each candidate's cliques, if they may overfill candidate 0."""
-        demands = list(map(compute_max_demand, footprints))
-        capacity = compute_capacity(footprints[0], self._vertex.channels)
-        remaining = sum([1 << index for index in statements if demands[index]]) & (adjacency[0] | 1)
-        while remaining & 1:
-            bounds, previous = {}, remaining
-            for index in iterate_bits(remaining):
-                neighbours = remaining & adjacency[index]
-                bounds[index] = demands[index] + bound_clique_demand(neighbours, adjacency, demands)
-                is_large = neighbours.bit_count() + 1 >= self._scope.options.min_clique_size
-                if not is_large or bounds[index] <= capacity:
-                    remaining ^= 1 << index
-            if remaining == previous:
-                return bounds
-        return {}
+    def _iterate_footprints(self, cells: Cells) -> Iterator[Footprint]:
+        """Yield the guesses at which channels conflict: by each kind of table, and by each distance."""
+        edges = [edge for alias, edge in self._edges.items() if alias in cells]
+        for edge in {edge.capacity: edge for edge in edges if edge.table_channels}.values():
+            channels = edge.table_channels.union(self._vertex.channels, *self._values.values())
+            yield Footprint(slots=build_conflict_blocks(channels, [edge]))
+        for distance in sorted({1, *(edge.distance for edge in edges)} - {0}, reverse=True):
+            yield Footprint(distance)
 
-    def _conjecture_channels(self, index: int, footprints: Sequence[Footprint]) -> tuple[int, ...]:
-        """Return the vertex's channels if candidate `index` has its footprint, and else none."""
-        is_alike = footprints[index] == footprints[0] and self._may_show_channels(index)
-        return tuple(sorted(self._vertex.channels)) if is_alike else ()
-
-    def _list_known_channels(self, index: int) -> Sequence[int]:
-        source = self._members[index].source
-        if isinstance(source, Vertex):
-            return source.channels
-        return (
-            [] if source.peer_channel is None else [source.peer_channel, *self._seen_values.get(source, ())]
-        )
-
-    def _list_uncovered(self, footprints: Sequence[Footprint], indices: Iterable[int]) -> list[int]:
-        """Return the candidates among `indices` with a known channel that occupies no unit."""
-        return [
-            index
-            for index in indices
-            if not all(compute_units(footprints[index], each) for each in self._list_known_channels(index))
-        ]
-
-    def _estimate_channels(self, footprints: Sequence[Footprint], conjectures: Statements) -> Statements:
-        """Add the known channels. A clique that is not overfull with so few is not overfull at all."""
-        estimates = {}
-        for index, conjecture in conjectures.items():
-            channels = {*self._conjecture_channels(index, footprints), *self._list_known_channels(index)}
-            covered = [channel for channel in channels if compute_units(conjecture.footprint, channel)]
-            covered = covered or [slot[0] for slot in conjecture.footprint.slots if slot]
-            estimates[index] = conjecture._replace(channels=tuple(covered))
-        return estimates
-
-    def _find_clique(self, statements: Statements, adjacency: Sequence[int]) -> FullClique | None:
-        candidates = [Candidate(NO_FOOTPRINT, ())] * len(self._members)
-        for index, statement in statements.items():
-            candidates[index] = Candidate(statement.footprint, statement.channels or ())
-        max_node_count = self._scope.options.max_clique_search_nodes
-        return next(iterate_full_cliques(candidates, adjacency, 1, max_node_count), None)
-
-    def _ask_owners(self, conjectures: Statements, stage: Stage, relay_count: int) -> Task[Statements]:
-        """Return what holds of `conjectures`."""
-        answers: Statements = {}
-        indices: dict[Peer, list[int]] = {}
-        for index, conjecture in conjectures.items():
-            source = self._members[index].source
-            if isinstance(source, Arc):
-                indices.setdefault(source.peer, []).append(index)
-                if conjecture.channels or conjecture.footprint.slots:
-                    self._scope.disclosure.record_channels(source.peer, source.cell, self._vertex.channels)
-            elif own := evaluate_conjecture(conjecture, stage, source, self._links[source], self._own):
-                answers[index] = own
-        claims = {peer: encode_claim(conjectures[index] for index in each) for peer, each in indices.items()}
-        self._premises = yield from self._scheduler.ask_peers(claims, stage, relay_count, self._timeout_s)
-        for peer, nogood in self._premises.items():
-            statements = decode_claim(nogood.claim)
-            for index in indices[peer]:
-                statement = statements.get(self._members[index].alias)
-                if statement and (
-                    stage is Stage.SLOTS or statement.footprint == conjectures[index].footprint
-                ):
-                    answers[index] = statement
-        return answers
-
-    def _derive_refutation(self, clique: FullClique, answers: Statements) -> bool:
-        """Return whether the links behind `answers` are unchanged, and then log the proof."""
-        if any(self._graph.get_links(each) is not links for each, links in self._links.items()):
+    def _run_round(self, cells: Cells, footprint: Footprint) -> Generator[None, None, bool]:
+        """Ask one clique of `cells`, update `cells` by its answers, and return whether to ask again."""
+        clique = self._find_clique(cells, footprint)
+        values = set().union(*(self._values[alias] for alias in clique))
+        if not (edges := [self._edges[alias] for alias in clique if alias in self._edges]):
             return False
-        cells, premises, peers = [], {}, {}
-        for index in clique.members:
-            source, statement = self._members[index].source, answers[index]
-            if isinstance(source, Arc):
-                name, linked = f"{source.peer.name}/{source.peer_cell}", [source.peer]
-                premises[source.peer] = self._premises[source.peer]
-            else:
-                name, linked = source.cells[0].name, list_peers(statement, self._links[source])
-            peers.update(dict.fromkeys(linked))
-            cells.append(CountedCell(name, statement.footprint, statement.channels or ()))
-        certificate = Certificate(tuple(cells), clique.weights)
-        self._scope.log_nogood((), list(premises.values()), peers, (), (certificate,))
-        return True
+        if footprint.width:
+            blocks = build_interval_blocks(values, footprint.width)
+        else:
+            blocks = build_conflict_blocks(values, edges)
+        if len(blocks) >= len(clique):
+            return False
+        answers, replies = yield from self._ask_owners(clique, blocks)
+        if answers.keys() == clique.keys() and _is_clique(answers):
+            premises = [
+                Premise(reply.nogood_id, self._scope.operator if owner is None else owner.name)
+                for owner, reply in replies.items()
+                if reply.nogood_id is not None
+            ]
+            if len(premises) == len(replies):
+                self._scope.counters["counting_nogood_count"] += 1
+                self._scope.log_nogood((), premises, (), ())
+                return False
+        has_changed = any(self._values[alias] - values for alias in clique)
+        for alias, conjecture in clique.items():
+            if alias not in answers:
+                del cells[alias]
+                has_changed = True
+            elif failed := set(conjecture.excluded).difference(answers[alias].excluded):
+                excluded = tuple([each for each in cells[alias].excluded if each not in failed])
+                cells[alias], has_changed = ClaimedCell(cells[alias].aliases, excluded), True
+        return has_changed
+
+    def _find_clique(self, cells: Cells, footprint: Footprint) -> Cells:
+        """Return the largest clique found that overfills its values and the vertex's list, or no cells.
+
+        Its cells keep only the aliases and exclusions that name each other.
+        """
+        options, channels = self._scope.options, self._vertex.channels
+        if self._alias not in cells or compute_capacity(footprint, channels) >= len(cells) * (
+            2 * footprint.width or 1
+        ):
+            return {}
+        candidates = [Candidate(footprint, list(self._values[alias])) for alias in cells]
+        candidates[0] = Candidate(footprint, channels)
+        ordered = list(cells.values())
+        found = iterate_full_cliques(
+            candidates, _build_adjacency(ordered), 1, options.max_clique_search_nodes
+        )
+        members = [ordered[index] for index in max((each.members for each in found), key=len, default=[])]
+        aliases = {alias for cell in members for alias in cell.aliases}
+        named = {alias for cell in members for alias in cell.excluded}
+        return {
+            cell.aliases[0]: ClaimedCell(
+                (cell.aliases[0], *(alias for alias in cell.aliases[1:] if alias in named)),
+                tuple([alias for alias in cell.excluded if alias in aliases]),
+            )
+            for cell in (members if len(members) >= options.min_clique_size else ())
+        }
+
+    def _ask_owners(
+        self, cells: Cells, blocks: tuple[tuple[int, ...], ...]
+    ) -> Generator[None, None, tuple[Cells, Replies]]:
+        """Record the values that the owners of `cells` report, and return their answers."""
+        grouped: dict[Owner, list[ClaimedCell]] = {}
+        for alias, cell in cells.items():
+            grouped.setdefault(self._owners[alias], []).append(cell)
+        conjectures = {owner: BlockClaim(blocks, tuple(each)) for owner, each in grouped.items()}
+        replies = yield from self._ask(conjectures, len(cells) if blocks else 0)
+        answers: Cells = {}
+        for owner, reply in replies.items():
+            for answer in reply.answers:
+                if (alias := answer.cell.aliases[0]) in cells and self._owners[alias] is owner:
+                    answers[alias] = answer.cell
+                    self._values[alias].update(answer.values)
+        return {alias: answers[alias] for alias in cells if alias in answers}, replies
+
+
+def _build_adjacency(cells: Sequence[ClaimedCell]) -> list[int]:
+    """Return the mask of the `cells` that each one excludes or is excluded by."""
+    indices = {alias: index for index, cell in enumerate(cells) for alias in cell.aliases}
+    adjacency = [0] * len(cells)
+    for index, cell in enumerate(cells):
+        for other in {indices.get(alias, index) for alias in cell.excluded} - {index}:
+            adjacency[index] |= 1 << other
+            adjacency[other] |= 1 << index
+    return adjacency
+
+
+def _is_clique(cells: Cells) -> bool:
+    return all(mask.bit_count() == len(cells) - 1 for mask in _build_adjacency(list(cells.values())))

@@ -1,45 +1,35 @@
-"""The search items of nogood learning. Their tags are 40 to 59."""
+"""The search items of counting. Their tags are 40 to 59, and they travel only between the ends of a link."""
 
-from enum import IntEnum
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from chanmesh.search.wire_types import Counter, CountingClaim, Nogood
-
-MAX_RELAY_COUNT = 2
-"""From a neighbour to the cell that it must equal, and from there to that cell's other copies."""
-MAX_TIMEOUT_S = 600.0
-
-
-class Stage(IntEnum):
-    """What a reply holds. The later stages disclose more, about fewer cells."""
-
-    TOPOLOGY = 0
-    """The aliases of each cell and of its neighbours."""
-    EXCLUSIONS = 1
-    """The conjectured exclusions that hold."""
-    CHANNELS = 2
-    """Also the conjectured channels, with those of the cell that they lack. The answer is logged."""
-    SLOTS = 3
-    """Further slots for the conjecture, for the channels of the cell that occupy none of its slots."""
+from chanmesh import limits
+from chanmesh.search.wire_types import BlockClaim, Channel, ClaimedCell, Counter, NogoodId
 
 
 class CountingRequest(Struct, frozen=True, array_like=True, tag=40, gc=False):
-    """Asks which part of `conjecture` holds. Each of its cells starts with an alias on this link."""
+    """Asks whether `conjecture` holds. Without blocks, it asks for the topology around its cells."""
 
     id: Counter
-    stage: Stage
-    conjecture: CountingClaim
-    relay_count: Annotated[int, Meta(ge=0, le=MAX_RELAY_COUNT)]
-    """How many more times it may be passed on to the owner of a cell that must have the same channel."""
-    timeout_s: Annotated[float, Meta(ge=0, le=MAX_TIMEOUT_S)]
+    conjecture: BlockClaim
+    clique_size: Counter = 0
+
+
+class CellAnswer(Struct, frozen=True, array_like=True, gc=False):
+    cell: ClaimedCell
+    """With the exclusions that hold."""
+    values: Annotated[tuple[Channel, ...], Meta(max_length=limits.MAX_CHANNEL_COUNT)]
+    """The values that the cell has held on this link."""
 
 
 class CountingReply(Struct, frozen=True, array_like=True, tag=41, gc=False):
+    """It omits each cell that leaves the count."""
+
     id: Counter
-    nogood: Nogood
-    """Its `claim` is the answer. Before `Stage.CHANNELS` it is not logged, and is no premise."""
+    answers: tuple[CellAnswer, ...]
+    nogood_id: NogoodId | None = None
+    """If all cells are confined to the blocks: the logged claim of the blocks and the `answers`."""
 
 
 CountingItem = CountingRequest | CountingReply

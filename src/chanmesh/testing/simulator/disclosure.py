@@ -4,7 +4,6 @@ It does not use the search's own accounting. A reconstructed channel counts if i
 ambiguous message counts in the receiver's favour.
 """
 
-from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 
@@ -18,7 +17,7 @@ from chanmesh.model.document import Document
 from chanmesh.model.rules import Constraint, Offset, Separation
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.protocol.peer import Frame, TraceReply
-from chanmesh.search.counting.messages import CountingReply, CountingRequest
+from chanmesh.search.counting.messages import CountingReply
 from chanmesh.search.derivation import open_literal
 from chanmesh.search.messages import Backtrack, Nogood
 from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym
@@ -30,13 +29,12 @@ from chanmesh.testing.simulator.recorder import decode_message
 SharedCell = tuple[str, str, str]
 """(owner, cell, receiver)."""
 AMBIGUOUS_SOURCE = "ambiguous"
-"""The message may speak of another cell of its sender, or names a superset of the channels."""
+"""The message may speak of another cell of its sender."""
 
 
 class DisclosureDecoder(Observer):
     def __init__(self) -> None:
         self._channels: defaultdict[SharedCell, dict[int, str]] = defaultdict(dict)
-        self._slots: defaultdict[SharedCell, set[ChannelSet]] = defaultdict(set)
         self._declarations: defaultdict[str, dict[str, Declaration]] = defaultdict(dict)
         """By sender and receiver."""
         self._sealers: dict[bytes, str] = {}
@@ -44,20 +42,13 @@ class DisclosureDecoder(Observer):
         self._opened: set[bytes] = set()
         self._unopened: defaultdict[str, list[tuple[bytes, Nogood]]] = defaultdict(list)
         """By receiver: the nogoods that overtook their sealer's half of the key, with their tags."""
-        self._conjectured: dict[tuple[bytes, int], tuple[tuple[int, ...], tuple[ChannelSet, ...]]] = {}
-        """The channels and slots of each counting request, by (alias, id)."""
 
     def collect_channels(self, documents: Mapping[str, Document]) -> dict[SharedCell, dict[int, str]]:
         """Return the reconstructed channels that `documents` list, each with what first showed it."""
         known = {}
         for key, sources in self._channels.items():
             if (cell := documents[key[0]].cells.get(key[1])) is not None:
-                slots = self._slots.get(key, ())
-                known[key] = {
-                    channel: sources.get(channel, AMBIGUOUS_SOURCE)
-                    for channel in cell.channels
-                    if channel in sources or any(bisect_right(slot, channel) % 2 for slot in slots)
-                }
+                known[key] = {each: sources[each] for each in cell.channels if each in sources}
         return known
 
     def compute_shares(self, documents: Mapping[str, Document]) -> dict[SharedCell, float]:
@@ -89,8 +80,8 @@ class DisclosureDecoder(Observer):
         for item in message.items:
             if isinstance(item, Backtrack):
                 self._decode_nogood(receiver, message.attempt.tag, item.nogood)
-            elif isinstance(item, CountingRequest | CountingReply):
-                self._decode_claim(sender, receiver, message.attempt.tag, item)
+            elif isinstance(item, CountingReply):
+                self._decode_values(sender, receiver, message.attempt.tag, item)
             elif hasattr(item, "channels") and hasattr(item, "cell"):
                 self._add_channels((sender, item.cell, receiver), item.channels, type(item).__name__)
 
@@ -126,37 +117,24 @@ class DisclosureDecoder(Observer):
             if opened is None or opened[1][-1] - opened[1][0] == 1:
                 continue
             constraints = [each for each in bind_constraints(own, other) if each.own_cell == opened[0]]
+            sent = self._channels.get((owner, opened[0], sealer), {})
+            if all(bound - index % 2 in sent for index, bound in enumerate(opened[1])):
+                continue  # Its bounds are the receiver's own values.
             source = AMBIGUOUS_SOURCE if len(constraints) > 1 else Backtrack.__name__
             for each in constraints:
                 self._add_channels(
                     (sealer, each.peer_cell, owner), _invert_literal(each.constraint, opened[1]), source
                 )
 
-    def _decode_claim(
-        self, sender: str, receiver: str, tag: bytes, item: CountingRequest | CountingReply
-    ) -> None:
-        """A request has the channels of the sender's excluded cell, and a reply adds the replier's."""
+    def _decode_values(self, sender: str, receiver: str, tag: bytes, reply: CountingReply) -> None:
         cells = {
-            derive_cell_alias(key, tag, sender, cell): (sender, cell, receiver)
+            derive_cell_alias(key, tag, sender, cell): cell
             for _, key in self._iterate_keys(sender, [receiver])
             for cell in self._declarations[sender][receiver].cells
         }
-        claim = item.conjecture if isinstance(item, CountingRequest) else item.nogood.claim
-        assert claim is not None
-        source = type(item).__name__
-        for entry in claim.cells:
-            alias, channels = entry.aliases[0], entry.channels or ()
-            if isinstance(item, CountingReply):
-                conjectured, slots = self._conjectured.get((alias, item.id), ((), ()))
-                self._add_channels(cells[alias], set(channels).difference(conjectured), source)
-                added = set(claim.footprints[entry.footprint].slots).difference(slots)
-                self._slots[cells[alias]].update(added)
-                continue
-            self._conjectured[alias, item.id] = (channels, claim.footprints[entry.footprint].slots)
-            excluded = [(cells[other], index) for other, index in entry.exclusions if other in cells]
-            for key, index in excluded:
-                self._add_channels(key, channels, AMBIGUOUS_SOURCE if len(excluded) > 1 else source)
-                self._slots[key].update(claim.footprints[index].slots)
+        for answer in reply.answers:
+            key = (sender, cells[answer.cell.aliases[0]], receiver)
+            self._add_channels(key, answer.values, CountingReply.__name__)
 
 
 def _invert_literal(constraint: Constraint, bounds: ChannelSet) -> list[int]:

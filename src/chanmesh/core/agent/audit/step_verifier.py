@@ -7,7 +7,15 @@ from itertools import chain
 from msgspec import to_builtins
 
 from chanmesh.checkers.coded_step import CodedNogood, ReadableNogood, reduce_coded_step
-from chanmesh.checkers.counting_step import CellFacts, CountingReduction, Entry, Occupant
+from chanmesh.checkers.counting_step import (
+    CellFacts,
+    CountingReduction,
+    Entry,
+    Occupant,
+    are_claims_contradictory,
+    unite_channels,
+    unite_slots,
+)
 from chanmesh.checkers.derivation_step import Atom, Membership, StepChecker, Terms
 from chanmesh.core.agent.audit.unsat_core import UsedEntries
 from chanmesh.core.agent.link.binding import bind_constraints
@@ -16,20 +24,38 @@ from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.search.derivation import Derivation, open_literal
 from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym
-from chanmesh.search.wire_types import CountingClaim, Nogood, SealedLiteral, SealedTerm, decode_coded_token
+from chanmesh.search.wire_types import (
+    BlockClaim,
+    LegacyClaim,
+    Nogood,
+    SealedLiteral,
+    SealedTerm,
+    decode_coded_token,
+)
 
 
-def _open_claim(claim: CountingClaim, names: Mapping[bytes, str]) -> Iterator[CellFacts]:
+def _open_claim(claim: BlockClaim | LegacyClaim, names: Mapping[bytes, str]) -> Iterator[CellFacts]:
     """Yield the facts of `claim`. An alias that is not in `names` is a cell of its own."""
 
-    def open_occupant(alias: bytes, index: int) -> Occupant:
-        footprint = claim.footprints[index]
-        return Occupant(names.get(alias) or f"/{alias.hex()}", footprint.width, footprint.slots)
+    def open_aliases(aliases: Iterable[bytes]) -> list[str]:
+        return list(dict.fromkeys(names.get(alias) or f"/{alias.hex()}" for alias in aliases))
 
-    for cell in claim.cells:
-        occupant, *copies = dict.fromkeys(open_occupant(alias, cell.footprint) for alias in cell.aliases)
-        excluded = [open_occupant(*exclusion) for exclusion in cell.exclusions]
-        yield CellFacts(occupant, [copy.cell for copy in copies], excluded, cell.channels)
+    if isinstance(claim, BlockClaim):
+        for cell in claim.cells:
+            name, *copies = open_aliases(cell.aliases)
+            occupant, *excluded = (
+                Occupant(each, 0, claim.blocks) for each in (name, *open_aliases(cell.excluded))
+            )
+            yield CellFacts(occupant, copies, excluded, unite_slots(*claim.blocks))
+        return
+    footprints = {index: (each.width, each.slots) for index, each in enumerate(claim.footprints)}
+    for legacy in claim.cells:
+        occupant, *excluded = (
+            Occupant(open_aliases([alias])[0], *footprints.get(index, (0, ())))
+            for alias, index in ((legacy.aliases[0], legacy.footprint), *legacy.exclusions)
+        )
+        boundaries = None if legacy.channels is None else unite_channels(legacy.channels)
+        yield CellFacts(occupant, open_aliases(legacy.aliases)[1:], excluded, boundaries)
 
 
 def _open_codes(nogood: Nogood) -> CodedNogood:
@@ -96,7 +122,9 @@ class ProofStepVerifier:
                 self._atoms[literal] = self._open_literal(literal)
         return [[self._atoms[literal] for literal in term] for term in nogood.terms]
 
-    def _open_aliases(self, peers: Iterable[str], claims: Iterable[CountingClaim]) -> dict[bytes, str]:
+    def _open_aliases(
+        self, peers: Iterable[str], claims: Iterable[BlockClaim | LegacyClaim]
+    ) -> dict[bytes, str]:
         """Return the cells of the aliases on the links to `peers`, and of those that `claims` equate."""
         names = {}
         for peer in peers:
@@ -140,7 +168,14 @@ class ProofStepVerifier:
             checker.add_premise(key, [terms])
         goals: list[Terms] = [goal]
         self._is_well_formed, self._direct_keys = True, []
-        if is_count := derivation.nogood.claim is not None or bool(derivation.certificates):
+        is_count = derivation.nogood.claim is not None or bool(derivation.certificates)
+        claims = [premise.claim for premise in premises if isinstance(premise.claim, BlockClaim)]
+        if claims:
+            goals = []
+            self._is_well_formed = are_claims_contradictory(
+                [each for claim in claims for each in _open_claim(claim, {})]
+            )
+        elif is_count:
             reduction, self._is_well_formed = self._reduce_count(derivation, premises, peers)
             goals, self._direct_keys = reduction.goals, list(reduction.used_keys)
             self.used.cells |= reduction.named_cells

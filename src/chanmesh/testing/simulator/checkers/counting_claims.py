@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from itertools import product
 
 from chanmesh.search.sealing import derive_cell_alias
-from chanmesh.search.wire_types import CountingClaim, Footprint
+from chanmesh.search.wire_types import BlockClaim
 
 Variables = Mapping[int, int]
 """One cell's SAT variables, by channel."""
@@ -23,25 +23,23 @@ def index_variables_by_alias(
     }
 
 
-def _list_units(footprint: Footprint, channel: int) -> set[int]:
-    slots = enumerate(footprint.slots)
-    units = {unit for unit, bounds in slots if sum(bound <= channel for bound in bounds) % 2}
-    return units.union(range(2 * channel - footprint.width, 2 * channel + footprint.width))
+def _list_blocks(claim: BlockClaim, channel: int) -> set[int]:
+    return {
+        index for index, bounds in enumerate(claim.blocks) if sum(bound <= channel for bound in bounds) % 2
+    }
 
 
-def iterate_violations(claim: CountingClaim, variables: Mapping[bytes, Variables]) -> Iterator[list[int]]:
+def iterate_violations(claim: BlockClaim, variables: Mapping[bytes, Variables]) -> Iterator[list[int]]:
     """Yield lists of variables that violate `claim` if all are true. An unknown alias gives an empty one."""
     for cell in claim.cells:
-        if not variables.keys() >= {*cell.aliases, *(alias for alias, _ in cell.exclusions)}:
+        if not variables.keys() >= {*cell.aliases, *cell.excluded}:
             yield []
             continue
         own = variables[cell.aliases[0]]
-        if cell.channels is not None:
-            yield from ([variable] for channel, variable in own.items() if channel not in cell.channels)
+        yield from ([variable] for channel, variable in own.items() if not _list_blocks(claim, channel))
         for copy in map(variables.__getitem__, cell.aliases[1:]):
             yield from ([own[first], copy[second]] for first, second in product(own, copy) if first != second)
-        for alias, index in cell.exclusions:
-            for first, second in product(own, variables[alias]):
-                units = _list_units(claim.footprints[cell.footprint], first)
-                if not units.isdisjoint(_list_units(claim.footprints[index], second)):
-                    yield [own[first], variables[alias][second]]
+        for other in map(variables.__getitem__, cell.excluded):
+            for first, second in product(own, other):
+                if _list_blocks(claim, first) & _list_blocks(claim, second):
+                    yield [own[first], other[second]]

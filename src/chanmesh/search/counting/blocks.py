@@ -1,0 +1,35 @@
+"""Groups held values into blocks: sets of channels in which at most one cell of a clique can be."""
+
+from collections.abc import Iterable, Sequence
+
+from chanmesh.model.channel_sets import ChannelSet, build_set, has_channel
+from chanmesh.search.counting.conflict_graph import Edge
+
+
+def build_interval_blocks(values: Iterable[int], distance: int) -> tuple[ChannelSet, ...]:
+    """Cover `values` with the fewest intervals of at most `distance` channels, bounded by `values` alone."""
+    blocks: list[ChannelSet] = []
+    for value in sorted(values):
+        if blocks and value <= (start := blocks[-1][0]) + distance:
+            blocks[-1] = (start, min(value + 1, start + distance))
+        if not blocks or value >= blocks[-1][1]:
+            blocks.append((value, value + 1))
+    return tuple(blocks)
+
+
+def build_conflict_blocks(values: Iterable[int], edges: Sequence[Edge]) -> tuple[ChannelSet, ...]:
+    """Partition `values` into sets whose pairs all `edges` forbid."""
+    blocks: list[list[int]] = []
+    for value in sorted(values):
+        for block in blocks:
+            if all(
+                has_channel(edge.get_conflicts(value), other)
+                and has_channel(edge.get_conflicts(other), value)
+                for other in block
+                for edge in edges
+            ):
+                block.append(value)
+                break
+        else:
+            blocks.append([value])
+    return tuple(map(build_set, blocks))

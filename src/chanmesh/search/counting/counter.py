@@ -1,0 +1,136 @@
+"""The entry point of counting for one agent in one attempt. See docs/counting.md for the protocol.
+
+Counting adds implied nogoods, and suggests each channel of a cell at most once. So completeness does not
+depend on it, and any of its state may be lost: a lost reply is a timeout, and a later `start` asks again.
+"""
+
+from collections.abc import Generator, Iterable, Mapping
+from functools import partial
+
+from chanmesh.search.counting.aliases import AliasGraph
+from chanmesh.search.counting.conflict_graph import Vertex
+from chanmesh.search.counting.initiator import CliqueCount, Owner, Replies
+from chanmesh.search.counting.messages import CountingItem, CountingRequest
+from chanmesh.search.counting.responder import Responder, SelectedCells
+from chanmesh.search.problem import Cell, Peer
+from chanmesh.search.scope import AttemptScope
+from chanmesh.search.wire_types import BlockClaim
+
+_FIRST_REQUEST_ID_LIMIT = 2**62
+
+
+class CliqueCounter:
+    """Valid until the agent's cells, domains or rules change."""
+
+    def __init__(self, scope: AttemptScope) -> None:
+        self._scope = scope
+        self._graph = AliasGraph(scope)
+        self._responder = Responder(scope, self._graph)
+        self._now = 0.0
+        self._first_count_at: dict[Vertex, float] = {}
+        self._next_count_at: dict[Vertex, float] = {}
+        self._counts: dict[Vertex, Generator[None, None, None]] = {}
+        self._deferred_until = 0.0
+        """The own counts send nothing before this time, because a neighbour is counting."""
+        self._request_id = scope.seed % _FIRST_REQUEST_ID_LIMIT
+        """Random for each start, so that a reply from before a restart matches no request."""
+        self._replies: dict[int, Replies] = {}
+        self._requests: list[tuple[Owner, CountingRequest]] = []
+        self._moved_requests: list[tuple[Owner, CountingRequest]] = []
+        """Those that caused a move in the last step. Their replies follow the new value."""
+
+    def start(self, cells: Iterable[Cell], now: float) -> None:
+        """Count around each of the contested own `cells`, unless it has done so recently."""
+        for vertex in map(self._graph.vertices.__getitem__, cells):
+            if vertex not in self._counts and now >= self._next_count_at.get(vertex, now):
+                self._counts[vertex] = self._count_clique(
+                    vertex, self._first_count_at.setdefault(vertex, now)
+                )
+                self._scope.outbox.request_step(now)
+
+    def stop(self) -> None:
+        """End the own counts. The neighbours' requests are still answered."""
+        self._counts, self._replies = {}, {}
+
+    def receive_item(self, sender: Peer, item: CountingItem) -> None:
+        if isinstance(item, CountingRequest):
+            self._requests.append((sender, item))
+        elif item.id in self._replies:
+            self._replies[item.id][sender] = item
+
+    def update_link(self, peer: Peer) -> None:
+        """The arcs to `peer` were replaced or removed. The counts that named its link end."""
+        for vertex in list(self._counts):
+            if any(each.peer is peer for each in self._graph.get_neighbours(vertex).values()):
+                del self._counts[vertex]
+        self._graph.clear_links()
+        self._responder.forget_values(peer)
+
+    def step(self, now: float) -> Mapping[Cell, int]:
+        """Return the masks of the values that the candidate should take and hold, finitely often."""
+        scope, responder, self._now = self._scope, self._responder, now
+        responder.record_values()
+        for sender, request in self._moved_requests:
+            self._send_reply(sender, request, responder.select_cells(sender, request))
+        self._moved_requests = []
+        for sender, request in self._requests:
+            if request.clique_size and sender is not None and sender.name > scope.operator:
+                self._deferred_until = now + scope.options.counting_timeout_s
+        self._counts = {
+            vertex: count
+            for vertex, count in self._counts.items()
+            if not scope.is_refuted and next(count, 1) is None
+        }
+        moves: dict[Cell, int] = {}
+        for sender, request in self._requests:
+            cells = responder.select_cells(sender, request)
+            if chosen := responder.choose_moves(request, cells):
+                moves = chosen | moves
+                self._moved_requests.append((sender, request))
+                scope.outbox.request_step(now)
+            else:
+                self._send_reply(sender, request, cells)
+        self._requests = []
+        return moves
+
+    def _send_reply(self, sender: Owner, request: CountingRequest, cells: SelectedCells) -> None:
+        reply = self._responder.build_reply(request, cells)
+        if sender is not None:
+            self._scope.outbox.send_item(sender, ("counting-reply", request.id), reply)
+        elif request.id in self._replies:
+            self._replies[request.id][None] = reply
+            self._scope.outbox.request_step(self._now)
+
+    def _count_clique(self, vertex: Vertex, first_at: float) -> Generator[None, None, None]:
+        """Count once. The timeout grows with the time since `first_at`, for overloaded peers."""
+        options = self._scope.options
+        if self._graph.get_aliases(vertex) and self._responder.may_be_overfull(vertex):
+            ask = partial(self._ask_owners, options.counting_timeout_s + self._now - first_at)
+            yield from CliqueCount(self._scope, self._graph, vertex, ask).refute_clique()
+        age_s = options.counting_timeout_s + self._now - first_at
+        self._next_count_at[vertex] = first_at + age_s * options.counting_backoff_factor
+
+    def _ask_owners(
+        self, timeout_s: float, conjectures: Mapping[Owner, BlockClaim], clique_size: int
+    ) -> Generator[None, None, Replies]:
+        outbox = self._scope.outbox
+        while self._now < self._deferred_until:
+            outbox.request_step(self._deferred_until)
+            yield
+        request_id = self._request_id = self._request_id + 1
+        replies = self._replies[request_id] = {}
+        for owner, conjecture in conjectures.items():
+            request = CountingRequest(request_id, conjecture, clique_size)
+            if owner is None:
+                self._requests.append((None, request))
+            else:
+                self._scope.counters["counting_request_count"] += 1
+                outbox.send_item(owner, ("counting-request", request_id), request)
+        deadline = self._now + timeout_s
+        try:
+            while conjectures.keys() - replies.keys() and self._now < deadline:
+                outbox.request_step(deadline)
+                yield
+        finally:
+            self._replies.pop(request_id, None)
+        return {owner: replies[owner] for owner in conjectures if owner in replies}
