@@ -18,6 +18,7 @@ from chanmesh.testing.workloads.network import Workload
 
 PROGRESS_INTERVAL_S = 30.0
 PROBE_TIMEOUT_S = 20.0
+UNFINISHED_READ_TIMEOUT_S = 60.0
 SETUP_TIMEOUT_S = 120.0
 """The least timeout of the solve from valid channels that precedes the changes."""
 MIN_ORDINARY_S = 10.0
@@ -130,19 +131,29 @@ class Measurement:
         for each in outcomes:
             if (each.result.status == "unsatisfiable") != (each.change is refuted):
                 raise WrongAnswerError(f"{each.change.operator}: a change got status {each.result.status!r}")
+        if undecided_count := len(log.submitted) - len(outcomes):
+            record["progress"] = (
+                f"{record['decided_count']} of {len(inputs.changes)} hard changes decided, "
+                f"{undecided_count} changes open; {record['progress']}"
+            )
+            await self._verify_unfinished_run(outcomes)
+            return None
         with self._report_violations():
             await self._session.verify_outcomes(outcomes)
-            if undecided_count := len(log.submitted) - len(outcomes):
-                record["progress"] = (
-                    f"{record['decided_count']} of {len(inputs.changes)} hard changes decided, "
-                    f"{undecided_count} changes open; {record['progress']}"
-                )
-                epoch = (await self._driver.get_leader_status()).epoch
-                await self._session.verify_epoch(epoch, CONFIRMATION_TIMEOUT_S)
-                return None
         results = await self._driver.read_results()
         self._verify_results(results, "partial" if refuted else "solved")
         return results
+
+    async def _verify_unfinished_run(self, outcomes: Sequence[ChangeOutcome]) -> None:
+        """The run is a miss in any case, and agents that are still searching can take minutes to be read."""
+        try:
+            async with asyncio.timeout(UNFINISHED_READ_TIMEOUT_S):
+                with self._report_violations():
+                    epoch = (await self._driver.get_leader_status()).epoch
+                    await self._session.verify_epoch(epoch, CONFIRMATION_TIMEOUT_S)
+                    await self._session.verify_outcomes(outcomes)
+        except TimeoutError:
+            self._record["progress"] += f"; not verified within {UNFINISHED_READ_TIMEOUT_S:g} s"
 
     def _record_latencies(self, log: ChangeLog) -> None:
         changes, ordinary = self._inputs.changes, log.list_latencies(self._inputs.ordinary_changes)
