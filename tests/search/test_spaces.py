@@ -34,7 +34,7 @@ from tests.search.random_instances import (
 )
 from tests.search.scenarios import assert_solution, build_mycielski_graph, build_planted_colouring
 
-SPACES = SearchOptions(has_counting=False)
+SPACES = SearchOptions(has_counting=False, scheduler=EAGER_SPACES.scheduler)
 SPACES_ALONE = replace(
     EAGER_SPACES, regions=replace(EAGER_SPACES.regions, dense_cell_count=2, dense_degree=0)
 )
@@ -140,7 +140,7 @@ def test_an_offline_operator_blocks_and_is_sent_nothing():
 
 def test_only_neighbours_get_channels_and_every_one_is_reported():
     documents = add_contradiction(generate_workload("medium", 30, 5), "wheel", 5, span=15)
-    network, received = SearchNetwork(documents, SPACES).start(), []
+    network, received = SearchNetwork(documents, SPACES_ALONE).start(), []
     network.on_frame = lambda *frame: received.extend((*frame[:2], item) for item in frame[2]) or frame[2]
     assert network.run() == "unsatisfiable"
     counts = Counter()
@@ -155,7 +155,7 @@ def test_only_neighbours_get_channels_and_every_one_is_reported():
 
 def test_a_non_neighbour_gets_only_codes_that_its_nogoods_name():
     documents = add_contradiction(generate_workload("medium", 30, 5), "wheel", 5, span=15)
-    network, named, sent = SearchNetwork(documents, SPACES).start(), Counter(), Counter()
+    network, named, sent = SearchNetwork(documents, SPACES_ALONE).start(), Counter(), Counter()
 
     def record_frame(sender, receiver, items):
         for item in items:

@@ -31,14 +31,13 @@ CANARY_CHANNEL = 1_357_924_680
 PRIVATE_CHANNEL = 1_864_297_531
 EAGER_SEARCH = SearchOptions(
     dead_ends_per_channel=1,
-    counting_delay_s=0.0,
     scheduler=SchedulerOptions(
         stall_activity=0.2,
         stall_dead_end_count=1,
         global_stall_level=1,
         min_conflicts_tick_count=2,
     ),
-    regions=RegionOptions(space_delay_s=0.0),
+    regions=RegionOptions(space_delay_s=0.0, dense_cell_count=2, dense_degree=0),
     spaces=SpaceOptions(count=8, max_count=8),
 )
 

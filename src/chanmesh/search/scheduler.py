@@ -14,7 +14,7 @@ Backtracking stays complete: the suggestions are finitely many, and no suspensio
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from math import inf
 from random import Random
 from typing import TYPE_CHECKING
@@ -31,7 +31,7 @@ from chanmesh.search.stall import StallDetector
 from chanmesh.search.ticker import Ticker, round_interval
 
 if TYPE_CHECKING:
-    from chanmesh.search.counting.learner import Learner
+    from chanmesh.search.counting.counter import CliqueCounter
     from chanmesh.search.regions.region import Region
     from chanmesh.search.regions.table import RegionTable
 
@@ -43,7 +43,7 @@ class Scheduler:
         self._options = scope.options.scheduler
         self._random: Random | None = None
         self._stall = StallDetector(scope)
-        self._counting: Learner | None = None
+        self._counting: CliqueCounter | None = None
         self._min_conflicts: MinConflicts | None = None
         self._table: RegionTable | None = None
         self._ticker = Ticker()
@@ -62,11 +62,11 @@ class Scheduler:
             self._random = Random(f"{scope.seed}/{scope.operator}/{scope.context.tag.hex()}")
         return self._random
 
-    def _get_counting(self) -> "Learner":
+    def _get_counting(self) -> "CliqueCounter":
         if self._counting is None:
-            from chanmesh.search.counting.learner import Learner  # Most agents never stall.
+            from chanmesh.search.counting.counter import CliqueCounter  # Most agents never stall.
 
-            self._counting = Learner(self.scope)
+            self._counting = CliqueCounter(self.scope)
         return self._counting
 
     def _get_table(self) -> "RegionTable":
@@ -129,6 +129,9 @@ class Scheduler:
         scope, problem = self.scope, self.scope.problem
         is_tick = self._ticker.take_tick(now)
         adopted = self._step_regions(is_tick, now) if self._table is not None else {}
+        if self._counting is not None and (moves := self._counting.step(now)):
+            adopted = {**adopted, **moves}
+            self._adopting_until = max(self._adopting_until, now + 2 * scope.options.counting_timeout_s)
         if scope.is_refuted:
             return
         is_suspended = self._is_suspended(now)
@@ -139,8 +142,6 @@ class Scheduler:
         if is_suspended and problem.unchecked_cells:
             problem.check_rules()
         self._record_activity(adopted or moves, now)
-        if self._counting is not None:
-            self._counting.step(now)
         if self._table is not None or self._stall.is_stalled:
             self._finish_step(is_tick, now)
 
@@ -238,6 +239,10 @@ class Scheduler:
             and cell not in scope.adopted_values
         )
 
+    def _start_counting(self, cells: Collection[Cell], now: float) -> None:
+        if cells and self.scope.options.has_counting:
+            self._get_counting().start(cells, now)
+
     def _start_region(self, cell: Cell, now: float) -> None:
         if cell.value and self.scope.options.regions.size_limit:
             self._get_table().start_region(cell, now)
@@ -261,8 +266,8 @@ class Scheduler:
         was_stalled = self._stall.is_stalled
         self._stall.record_activity(moved_cells, failed_cells)
         self.scope.counters["stall_count"] += self._stall.is_stalled > was_stalled
-        if failed_cells and self._stall.level >= 1:
-            self._get_counting().record_dead_end(failed_cells, now)
+        if self._stall.level >= 0.5:
+            self._start_counting(failed_cells, now)
         for cell in failed_cells + moved_cells if self._stall.is_stalled else ():
             if cell.arcs and not (self._find_region(cell) or self._may_run_min_conflicts(cell)):
                 self._start_region(cell, now)
@@ -275,8 +280,8 @@ class Scheduler:
         if not (is_suspended := self._is_suspended(now)) and self._suspended_at < inf:
             scope.outbox.request_step(now)
         has_work = is_suspended and not all(map(self._find_region, violated_cells))
-        if is_tick and violated_cells and self._suspended_at < inf:
-            self._get_counting().record_dead_end(violated_cells, now)
+        if is_tick:
+            self._start_counting(violated_cells, now)
         for region in regions:
             region.send_probes()
         if regions or has_work:

@@ -28,7 +28,6 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "dead_ends_per_channel": [1],
         "max_unpinned_nogoods": [2, 6],
         "has_counting": [False],
-        "counting_delay_s": [0.0],
     },
     SchedulerOptions: {
         "stall_activity": [0.2],
