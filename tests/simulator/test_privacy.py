@@ -38,7 +38,7 @@ EAGER_SEARCH = SearchOptions(
         min_conflicts_tick_count=2,
     ),
     regions=RegionOptions(space_delay_s=0.0, dense_cell_count=2, dense_degree=0),
-    spaces=SpaceOptions(count=8, max_count=8),
+    spaces=SpaceOptions(count=64, max_count=64),
 )
 
 
