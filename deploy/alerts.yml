@@ -75,6 +75,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Agents must be started. Run `chanmesh cooperative members --condition {{ $labels.condition }}`."
+      - alert: ChanmeshOutsideBandPlan
+        expr: max by (condition) (chanmesh_coordinator_member_conditions{condition=~"outside_band_plan|old_band_plan"}) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Members may transmit on withdrawn channels. Run `chanmesh cooperative members --condition {{ $labels.condition }}`."
       - alert: ChanmeshRotationUnfinished
         expr: max(chanmesh_coordinator_is_rotating_authority) == 1
         for: 14d

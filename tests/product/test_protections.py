@@ -73,3 +73,15 @@ def test_lock_on_another_channel_is_shown_as_not_in_force(operators):
     alder.run_command("set x --locked 3 --force")
     poll_until(lambda: alder.get_result().status == "unsatisfiable")
     assert "The lock of 'x' on channel 3 is not in force: it is on 1." in alder.run_command("get cells")
+
+
+def test_lock_holds_behind_a_refuted_revision_until_it_is_lifted(operators):
+    alder, birch = operators
+    alder.run_command("lock x")
+    alder.stop_agent()
+    alder.start_agent()
+    birch.run_command("add cell y --channels 1 --replace --wait", exit_code=3)
+    assert alder.get_result().channels["x"] == 1
+    poll_until(lambda: "Locks that take part: x" in alder.run_command("explain"))
+    alder.run_command("unlock x")
+    poll_until(lambda: birch.get_result().assignment == {"y": 1})

@@ -20,6 +20,7 @@ from chanmesh.agent.runner import AgentRunner, Runtime
 from chanmesh.agent.scheduler import Scheduler
 from chanmesh.agent.service import AgentService
 from chanmesh.agent.store import Store
+from chanmesh.coordinator.band_plan_file import read_versioned_plan
 from chanmesh.coordinator.client import ControlClient
 from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.wire import DirectoryEntry
@@ -154,6 +155,8 @@ class Host:
 
     def on_policy_changed(self, policy: Policy) -> None:
         self._mesh.set_feature_level(policy.feature_level)
+        for runner in self.runners.values():
+            runner.set_band_plan(policy.band_plan)
 
     def on_revocations_changed(self) -> None:
         self._mesh.disconnect_revoked_hosts()
@@ -198,6 +201,8 @@ class Host:
             if not isinstance(result, BaseException):
                 store, token = result
                 runner = self.runners[entry.operator] = AgentRunner(entry.operator, store, self._runtime)
+                with contextlib.suppress(ChanmeshError):  # The coordinator replaces a damaged copy.
+                    runner.set_band_plan(read_versioned_plan(entry.directory))
                 self.services[entry.operator] = AgentService(
                     runner, token, entry.directory, partial(self.get_connectivity, entry.operator)
                 )

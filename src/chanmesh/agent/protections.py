@@ -4,6 +4,7 @@ from collections.abc import Iterator, Mapping
 
 from chanmesh.agent.consent import subtract_grants
 from chanmesh.core.agent import Link
+from chanmesh.model.band_plan import BandPlan, find_violations
 from chanmesh.model.consent import ConsentChange
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document, split_reference
@@ -61,3 +62,14 @@ def describe_pending_locks(saved: Document, values: Mapping[str, int]) -> Iterat
     for name, cell in saved.cells.items():
         if cell.locked is not None and values.get(name, cell.locked) != cell.locked:
             yield f"The lock of {name!r} on channel {cell.locked} is not in force: it is on {values[name]}."
+
+
+def describe_violations(plan: BandPlan, saved: Document, values: Mapping[str, int]) -> Iterator[str]:
+    """Yield a message for each channel in force, then each saved entry, that is outside `plan`."""
+    for name, channel in values.items():
+        if not plan.has_channel(channel):
+            yield (
+                f"{name!r} still transmits on channel {channel} ({plan.format_channel(channel)}), which the "
+                "band plan has withdrawn. It moves once the saved revision is solved."
+            )
+    yield from find_violations(plan, saved)

@@ -21,6 +21,7 @@ from chanmesh.agent.commit_pool import CommitPool
 from chanmesh.agent.scheduler import Job, Scheduler
 from chanmesh.agent.store import StorageError, Store
 from chanmesh.backoff import Backoff
+from chanmesh.coordinator.band_plan_file import VersionedBandPlan
 from chanmesh.core.agent import Agent
 from chanmesh.core.io import AgentOutput
 from chanmesh.core.options import AgentOptions
@@ -93,6 +94,7 @@ class AgentRunner:
         self._progress_waiters: set[asyncio.Future[None]] = set()
         self._follower_count = self._failure_count = 0
         self._resume_at = self._lazy_commit_deadline = 0.0
+        self.band_plan = VersionedBandPlan()
         self._error = ChanmeshError(f"the agent of {operator!r} is starting")
         self._retired_counters: Counter[str] = Counter()
         self.request_step()
@@ -149,6 +151,11 @@ class AgentRunner:
 
     def on_peer_reconnected(self, peer: str) -> None:
         self._notify_core(lambda core: core.on_peer_reconnected(peer))
+
+    def set_band_plan(self, published: VersionedBandPlan) -> None:
+        if published.version > self.band_plan.version:
+            self.band_plan = published
+            self._notify_core(lambda core: core.set_band_plan(published.plan, published.version))
 
     def change_follower_count(self, change: int) -> None:
         """While a long poll follows the epochs, the leader pushes each one to this agent."""
@@ -396,6 +403,7 @@ class AgentRunner:
             wall_clock=time.time,
             has_failed_write=isinstance(self._error, StorageError),
         )
+        self.core.set_band_plan(self.band_plan.plan, self.band_plan.version)
         if self._follower_count:
             self.core.set_following(True)
         if self._is_control_connected:

@@ -18,13 +18,14 @@ from chanmesh.agent.runner import AgentRunner
 from chanmesh.coordinator.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, RevisionMismatchError, UndecidedError
-from chanmesh.model.band_plan import BandPlan, check_document, find_violations
+from chanmesh.model.band_plan import BandPlan, check_document
 from chanmesh.model.connectivity import Connectivity
 from chanmesh.model.consent import CellDisclosure, ConsentChange, ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.replies import WriteReply
+from chanmesh.model.restrictions import apply_band_plan
 from chanmesh.model.result import AgentStatus, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
 
@@ -97,7 +98,11 @@ class AgentService:
     def get_status(self) -> AgentStatus:
         core, plan = self._runner.get_core(), self.get_band_plan()
         status = core.get_status()
-        violations = () if plan is None else find_violations(plan, core.document)
+        violations = (
+            ()
+            if plan is None
+            else protections.describe_violations(plan, core.document, _get_committed_values(core))
+        )
         pending = _list_pending_withdrawals(core)
         pending += protections.describe_pending_locks(core.document, _get_committed_values(core))
         return replace(
@@ -181,11 +186,23 @@ class AgentService:
             reply = self._save_edit(edit, if_match, idempotency)
         core = runner.get_core()
         await runner.wait_until_durable()
+        if core.has_unconfirmed_lock:
+            await self._confirm_locks(reply.revision)
         if core.is_ready and set(_list_pending_withdrawals(core)).difference(earlier):
             with contextlib.suppress(ChanmeshError, TimeoutError):
                 async with asyncio.timeout(WITHDRAWAL_TIMEOUT_S):
                     await read_result(runner, None, None, reply.revision, None)
         return replace(reply, warning=" ".join(_list_pending_withdrawals(core)[:MAX_LISTED_VIOLATION_COUNT]))
+
+    async def _confirm_locks(self, revision: int) -> None:
+        """Wait until the leader has withdrawn or committed the votes that would move a locked cell."""
+        try:
+            await establish_read(self._runner)
+        except UndecidedError:
+            raise UndecidedError(
+                f"revision {revision} is saved, but the coordinator has not answered, and may have moved a "
+                "locked cell before the lock; read the assignment once it answers"
+            ) from None
 
     def _save_edit(self, edit: Edit, if_match: int | None, idempotency: Idempotency | None) -> WriteReply:
         core = self._runner.get_core()
@@ -239,6 +256,7 @@ class AgentService:
         async with self._local_what_if_lock:
             core = self._runner.get_core()
             document, changes = self._check_edit(core, edit)
+            document = apply_band_plan(document, self.get_band_plan())
             state = dict(core.links), _get_committed_values(core), core.applied_epoch, core.saved_revision
             result = await asyncio.to_thread(answer_locally, document, *state, _describe_stale_links(core))
         if result.status == "undecided" and not is_disclosing:

@@ -11,7 +11,9 @@ from chanmesh.model.band_plan import BandPlan
 DEFAULT_INVITATION_LIFETIME_S = 7 * 86_400
 CHANGE_STATES: tuple[str, ...] = get_args(get_type_hints(ChangeStatus)["state"])
 
-Condition = Literal["expired", "outdated", "never_started", "expiring", "old_authority"]
+Condition = Literal[
+    "outside_band_plan", "expired", "outdated", "never_started", "expiring", "old_authority", "old_band_plan"
+]
 """What a member must fix, most urgent first. `member_health` defines each."""
 
 

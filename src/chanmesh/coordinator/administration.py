@@ -52,7 +52,10 @@ class Administration:
 
     @property
     def requirements(self) -> Requirements:
-        return Requirements(self.feature_level, self.rotation.latest)
+        published = self.band_plan
+        return Requirements(
+            self.feature_level, self.rotation.latest, published.version if published.plan else 0
+        )
 
     def build_policy(self) -> Policy:
         settings, rotation = self.schedule.settings, self.rotation.latest

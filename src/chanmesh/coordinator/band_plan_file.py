@@ -32,9 +32,13 @@ def _read_file(directory: Path) -> VersionedBandPlan:
 
 
 def read_band_plan(directory: Path) -> BandPlan | None:
+    return read_versioned_plan(directory).plan
+
+
+def read_versioned_plan(directory: Path) -> VersionedBandPlan:
     """Return the plan that the operator with the data directory `directory` last received."""
     try:
-        return _read_file(directory).plan
+        return _read_file(directory)
     except (OSError, msgspec.DecodeError) as error:
         raise ChanmeshError(
             f"{directory / BAND_PLAN_FILE}: {error}; delete it and restart the agent to receive it again"

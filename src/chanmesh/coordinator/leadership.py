@@ -31,7 +31,7 @@ from chanmesh.core.leader.migration import read_stored_epoch
 from chanmesh.core.options import LeaderOptions
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.net.pki import Authority
-from chanmesh.protocol.control import Presence
+from chanmesh.protocol.control import Presence, Sync
 from chanmesh.versions import Build
 
 logger = logging.getLogger(__name__)
@@ -169,6 +169,7 @@ class Leadership:
         if now >= self._maintenance_at:
             self._run_maintenance(now)
         self._handle_events()
+        self._core.set_band_plan_version(self._administration.band_plan.version)
         output = self._core.step(now)
         self._prepare_publications(output)
         writes = {CORE_PREFIX + key: value for key, value in output.writes.items()} | self._writes
@@ -238,6 +239,8 @@ class Leadership:
                 for operator, message in event.messages:
                     if operator in attachments:
                         receive(operator, message)
+                        if type(message) is Sync:
+                            self._administration.health.record_band_plan(operator, message)
                 message_count += len(event.messages)
                 link.publication.relay_count += 1
                 self._counters["leader_messages"] += len(event.messages)

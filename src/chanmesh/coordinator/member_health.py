@@ -1,10 +1,12 @@
 """Each member's version, last contact and certificate, and the condition that follows from them.
 
-    expired         Its certificate has expired, or its issuer was retired. It needs `invite --replace`.
-    outdated        Its agent does not support the feature level.
-    never_started   It has joined, but its agent has never connected.
-    expiring        Its certificate expires within `EXPIRY_WARNING_S`.
-    old_authority   It has not renewed its certificate during the rotation in progress.
+    outside_band_plan   It has a channel in force that the band plan lacks.
+    expired             Its certificate has expired, or its issuer was retired. It needs `invite --replace`.
+    outdated            Its agent does not support the feature level.
+    never_started       It has joined, but its agent has never connected.
+    expiring            Its certificate expires within `EXPIRY_WARNING_S`.
+    old_authority       It has not renewed its certificate during the rotation in progress.
+    old_band_plan       Its agent has not reported the latest band plan, so its channels may be outside it.
 
 A row changes when a session starts or ends, and not when a member moves to a new leader. If the leader fails
 first, the member was last seen when that leader last recorded its own activity.
@@ -21,6 +23,7 @@ from chanmesh.coordinator.membership import MICROSECONDS_PER_S, Member, Membersh
 from chanmesh.coordinator.rotation import Rotation
 from chanmesh.coordinator.tables import Table
 from chanmesh.net.pki import DAY_S
+from chanmesh.protocol.control import Sync
 from chanmesh.versions import Build
 
 EXPIRY_WARNING_S = 30 * DAY_S
@@ -32,6 +35,8 @@ class Requirements(Struct, frozen=True):
 
     feature_level: int
     rotation: Rotation
+    band_plan_version: int = 0
+    """0 without a plan."""
 
 
 class HealthSummary(Struct, frozen=True):
@@ -43,6 +48,8 @@ class HealthSummary(Struct, frozen=True):
 
 def find_condition(member: Member, requirements: Requirements, now: float) -> admin.Condition | None:
     expires_at = float("inf") if member.expires_at is None else member.expires_at
+    if member.is_outside_band_plan and requirements.band_plan_version:
+        return "outside_band_plan"
     if expires_at < now or member.issuer_number < requirements.rotation.min_trusted_number:
         return "expired"
     if member.build is not None and not member.build.supports_level(requirements.feature_level):
@@ -51,7 +58,9 @@ def find_condition(member: Member, requirements: Requirements, now: float) -> ad
         return "never_started"
     if expires_at < now + EXPIRY_WARNING_S:
         return "expiring"
-    return "old_authority" if member.issuer_number < requirements.rotation.number else None
+    if member.issuer_number < requirements.rotation.number:
+        return "old_authority"
+    return "old_band_plan" if member.band_plan_version < requirements.band_plan_version else None
 
 
 def _format_version(build: Build) -> str:
@@ -81,6 +90,14 @@ class MemberHealth:
         member = self._members.get(operator)
         if member and (member.build != build or now - (member.last_seen_at or 0) > 10 * ACTIVITY_INTERVAL_S):
             self._members[operator] = replace(member, build=build, is_connected=False, last_seen_at=now)
+
+    def record_band_plan(self, operator: str, sync: Sync) -> None:
+        version, is_outside = sync.band_plan_version, sync.is_outside_band_plan
+        member = self._members.get(operator)
+        if member and (member.band_plan_version, member.is_outside_band_plan) != (version, is_outside):
+            self._members[operator] = replace(
+                member, band_plan_version=version, is_outside_band_plan=is_outside
+            )
 
     def record_activity(self, online: Container[str], now: float) -> None:
         """Call it every `ACTIVITY_INTERVAL_S`, first when members have had that long to reconnect."""

@@ -45,6 +45,9 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     last_seen_at: float | None = None
     is_connected: bool = False
     """No leader has recorded the end of its last session, so `last_seen_at` does not apply."""
+    band_plan_version: int = 0
+    is_outside_band_plan: bool = False
+    """Both are as its agent last reported them."""
 
 
 class Invitation(Struct, frozen=True, array_like=True):
@@ -102,6 +105,8 @@ class Membership:
             claim.identity.issuer_number,
             member.enrolled_at if member else None,
             is_connected=True,
+            band_plan_version=member.band_plan_version if member else 0,
+            is_outside_band_plan=member.is_outside_band_plan if member else False,
         )
         if admitted != member:
             self.members[operator] = admitted

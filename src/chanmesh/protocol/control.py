@@ -110,6 +110,10 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     proofs: tuple[ProofReport, ...] = ()
     exclusions: dict[OperatorName, bytes] | None = None
     """The changed declarations of `saved`, sealed for each neighbour, until its refutation has them."""
+    band_plan_version: Counter = 0
+    """That of the plan which every live vote obeys."""
+    is_outside_band_plan: bool = False
+    """A channel in force is outside that plan."""
 
 
 class SkipReason(IntEnum):

@@ -28,6 +28,7 @@ class StateReporter:
         self._durable_epoch = context.committed.header.applied_epoch
         self._log_ack_at = inf
         self._reported: object = None
+        self._was_outside_band_plan = False
         self._reported_attempts: set[int] = set()
         self._exclusions: dict[str, bytes] | None = None
         self._exclusions_sequence = 0
@@ -45,6 +46,8 @@ class StateReporter:
         is_blocked = self._change.state is ChangeState.BLOCKED
         state = (
             (header.is_rejoining, context.revisions.saved, is_available),
+            context.committed.restrictions.plan_version,
+            self._was_outside_band_plan and header.state_epoch,
             (
                 is_blocked,
                 self._change.waiting_for,
@@ -94,6 +97,7 @@ class StateReporter:
         votes = {
             each.vote.vote_id: each.vote.number for each in attempts.open.values() if each.vote is not None
         }
+        self._was_outside_band_plan = bool(context.committed.restrictions.find_withdrawn(header.values))
         is_published = (
             header.refuted == context.revisions.saved
             and session.answered_sequence >= self._exclusions_sequence
@@ -119,4 +123,6 @@ class StateReporter:
             tuple(votes.values()),
             self._auditor.list_reports() if self._auditor.proofs else (),
             self._exclusions if not is_published and self._change.may_be_refuted(now) else None,
+            context.committed.restrictions.plan_version,
+            self._was_outside_band_plan,
         )

@@ -37,8 +37,10 @@ from chanmesh.core.agent.what_if import WhatIfTable
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.errors import ConflictError, UndecidedError
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
+from chanmesh.model.restrictions import find_held_locks
 from chanmesh.model.result import AgentState, AgentStatus, InForce, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
 from chanmesh.protocol.control import LeaderMessage, Presence, Rechecked, Update
@@ -140,6 +142,12 @@ class Agent:
     def on_peer_reconnected(self, peer: str) -> None:
         self._presence_changes.setdefault(peer, None)
 
+    def set_band_plan(self, plan: BandPlan | None, version: int) -> None:
+        """Call it after each start too. A lower `version` than the present one is ignored."""
+        if version > (restrictions := self._committed.restrictions).plan_version:
+            restrictions.plan, restrictions.plan_version = plan, version
+            self._committed.apply_restrictions(has_new_plan=True)
+
     # The operator's requests
 
     @property
@@ -157,7 +165,14 @@ class Agent:
 
     @property
     def document_in_force(self) -> Document:
-        return self._committed.index.document
+        return self._revisions.find_document(self._committed.header.in_force) or Document(self.operator, {})
+
+    @property
+    def has_unconfirmed_lock(self) -> bool:
+        """Whether a vote that moves a locked cell may still commit. The answer to a read settles that."""
+        locks = find_held_locks(self.document, self._committed.header.values).items()
+        votes = self._committed.candidates.values()
+        return any(each.values is not None and not locks <= each.values.items() for each in votes)
 
     @property
     def in_force(self) -> InForce | None:
@@ -212,7 +227,11 @@ class Agent:
         if lost_revision and not is_replacement:
             raise ConflictError(self._view.describe_loss())
         number = max(self.saved_revision, lost_revision) + 1
+        old_locks = find_held_locks(self.document, committed.header.values)
         self._revisions.save(document, number, idempotency)
+        committed.apply_restrictions()
+        if find_held_locks(document, committed.header.values).keys() - old_locks.keys():
+            self._attempts.leave_superseded_attempts()
         if is_replacement:
             self._keeps_consent = keeps_consent
             if not keeps_consent:
@@ -374,6 +393,9 @@ class Agent:
             self._session.request_sync()
             attempts.leave_all_attempts()
         self._auditor.apply_notices(() if is_base_lost else update.proofs)
+        is_settled = self._is_available and committed.header.in_force == self._revisions.saved
+        if is_settled and committed.restrictions.find_withdrawn(committed.header.values):
+            self.save_document(self.document, is_replacement=False)  # It may keep no withdrawn channel.
         self._change.update_state(self._auditor.list_owned_notices())
 
     def _finish_start(self, update: Update, now: float) -> None:

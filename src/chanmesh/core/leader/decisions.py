@@ -188,6 +188,7 @@ class AttemptDecider:
         sessions = self._sessions.sessions
         return all(
             vote.revision.number <= sessions[operator].sync.saved.number
+            and sessions[operator].sync.band_plan_version >= self._sessions.band_plan_version
             and self._rule.is_admissible(operator, vote)
             for operator, vote in votes.items()
         )

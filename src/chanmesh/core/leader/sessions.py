@@ -22,6 +22,8 @@ class SessionTable:
         self._reconnect_at = now + reconnect_timeout_s
         self.sessions: dict[str, MemberSession] = {}
         self.followers: dict[str, None] = {}
+        self.band_plan_version = 0
+        """No vote commits before its sender has reported this version."""
         self._unseen = dict.fromkeys(registry.records)
         """Members that this leader has not heard from. They count as online until `reconnect_deadline`."""
         self._disconnected = set(self._unseen)

@@ -102,6 +102,9 @@ class Leader:
         self._changes.remove_change(operator)
         self._registry.remove_member(operator)
 
+    def set_band_plan_version(self, version: int) -> None:
+        self._sessions.band_plan_version = version
+
     def request_solve(self, is_cold: bool) -> None:
         header = self._registry.header
         self._requested_solves.add(is_cold)

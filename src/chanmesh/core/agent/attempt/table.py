@@ -149,6 +149,13 @@ class AttemptTable:
         for attempt in self.list_ids():
             self.leave_attempt(attempt.number)
 
+    def leave_superseded_attempts(self) -> None:
+        """Leave the attempts at revisions between the one in force and the saved one."""
+        in_force, saved = self._context.committed.header.in_force, self._context.revisions.saved
+        for attempt, revision in zip(self.list_ids(), self.list_revisions(), strict=True):
+            if in_force.number < revision.number < saved.number:
+                self.leave_attempt(attempt.number)
+
     def deliver_frame(self, sender: str, frame: Frame, now: float) -> None:
         state = self.open.get(frame.attempt.number)
         if state is None and frame.base != frame.sequence:

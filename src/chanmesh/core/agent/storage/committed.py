@@ -19,6 +19,7 @@ from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header
 from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.model.derived_dict import find_changed_names
+from chanmesh.model.restrictions import Restrictions
 from chanmesh.model.terms import get_terms
 from chanmesh.protocol.control import Revision
 from chanmesh.protocol.declaration import Declaration
@@ -44,6 +45,7 @@ class CommittedState:
         self.held_consent = HeldConsentRows(transaction)
         self.recovery_key = derive_recovery_key(self.header.secret)
         self._fingerprint: tuple[Mapping[str, Declaration], int] = ({}, 0)
+        self.restrictions = Restrictions()
         self._indexes: dict[Revision, DeclarationIndex] = {}
         self.index = self.get_index(self.header.in_force)
         self.unverified: dict[str, None] = {}
@@ -67,9 +69,12 @@ class CommittedState:
         )
 
     def get_index(self, revision: Revision) -> DeclarationIndex:
-        """`revision` must have a document."""
+        """`revision` must have a document. The index has it as `restrictions` limit it now."""
         document, index = self._revisions.find_document(revision), self._indexes.get(revision)
         assert document is not None, f"revision {revision.number} has no document"
+        values = self.header.values if revision == self.header.in_force else {}
+        saved = self._revisions.saved_document
+        document = self.restrictions.restrict_document(revision.number, document, saved, values)
         if index is None or index.document is not document:
             base = next(reversed(self._indexes.values()), None)
             index = self._indexes[revision] = DeclarationIndex(document, self.header.secret, base)
@@ -90,6 +95,7 @@ class CommittedState:
         numbers = retained.union(candidate.revision.number for candidate in self.candidates.values())
         self._revisions.prune(self.header.in_force.number, {*numbers, self.header.recorded.number})
         self._indexes = {key: row for key, row in self._indexes.items() if self._revisions.find_document(key)}
+        self.restrictions.retain_revisions({key.number for key in self._indexes})
 
     def collect_verified_declarations(self) -> dict[str, Declaration]:
         return {
@@ -163,13 +169,18 @@ class CommittedState:
             self._transaction.delete(f"vote/{vote_id.hex()}")
 
     def set_state(self, revision: Revision, values: dict[str, int]) -> None:
-        previous, self.index = self.index, self.get_index(revision)
         self.header.in_force, self.header.values, self._is_state_changed = revision, values, True
+        previous, self.index = self.index, self.get_index(revision)
         for peer in self.index.find_changed_peers(previous):
             if peer not in self.links or self.links[peer].own.declaration is not self.index.declarations.get(
                 peer
             ):
                 self._index_link(peer)
+
+    def apply_restrictions(self, has_new_plan: bool = False) -> None:
+        """Have open attempts rebase, which withdraws their votes, if the restrictions have changed."""
+        if has_new_plan or self.get_index(self.header.in_force) is not self.index:
+            self.set_state(self.header.in_force, self.header.values)
 
     def apply_candidate(self, candidate: Candidate, links: dict[str, Link | None]) -> None:
         """Replace `links`, and the own state if `candidate` has values."""
