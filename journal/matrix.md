@@ -18,7 +18,7 @@ simulator, one region at a time, and no generator produced those networks. The g
 back to 0.2.0. Its coordinator refused `--replica-port`, and without that, start-up never finished. The new request signatures then cut off
 0.3.0 too. The 0.2.0 baseline was measured with `hosts.py` on top of 0.2.0's own launcher, generators and verifier.
 
-A withdrawal at 0.3.0 that timed out was still being verified 140 s later: it had 2,400 epochs, to be read from agents that were
+A withdrawal at 0.3.0 that timed out was still being verified two minutes later: it had 2,400 epochs, to be read from agents that were
 still searching. A run without a verdict is a miss anyway, so its verification now ends after 60 s, and the table says so.
 
 ## Generators

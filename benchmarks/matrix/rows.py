@@ -11,8 +11,8 @@ Start = Literal["cold", "current", "change"]
 """What is timed: a solve from no values, a solve from valid `current` channels, or the changes after that."""
 
 EASY_CADICAL_S = 1.0
-BASELINE_S = {"medium": 5.0, "tight": 5.0, "duplex": 5.0}
-"""Cold solves of 0.2.0: see docs/workloads.md. On other machines, measure them again with --source."""
+BASELINE_S = {"medium": 5.6, "tight": 8.8, "duplex": 12.4}
+"""Cold solves of 0.2.0 at 20,000 operators: one run of seed 1 on four 8-core virtual machines."""
 ORDINARY_MUST_S, ORDINARY_AIM_S = 1.5, 0.5
 """For the p99 of the ordinary additions beside a case's changes."""
 
