@@ -8,6 +8,11 @@ MAX_RETRY_COUNT = 4
 """An attempt's timeouts double with each retry, this many times."""
 
 
+def scale_offline_timeout(timeout_s: float, age_s: float) -> float:
+    """Return how long a global attempt waits for an offline member. An old one has more to lose."""
+    return max(timeout_s, age_s / 8)
+
+
 @dataclass(frozen=True, slots=True)
 class AgentOptions:
     search: SearchOptions = field(default_factory=SearchOptions)
@@ -58,6 +63,8 @@ class LeaderOptions:
     stall_timeout_s: float = 10.0
     """An attempt without a vote or progress report for this long is retried."""
     global_stall_timeout_s: float = 40.0
+    offline_timeout_s: float = 4.0
+    """Least wait of a global attempt for an offline member whose vote it needs."""
     initiator_timeout_s: float = 30.0
     """How long an attempt outlives its initiators' sessions."""
     reservation_s: float = 0.4

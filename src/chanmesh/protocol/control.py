@@ -114,6 +114,8 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """That of the plan which every live vote obeys."""
     is_outside_band_plan: bool = False
     """A channel in force is outside that plan."""
+    stored_votes: tuple[Identifier, ...] = ()
+    """While it opens a session: the ids of the votes on the sender's disk."""
 
 
 class SkipReason(IntEnum):
@@ -169,10 +171,15 @@ class Progress(Struct, frozen=True, array_like=True, tag=2, gc=False):
     has_conflict: bool = True
     """Its candidate violates a constraint, so a vote that it has cast is outdated."""
     is_auditing: bool = False
+    waiting_for: WaitingFor = ()
+    """In a global attempt: the peers that the sender needs to be detached."""
 
 
 class Abort(Struct, frozen=True, array_like=True, tag=3, gc=False):
-    """The attempt cannot finish. A new one can, at once or when one of `waiting_for` takes part."""
+    """The attempt cannot finish. A new one can, at once or when one of `waiting_for` takes part.
+
+    A global attempt only detaches the sender.
+    """
 
     attempt: AttemptId
     waiting_for: WaitingFor = ()
@@ -238,7 +245,7 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
 
     cluster_id: int
     version: tuple[int, int]
-    """(term, counter). An agent orders updates by `sequence`, then by this."""
+    """(term, a number from the sequence of session ids). An agent orders updates by `sequence`, then this."""
     boot_id: int
     sequence: int
     session_id: int
@@ -269,6 +276,10 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """The nightly run that awaits this member's recheck, or 0."""
     fingerprint: bytes = b""
     """That of the vote which put `in_force` into force."""
+    detached: tuple[str, ...] = ()
+    """The members without which the global attempt in `attempts` goes on."""
+    kept_vote: bytes = b""
+    """The id of this member's vote from an earlier session, which that attempt may still commit."""
 
 
 AgentMessage = Sync | Vote | Progress | Abort | Rechecked

@@ -74,7 +74,11 @@ class LeaderSession:
                 del self._sent_votes[number]
         if not self._withdrawn:
             return []
-        final = [vote_id for vote_id, sequence in self._withdrawn.items() if sequence <= update.sequence]
+        final = [
+            vote_id
+            for vote_id, sequence in self._withdrawn.items()
+            if sequence <= update.sequence and vote_id != update.kept_vote
+        ]
         for vote_id in final:
             del self._withdrawn[vote_id]
         return final

@@ -1,22 +1,25 @@
 """What an agent knows about whether its peers can take part in an attempt."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from math import inf
 
 from chanmesh.protocol.control import Presence
 from chanmesh.protocol.peer import AttemptId
 
 UNRESPONSIVE_DURATION_S = 30.0
+_NONE_DETACHED: Mapping[int, frozenset[str]] = {}
 
 
 class PeerDirectory:
-    __slots__ = ("_new_watched", "_unresponsive", "_watched", "presence", "unreachable")
+    __slots__ = ("_new_watched", "_unresponsive", "_watched", "detached", "presence", "unreachable")
 
     def __init__(self) -> None:
         self.presence: dict[str, Presence] = {}
         """The directory's advice. A peer without any counts as online."""
         self.unreachable: dict[str, float] = {}
         """The peers that are not online or do not respond, each with the time at which that became known."""
+        self.detached: Mapping[int, frozenset[str]] = _NONE_DETACHED
+        """The members without which the global attempt with that number goes on."""
         self._unresponsive: dict[str, float] = {}
         self._watched: set[str] = set()
         self._new_watched: list[str] = []
@@ -66,7 +69,12 @@ class PeerDirectory:
         return [peer for peer, expires_at in self._unresponsive.items() if now >= expires_at]
 
     def is_reachable(self, peer: str, attempt: AttemptId) -> bool:
+        if self.detached and peer in self.get_detached(attempt):
+            return False
         return peer not in self.unreachable or peer in attempt.initiators
+
+    def get_detached(self, attempt: AttemptId) -> frozenset[str]:
+        return self.detached.get(attempt.number, frozenset())
 
     def is_absent(self, peer: str) -> bool:
         """Return whether `peer` has no revision in force."""

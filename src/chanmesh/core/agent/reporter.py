@@ -125,4 +125,5 @@ class StateReporter:
             self._exclusions if not is_published and self._change.may_be_refuted(now) else None,
             context.committed.restrictions.plan_version,
             self._was_outside_band_plan,
+            () if session.is_answered else tuple(context.committed.candidates),
         )

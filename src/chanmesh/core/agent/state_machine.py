@@ -392,6 +392,9 @@ class Agent:
         if is_base_lost:
             self._session.request_sync()
             attempts.leave_all_attempts()
+        for attempt in update.attempts:
+            if attempt.is_global and (abort := attempts.follow_global_attempt(attempt, update, now)):
+                output.control_messages.append(abort)
         self._auditor.apply_notices(() if is_base_lost else update.proofs)
         is_settled = self._is_available and committed.header.in_force == self._revisions.saved
         if is_settled and committed.restrictions.find_withdrawn(committed.header.values):
@@ -445,6 +448,8 @@ class Agent:
             self._auditor.sealer.on_peer_changed(peer)
             for state in self._attempts.open.values():
                 state.on_reachability_changed(peer, now)
+                if state.id.is_global and peer not in peers.unreachable and state.is_searching_with((peer,)):
+                    self._session.request_sync()  # It may have been detached on its return.
 
     def _rebase_attempts(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
         self._context.peers.watch_peers(peers)

@@ -1,15 +1,19 @@
 """The open attempts and their votes. None of it is durable: agents tell a new leader again."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Literal
+
+from msgspec.structs import replace
 
 from chanmesh.core.leader.status import AttemptStatus, format_attempt_id
 from chanmesh.core.options import LeaderOptions
 from chanmesh.protocol.control import Closure, Sync, Vote
 from chanmesh.protocol.peer import DIGEST_MODULUS, AttemptId, AttemptKind
 
+KEPT_VOTE_NUMBER = 0
+"""The number of a vote that has outlived its session. A newer vote or revision replaces it."""
 MAX_CLOSURE_COUNT = 200_000
 MAX_STALL_TIMEOUT_S = 180.0
 MAX_LISTED_NAME_COUNT = 100
@@ -41,10 +45,15 @@ class OpenAttempt:
     """The initiators whose current session lists it."""
     listeners: dict[str, None] = field(default_factory=dict)
     votes: dict[str, Vote] = field(default_factory=dict)
+    vote_syncs: dict[str, Sync] = field(default_factory=dict)
+    """The sync that preceded each vote."""
     digest_sum: int = 0
     waiting_for: tuple[str, ...] = ()
     """Once it is closed: the operators that blocked it."""
     progress: dict[str, float] = field(default_factory=dict)
+    detached: dict[str, None] = field(default_factory=dict)
+    """The members without which a global attempt goes on (`roster`)."""
+    detach_requests: list[str] = field(default_factory=list)
 
     def find_closed_set(self) -> dict[str, Vote] | None:
         """Return the initiators' votes with every vote that they need, or None while one is missing."""
@@ -136,7 +145,7 @@ class AttemptTable:
             self._closures = ({}, self._closures[0])
         self._closures[0][closure.attempt] = closure
 
-    def add_vote(self, attempt: OpenAttempt, operator: str, vote: Vote, now: float) -> None:
+    def add_vote(self, attempt: OpenAttempt, operator: str, vote: Vote, sync: Sync, now: float) -> None:
         """Keep `vote`, unless the operator's current vote is at least as new."""
         previous = attempt.votes.get(operator)
         if previous is not None:
@@ -147,16 +156,31 @@ class AttemptTable:
             attempt.active_at = now  # A repeated vote is no progress, and must not postpone the timeout.
         attempt.votes[operator] = self._voted.setdefault(operator, {})[attempt] = vote
         attempt.digest_sum += int.from_bytes(vote.digest_sum)
+        attempt.vote_syncs[operator] = sync
         attempt.missing.pop(operator, None)
         attempt.voters.add(operator)
         attempt.conflicted.discard(operator)
 
-    def withdraw_votes(self, operator: str, sync: Sync | None) -> None:
-        """Drop the votes of `operator` that `sync` withdraws, or all of them if it is None."""
-        votes = self._voted.get(operator, {})
-        for attempt in [each for each, vote in votes.items() if sync is None or is_withdrawn(vote, sync)]:
-            attempt.digest_sum -= int.from_bytes(votes.pop(attempt).digest_sum)
-            del attempt.votes[operator]
+    def withdraw_votes(self, operator: str, sync: Sync) -> None:
+        for attempt, vote in list(self.get_votes(operator).items()):
+            has_saved = sync.saved != attempt.vote_syncs[operator].saved  # It may have locked a cell.
+            if has_saved if vote.number == KEPT_VOTE_NUMBER else is_withdrawn(vote, sync):
+                self.withdraw_vote(attempt, operator)
+
+    def end_session(self, operator: str, stored_votes: Container[bytes] | None) -> None:
+        """Withdraw the votes of `operator`. Keep a global attempt's, unless `stored_votes` lacks it."""
+        for attempt, vote in list(self.get_votes(operator).items()):
+            if attempt.id.is_global and (stored_votes is None or vote.vote_id in stored_votes):
+                attempt.votes[operator] = self._voted[operator][attempt] = replace(
+                    vote, number=KEPT_VOTE_NUMBER
+                )
+            else:
+                self.withdraw_vote(attempt, operator)
+
+    def withdraw_vote(self, attempt: OpenAttempt, operator: str) -> None:
+        if (vote := attempt.votes.pop(operator, None)) is not None:
+            attempt.digest_sum -= int.from_bytes(vote.digest_sum)
+            del self._voted[operator][attempt]
             if attempt.id.is_global or operator in attempt.id.initiators:
                 attempt.missing[operator] = None
 

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Mapping
 from math import inf
 
-from chanmesh.core.leader.attempts import AttemptTable, OpenAttempt, is_withdrawn
+from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER, AttemptTable, OpenAttempt, is_withdrawn
 from chanmesh.core.leader.audits import AuditTracker
 from chanmesh.core.leader.changes import ChangeTable
 from chanmesh.core.leader.commit import CommitRule
@@ -46,7 +46,9 @@ class AttemptDecider:
 
     def handle_sync(self, operator: str, sync: Sync, is_new_session: bool, now: float) -> None:
         attempts = self._attempts
-        attempts.withdraw_votes(operator, None if is_new_session else sync)
+        if is_new_session:
+            attempts.end_session(operator, sync.stored_votes)
+        attempts.withdraw_votes(operator, sync)
         for attempt_id in sync.attempts:
             self._find_attempt(operator, attempt_id, now)
         for abandoned in attempts.confirm_attempts(operator, sync, now):
@@ -57,25 +59,30 @@ class AttemptDecider:
                 self._handle_audit(attempts.open[report.attempt], operator, report, now)
 
     def handle_disconnection(self, operator: str, now: float) -> None:
-        self._attempts.withdraw_votes(operator, None)
+        self._attempts.end_session(operator, None)
         self._attempts.confirm_attempts(operator, None, now)
 
     def handle_message(self, operator: str, message: Vote | Progress | Abort, now: float) -> None:
         attempt = self._find_attempt(operator, message.attempt, now)
-        if attempt is None:
+        if attempt is None or operator in attempt.detached:
             return
         if isinstance(message, Vote):
             session = self._sessions.sessions[operator]
             if message.session_id != session.id:
                 self._updates.add_recipients((operator,))
             elif not is_withdrawn(message, session.sync):
-                self._attempts.add_vote(attempt, operator, message, now)
+                self._attempts.add_vote(attempt, operator, message, session.sync, now)
                 self._undecided[attempt] = None
         elif isinstance(message, Progress):
             # An agent outside the proof searches on, and must not keep an audit open that cannot finish.
             if message.is_auditing or not self._audits.has_reports(attempt.id.number):
                 attempt.active_at = attempt.progress[operator] = now
             (attempt.conflicted.add if message.has_conflict else attempt.conflicted.discard)(operator)
+            if message.waiting_for and attempt.id.is_global:
+                attempt.detach_requests += message.waiting_for
+                self._updates.add_recipients((operator,))
+        elif attempt.id.is_global:
+            attempt.detach_requests.append(operator)
         else:
             self._counters["blocked_count" if message.waiting_for else "retry_count"] += 1
             self.close_attempt(attempt, Outcome.ABORTED, message.waiting_for)
@@ -177,18 +184,29 @@ class AttemptDecider:
             self._counters["reservation_count"] += self._reservations.record_conflict(attempt, now)
 
     def _is_current(self, attempt: OpenAttempt, votes: Mapping[str, Vote], now: float) -> bool:
-        stale = [operator for operator, vote in votes.items() if self._rule.is_stale(operator, vote)]
+        sessions, plan_version = self._sessions.sessions, self._sessions.band_plan_version
+        syncs = {
+            name: attempt.vote_syncs[name] if vote.number == KEPT_VOTE_NUMBER else sessions[name].sync
+            for name, vote in votes.items()
+        }
+        stale = [
+            name
+            for name, vote in votes.items()
+            if self._rule.is_stale(name, vote)
+            or (vote.number == KEPT_VOTE_NUMBER and syncs[name].band_plan_version < plan_version)
+        ]
         for operator in stale:
             self._counters["stale_vote_count"] += 1
             self._updates.add_stale_vote(operator, votes[operator].number)
+            if votes[operator].number == KEPT_VOTE_NUMBER:
+                self._attempts.withdraw_vote(attempt, operator)
         if stale:
             self._record_conflict(attempt, now)
             return False
         # The sync that names a revision also reports which proofs that revision invalidates.
-        sessions = self._sessions.sessions
         return all(
-            vote.revision.number <= sessions[operator].sync.saved.number
-            and sessions[operator].sync.band_plan_version >= self._sessions.band_plan_version
+            vote.revision.number <= syncs[operator].saved.number
+            and syncs[operator].band_plan_version >= plan_version
             and self._rule.is_admissible(operator, vote)
             for operator, vote in votes.items()
         )
@@ -199,7 +217,7 @@ class AttemptDecider:
         A voter that only restores such channels itself is exempt.
         """
         sessions, refuted = self._sessions.sessions, self._registry.refuted
-        if vote.revision.number == sessions[operator].sync.in_force:
+        if operator not in sessions or vote.revision.number == sessions[operator].sync.in_force:
             return []
         skipped = (peer for peer, link in vote.links.items() if link.skip_reason is SkipReason.ABSENT)
         return [
@@ -215,11 +233,12 @@ class AttemptDecider:
         self._rule.commit_votes(votes)
         self._sessions.republish(locking)
         if self._proofs.proofs:
-            for operator in locking:
+            for operator in filter(self._sessions.sessions.__contains__, locking):
                 self._proofs.update_roles(operator)
         epoch = self._registry.open_epoch()
         if attempt.id.is_global:
             epoch.kind = "recovery" if attempt.id.kind is AttemptKind.REBUILD else "cold"
+            epoch.unanswered = tuple(sorted(self._registry.records.keys() - votes.keys()))
         epoch.initiator_count += len(attempt.id.initiators or votes)
         epoch.voter_count += len(votes)
         epoch.duration_s = max(epoch.duration_s, now - attempt.opened_at)

@@ -1,13 +1,15 @@
 """Opens the attempts that no single agent can start: global solves, and joint attempts of several changes."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from chanmesh.core.leader.attempts import AttemptTable, OpenAttempt
 from chanmesh.core.leader.changes import ChangeTable
+from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.joint import JointSchedule, find_cycles
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.core.leader.roster import Roster
 from chanmesh.core.leader.sessions import SECONDS_PER_MEMBER, SessionTable
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import MAX_RETRY_COUNT, LeaderOptions
@@ -27,6 +29,7 @@ class SolveScheduler:
         proofs: ProofTable,
         changes: ChangeTable,
         updates: UpdateQueue,
+        decider: AttemptDecider,
         options: LeaderOptions,
         counters: Counter[str],
         random_bytes: Callable[[int], bytes],
@@ -38,25 +41,38 @@ class SolveScheduler:
         self._proofs = proofs
         self._changes = changes
         self._updates = updates
+        self._decider = decider
         self._options = options
         self._counters = counters
         self._random_bytes = random_bytes
         self._joint = JointSchedule()
         self._joint_blockers: dict[tuple[str, ...], tuple[str, ...]] = {}
         self._retry_count = 0
-        self._silent: set[str] = set()
-        """The members that the last global attempt never heard from."""
+        self.roster: Roster | None = None
         self._held_at = now
         self._is_outdated = False
         self.has_cycles = False
         if (attempt_id := registry.header.global_attempt) is not None:
-            members = [name for name in registry.records if sessions.get_presence(name).is_connected]
-            attempts.announce_attempt(attempt_id, members, now)
+            self._announce_global_attempt(attempt_id, registry.records, now)
 
-    @property
-    def global_attempt(self) -> OpenAttempt | None:
-        attempt_id = self._registry.header.global_attempt
-        return None if attempt_id is None else self._attempts.open.get(attempt_id.number)
+    def _announce_global_attempt(self, attempt_id: AttemptId, members: Iterable[str], now: float) -> None:
+        attempt = self._attempts.announce_attempt(attempt_id, filter(self._is_participant, members), now)
+        in_force = filter(self._registry.is_in_force, self._registry.records)
+        self.roster = Roster(attempt, in_force, self._sessions, self._attempts, self._decider, self._options)
+
+    def update_member(self, operator: str, now: float) -> None:
+        if self.roster is not None and self.roster.attempt.id.number in self._attempts.open:
+            self.roster.update_member(operator, now)
+
+    def maintain_global_attempt(self, now: float) -> None:
+        if (roster := self.roster) is None or roster.attempt.id.number not in self._attempts.open:
+            return
+        if self._is_overdue(roster.attempt, now):
+            self._decider.close_attempt(roster.attempt, Outcome.ABORTED)
+            return
+        roster.detach_members(now)
+        if roster.take_broadcast(now):
+            self._updates.add_broadcast(self._sessions.sessions)
 
     def on_new_history(self, now: float) -> None:
         self._held_at, self._retry_count = now, 0
@@ -64,7 +80,7 @@ class SolveScheduler:
     def on_revision_saved(self) -> None:
         self._is_outdated = True
 
-    def is_overdue(self, attempt: OpenAttempt, now: float) -> bool:
+    def _is_overdue(self, attempt: OpenAttempt, now: float) -> bool:
         """Return whether the global `attempt` has to end although it makes progress."""
         age_s = now - attempt.opened_at
         if attempt.id.kind is AttemptKind.FIRST:
@@ -81,8 +97,9 @@ class SolveScheduler:
             self._joint_blockers[attempt.id.initiators] = attempt.waiting_for
         if attempt.id != header.global_attempt:
             return
-        header.global_attempt = None
-        self._silent = attempt.missing.keys() - attempt.progress.keys() - attempt.voters
+        header.global_attempt = self.roster = None
+        self._counters["detached_count"] += len(attempt.detached)
+        self._counters["global_retry_count"] += outcome is Outcome.ABORTED
         self._retry_count = min(self._retry_count + 1, MAX_RETRY_COUNT) if outcome is Outcome.ABORTED else 0
         # If a rebuild fails, each member joins by itself, so that one member's problem stops nobody else.
         if outcome in (Outcome.SOLVED, Outcome.CANCELLED) or attempt.id.kind is AttemptKind.REBUILD:
@@ -91,7 +108,7 @@ class SolveScheduler:
         self._registry.save_header()
 
     def _release_hold(self, needs_broadcast: bool, voters: set[str]) -> None:
-        self._silent, self._retry_count = set(), 0
+        self._retry_count = 0
         if self._registry.header.hold is not None:
             self._registry.header.hold = None
             others = [name for name in self._sessions.sessions if needs_broadcast or name not in voters]
@@ -112,13 +129,10 @@ class SolveScheduler:
         kind = {"first": AttemptKind.FIRST, "rebuild": AttemptKind.REBUILD, None: AttemptKind.COLD}[
             header.hold
         ]
-        members = [name for name in sessions.sessions if self.is_participant(name)]
+        members = [name for name in sessions.sessions if self._is_participant(name)]
         if members:
             header.global_attempt = self._draw_attempt(kind, (), self._retry_count)
-            required = (
-                [name for name in members if name not in self._silent] if self._retry_count > 1 else members
-            )
-            self._attempts.announce_attempt(header.global_attempt, required, now)
+            self._announce_global_attempt(header.global_attempt, members, now)
             self._updates.add_broadcast(members)
             self._is_outdated = False
         elif kind is AttemptKind.REBUILD and sessions.sessions:
@@ -127,7 +141,7 @@ class SolveScheduler:
             return
         self._registry.save_header()
 
-    def is_participant(self, operator: str) -> bool:
+    def _is_participant(self, operator: str) -> bool:
         """Return whether a global attempt needs the vote of `operator`."""
         return self._sessions.get_presence(operator) is Presence.ONLINE
 

@@ -64,7 +64,9 @@ class Leader:
         tables = (registry, self._sessions, self._attempts, self._proofs, self._changes)
         self._updates = UpdateQueue(*tables, options.max_step_update_count)
         self._decider = AttemptDecider(*tables, self._updates, options, self.counters)
-        self._solves = SolveScheduler(*tables, self._updates, options, self.counters, random_bytes, now)
+        self._solves = SolveScheduler(
+            *tables, self._updates, self._decider, options, self.counters, random_bytes, now
+        )
         self._nightly: NightlyRun | None = None
         self._audit: RepeatedAudit | None = None
         self._events: list[tuple[str, AgentMessage | None]] = []
@@ -97,7 +99,10 @@ class Leader:
         for number in self._proofs.list_proofs(operator):
             self._proofs.remove_proof(number)
         for attempt in list(self._attempts.open.values()):
-            if operator in attempt.listeners:
+            if attempt.id.is_global:
+                self._attempts.withdraw_vote(attempt, operator)
+                attempt.detach_requests.append(operator)
+            elif operator in attempt.listeners:
                 self._decider.close_attempt(attempt, Outcome.ABORTED)
         self._changes.remove_change(operator)
         self._registry.remove_member(operator)
@@ -210,7 +215,7 @@ class Leader:
             elif message is None:
                 self._sessions.remove_session(operator)
                 self._decider.handle_disconnection(operator, now)
-                self._update_global_voter(operator)
+                self._solves.update_member(operator, now)
                 if self._nightly is not None:
                     self._nightly.missing.pop(operator, None)
             elif isinstance(message, Rechecked):
@@ -239,20 +244,12 @@ class Leader:
             self._solves.on_revision_saved()
         self._changes.add_revision(operator, sync.saved)
         self._decider.handle_sync(operator, sync, is_new_session, now)
-        self._update_global_voter(operator)
+        self._solves.update_member(operator, now)
         self._proofs.update_roles(operator)
         if self._audit is not None and self._audit.remaining:
             self._continue_audit(self._audit, operator, sync, is_new_session)
         if sync.state is ChangeState.BLOCKED:
             self._maintenance_at = min(self._maintenance_at, now + MAINTENANCE_INTERVAL_S)
-
-    def _update_global_voter(self, operator: str) -> None:
-        if (attempt := self._solves.global_attempt) is None:
-            return
-        if not self._solves.is_participant(operator):
-            self._decider.excuse_voter(attempt, operator)
-        elif operator not in attempt.votes:
-            attempt.missing[operator] = None
 
     def _continue_audit(self, audit: RepeatedAudit, operator: str, sync: Sync, is_new_session: bool) -> None:
         proofs = self._proofs
@@ -330,9 +327,8 @@ class Leader:
 
     def _run_maintenance(self, now: float) -> None:
         self._maintenance_at = inf
+        self._solves.maintain_global_attempt(now)
         self._decider.expire_attempts(now)
-        if (attempt := self._solves.global_attempt) is not None and self._solves.is_overdue(attempt, now):
-            self._decider.close_attempt(attempt, Outcome.ABORTED)
         if self._registry.header.hold is None:
             self._solves.open_joint_attempts(now)
             self._changes.store_changes()

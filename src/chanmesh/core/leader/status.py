@@ -18,7 +18,7 @@ class EpochSummary(Struct, frozen=True):
     duration_s: float
     refuted_count: int = 0
     unanswered: tuple[str, ...] = ()
-    """The members that did not answer a nightly run."""
+    """The members that did not answer a nightly run, or that a cold solve went on without."""
 
 
 class AttemptStatus(Struct, frozen=True):

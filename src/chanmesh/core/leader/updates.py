@@ -5,7 +5,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from chanmesh.core.leader.attempts import AttemptTable
+from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER, AttemptTable
 from chanmesh.core.leader.changes import ChangeTable
 from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.core.leader.proofs import ProofTable
@@ -38,7 +38,6 @@ class UpdateQueue:
         self._sent_epochs: dict[str, int] = {}
         self._closures: dict[str, list[Closure]] = {}
         self._stale_votes: dict[str, list[int]] = {}
-        self._update_count = 0
 
     @property
     def has_recipients(self) -> bool:
@@ -67,17 +66,21 @@ class UpdateQueue:
     ) -> list[tuple[str, Update]]:
         """Return one step's share of the updates. A recipient without a session gets none."""
         registry, header = self._registry, self._registry.header
-        self._update_count += 1
-        updates = []
+        if not self.has_recipients:
+            return []
+        version, updates = (header.term, self._sessions.take_number()), []
+        global_attempt = header.global_attempt and self._attempts.open.get(header.global_attempt.number)
+        detached = tuple(global_attempt.detached) if global_attempt else ()
         for operator in self._take_recipients():
             closures, stale_votes = self._closures.pop(operator, ()), self._stale_votes.pop(operator, ())
             if (session := self._sessions.sessions.get(operator)) is None:
                 continue
             previous, self._sent_epochs[operator] = self._sent_epochs[operator], header.epoch
-            record = registry.get_record(operator)
+            record, votes = registry.get_record(operator), self._attempts.get_votes(operator)
+            vote = votes.get(global_attempt) if global_attempt else None
             update = Update(
                 header.cluster_id,
-                (header.term, self._update_count),
+                version,
                 session.sync.boot_id,
                 session.sync.sequence,
                 session.id,
@@ -92,13 +95,15 @@ class UpdateQueue:
                 registry.timeline.list_changes_after(previous),
                 registry.list_resets_after(previous),
                 header.hold is not None,
-                tuple([vote.number for vote in self._attempts.get_votes(operator).values()]),
+                tuple([each.number for each in votes.values()]),
                 tuple(stale_votes),
                 tuple(closures),
                 self._list_announced(operator),
                 self._list_proofs(operator, audit) if self._proofs.proofs else (),
                 nightly.number if nightly is not None and nightly.is_awaiting(operator) else 0,
                 record.fingerprint,
+                detached,
+                vote.vote_id if vote is not None and vote.number == KEPT_VOTE_NUMBER else b"",
             )
             updates.append((operator, update))
         return updates

@@ -4,6 +4,7 @@ from math import inf
 
 from chanmesh.core.agent.attempt.exchange import Exchange
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.options import scale_offline_timeout
 from chanmesh.protocol.peer import AttemptId
 
 
@@ -21,9 +22,16 @@ def find_silent_peers(
     silent, deadline = [], inf
     for peer, session in exchange.sessions.items():
         since = session.stream.silent_since if session.stream.awaits_ack else inf
-        if not peers.is_reachable(peer, attempt):
-            since = min(since, max(peers.unreachable[peer], session.stream.received_at, started_at))
         expires_at = since + max(least_s, since - started_at)
+        if not peers.is_reachable(peer, attempt):
+            offline_at = max(peers.unreachable.get(peer, started_at), session.stream.received_at, started_at)
+            age_s = offline_at - started_at
+            timeout_s = (
+                scale_offline_timeout(options.peer_timeout_s, age_s)
+                if attempt.is_global
+                else max(least_s, age_s)
+            )
+            expires_at = min(expires_at, offline_at + timeout_s)
         deadline = min(deadline, expires_at)
         if now >= expires_at:
             silent.append(peer)

@@ -22,7 +22,11 @@ class SearchRun:
         overlay: LinkOverlay,
         adapter: SearchAdapter,
         now: float,
+        start_values: Mapping[str, int] | None,
+        is_resumed: bool,
     ) -> None:
+        """`start_values` replace the committed channels. With `is_resumed`, the stored rows are loaded."""
+        self._start_values = start_values
         self.search = adapter.search
         self.wake_at = now
         self._context = context
@@ -42,12 +46,13 @@ class SearchRun:
             if not (peer in links and (links[peer].has_received_frame or links[peer].is_full))
             and self._is_fixed(peer)
         }
-        """The peers whose committed ends hold for the whole attempt."""
+        """The peers whose committed ends hold for the whole run."""
+        self.fixed |= context.peers.get_detached(attempt)
         if adapter.document is not overlay.index.document:
             adapter.document = overlay.index.document
             self.search.set_document(adapter.document)
         self.install_links(adapter.outdated | dict.fromkeys(links))
-        saved = context.rows.load_state(attempt.number)
+        saved = context.rows.load_state(attempt.number) if is_resumed else {}
         preferred = self._get_preferred()
         self.search.begin_attempt(
             AttemptContext(attempt.tag, attempt.is_global, preferred, self.fixed, saved), now
@@ -61,6 +66,8 @@ class SearchRun:
         )
 
     def _get_preferred(self) -> Mapping[str, int]:
+        if self._start_values is not None:
+            return self._start_values
         if self._attempt.kind is AttemptKind.COLD:
             return {}
         return self._context.committed.header.values | self.held_values

@@ -4,7 +4,7 @@ An agent that is not an initiator starts with its committed values and no search
 neighbours' tentative ends, until one violates a constraint or a search item arrives.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from math import inf
 
 from chanmesh.core.agent.attempt.exchange import Exchange
@@ -61,6 +61,11 @@ class AttemptState:
         self._exchange = Exchange(context, attempt, incarnation, self._overlay, now)
         self._builder = VoteBuilder(context, attempt, self._overlay)
         self._run: SearchRun | None = None
+        self.start_values: Mapping[str, int] | None = None
+        """The candidate before a restart of the process, or of this agent's part in the attempt."""
+        self._is_resumed = True
+        self._blocking_peers: dict[str, None] = {}
+        self._detach_request_at = -inf
         self._needs_search = self._is_initiator or attempt.number in context.rows.stored
         self._is_refuted = False
         self._postponed: list[tuple[str, Frame]] = []
@@ -100,7 +105,7 @@ class AttemptState:
         run, self.wake_at = self._run, now
         if run is not None and peer in run.fixed:
             if frame.base != frame.sequence:
-                self._request_abort()  # Only a new attempt can include this peer.
+                self._give_up_on_peer(peer)  # Only a new attempt can include it.
             return
         has_restarted, frames = self._exchange.receive_frame(peer, frame, now)
         self._start_timer(now)
@@ -163,6 +168,23 @@ class AttemptState:
             run.wake_at = now
             self._propagate_changes()
 
+    def is_searching_with(self, peers: Iterable[str]) -> bool:
+        """Return whether one of `peers` takes part in this agent's search, and is not fixed."""
+        links, fixed = self._overlay.links, self._run.fixed if self._run else ()
+        return not self._is_refuted and any(peer in links and peer not in fixed for peer in peers)
+
+    def take_over(self, previous: "AttemptState") -> None:
+        """Continue from the candidate of `previous`, whose peers see this as a restart.
+
+        Its nogoods are dropped, because a peer that is fixed from now on cannot retract its literals.
+        """
+        if previous._run is not None:
+            previous._run.write_rows(previous.revision)
+        previous.close()
+        self.start_values, self._is_resumed = previous._overlay.values or previous.start_values, False
+        detached = self._context.peers.get_detached(self.id)
+        self._exchange.resend_ends(peer for peer in previous._exchange.sessions if peer not in detached)
+
     def begin_audit(self) -> None:
         """An empty nogood exists. Stop the search, and store its derivation log."""
         self._is_refuted = True
@@ -197,6 +219,8 @@ class AttemptState:
             self._check_timers(now)
         self._propagate_changes()
         self.wake_at = inf if self.abort or self._is_refuted else self._advance_search(now, output)
+        if self._blocking_peers:
+            self._request_detachment(now, output)
         run, exchange = self._run, self._exchange
         if self.id.is_global and run is not None and self._overlay.values is None and now < run.wake_at < inf:
             output.is_batching = True
@@ -208,6 +232,15 @@ class AttemptState:
                 output.peer_messages += frames
                 self._start_timer(now)
         self.wake_at = min(self.wake_at, self._timer_at, exchange.wake_at)
+
+    def _request_detachment(self, now: float, output: AgentOutput) -> None:
+        if now >= self._detach_request_at:
+            self._detach_request_at = now + self._context.options.progress_interval_s
+            waiting_for, self._blocking_peers = tuple(self._blocking_peers)[:MAX_WAITING_FOR_COUNT], {}
+            has_conflict = not (self._run and self._run.search.is_consistent)
+            output.control_messages.append(Progress(self.id, has_conflict, waiting_for=waiting_for))
+        else:
+            self.wake_at = min(self.wake_at, self._detach_request_at)
 
     def _propagate_changes(self, is_own_move: bool = False) -> None:
         if changed := self._overlay.take_changed():
@@ -241,7 +274,11 @@ class AttemptState:
                     self._exchange.open_session(peer)
         if self.id.is_global or overlay.has_handshakes:
             adapter = context.searches.acquire_adapter(context.committed.links)
-            self._run = None if adapter is None else SearchRun(context, self.id, overlay, adapter, now)
+            self._run = (
+                None
+                if adapter is None
+                else SearchRun(context, self.id, overlay, adapter, now, self.start_values, self._is_resumed)
+            )
         self._propagate_changes(is_own_move=True)
         if self._run is not None:
             postponed, self._postponed = self._postponed, []
@@ -315,23 +352,41 @@ class AttemptState:
             if self._is_refuted or not self._is_needed(peer):
                 continue
             self._context.counters["peer_timeout_count"] += 1
-            self._context.peers.mark_unresponsive(peer, now)
-            if link.is_full and not link.has_received_frame and peer not in self.id.initiators:
+            if not self.id.is_global:
+                self._context.peers.mark_unresponsive(peer, now)
+            if (
+                link.is_full
+                and not link.has_received_frame
+                and self.id.initiators
+                and peer not in self.id.initiators
+            ):
                 self._overlay.update_links((peer,))
             else:
-                self._request_abort()
+                self._give_up_on_peer(peer)
+
+    def _give_up_on_peer(self, peer: str) -> None:
+        if self.id.is_global:
+            self._blocking_peers[peer] = None
+        else:
+            self._request_abort()
 
     def _is_needed(self, peer: str) -> bool:
         """Return whether this agent may be unable to finish the attempt without an answer from `peer`."""
         link, values, run = self._overlay.links[peer], self._overlay.values, self._run
-        if self._needs_search and (peer in self._overlay.awaited or self._builder.needs_peer(peer)):
+        # A global attempt may have the vote of an offline peer, and only the leader knows.
+        may_have_voted = self.id.is_global and not self._context.peers.is_reachable(peer, self.id)
+        needs_vote = self._builder.needs_peer(peer) and not may_have_voted
+        if self._needs_search and (peer in self._overlay.awaited or needs_vote):
             return True
-        if run is None or run.search.is_consistent or peer in run.fixed:
+        if run is None or peer in run.fixed:
             return False
+        session = self._exchange.sessions[peer]
+        if run.search.is_consistent:
+            return may_have_voted and session.has_items and session.stream.awaits_ack
         is_violated = (
             values is not None and link.end and not satisfies_link(build_end(link.own, values), link.end)
         )
-        return bool(is_violated) or self._exchange.sessions[peer].has_items
+        return bool(is_violated) or session.has_items
 
     def _request_abort(self, waiting_for: tuple[str, ...] = ()) -> None:
         if self.abort is None:

@@ -12,7 +12,7 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.io import AgentOutput
 from chanmesh.errors import PeerProtocolError
 from chanmesh.model.what_if import NeighbourWhatIf
-from chanmesh.protocol.control import Closure, Outcome, Presence, Revision
+from chanmesh.protocol.control import Abort, Closure, Outcome, Presence, Revision, Update
 from chanmesh.protocol.peer import AttemptId, AttemptKind, Frame
 
 MAX_CLOSED_COUNT = 1_024
@@ -31,6 +31,7 @@ class AttemptTable:
         self.vote_count = 0
         self.what_ifs: deque[NeighbourWhatIf] | tuple[()] = ()
         self._closed: dict[int, None] = {}
+        self._kept_values: dict[int, dict[str, int]] = {}
         self._has_skipped_old = False
 
     def list_ids(self) -> tuple[AttemptId, ...]:
@@ -124,12 +125,29 @@ class AttemptTable:
         state = AttemptState(
             self._context, attempt, self.incarnation, revision, self._take_vote_number, now, index
         )
-        self.open[attempt.number] = state
+        self.open[attempt.number], state.start_values = state, self._kept_values.pop(attempt.number, None)
         return state
 
     def _take_vote_number(self) -> int:
         self.vote_count += 1
         return self.vote_count
+
+    def follow_global_attempt(self, attempt: AttemptId, update: Update, now: float) -> Abort | None:
+        """Go on without the detached members. Return an abort if this agent has left, and is not listed."""
+        context, number = self._context, attempt.number
+        detached = context.peers.get_detached(attempt).union(update.detached)
+        context.peers.detached = {number: detached}
+        if (kept := context.committed.candidates.get(update.kept_vote)) is not None:
+            self._kept_values = {number: kept.values or context.committed.header.values}
+        if context.operator in detached:
+            self.leave_attempt(number)
+        elif (state := self.open.get(number)) is not None and state.is_searching_with(detached):
+            context.counters["search_restart_count"] += 1
+            self.open[number] = AttemptState(
+                context, attempt, update.version[1], state.revision, self._take_vote_number, now
+            )
+            self.open[number].take_over(state)
+        return Abort(attempt) if number in self._closed and context.operator not in update.detached else None
 
     def resume_attempts(self, now: float) -> None:
         for attempt, _ in list(self.dormant.values()):
@@ -157,6 +175,8 @@ class AttemptTable:
                 self.leave_attempt(attempt.number)
 
     def deliver_frame(self, sender: str, frame: Frame, now: float) -> None:
+        if self._context.peers.detached and sender in self._context.peers.get_detached(frame.attempt):
+            return
         state = self.open.get(frame.attempt.number)
         if state is None and frame.base != frame.sequence:
             state = self.join_attempt(frame.attempt, now)

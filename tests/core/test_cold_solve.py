@@ -1,0 +1,138 @@
+"""A cold solve carries on when members restart, return, go offline or abort."""
+
+from functools import partial
+
+import pytest
+
+from chanmesh.core.agent.attempt import search_pool
+from chanmesh.core.agent.attempt.state import AttemptState
+from chanmesh.protocol.control import Vote
+from chanmesh.protocol.peer import Frame
+from tests.core.cooperative import LEADER, Cooperative, SlowSearch, create_document
+
+NAMES = [f"m{index:02}" for index in range(40)]
+
+
+class SlowColdSearch(SlowSearch):
+    """A cell "hard" takes as many seconds as its channel in each cold search, once `is_enabled`."""
+
+    is_enabled = False
+
+    def begin_attempt(self, context, now):
+        super().begin_attempt(context, now)
+        self._is_busy = self._is_busy and self.is_enabled
+        self._deadline = self._deadline if self._is_busy else now
+
+
+def create_ring(monkeypatch, duration_s=0):
+    """Each member differs from the next. The search of the unrelated member "slow" takes `duration_s`."""
+    monkeypatch.setattr(search_pool, "SearchEngine", SlowColdSearch)
+    ring = (
+        create_document(name, [1, 2, 3], [NAMES[index - 1]], [NAMES[(index + 1) % len(NAMES)]])
+        for index, name in enumerate(NAMES)
+    )
+    cooperative = Cooperative(*ring, {"operator": "slow", "cells": {"hard": {"channels": [duration_s]}}})
+    monkeypatch.setattr(SlowColdSearch, "is_enabled", True)
+    return cooperative
+
+
+def crash_agent(cooperative, operator, downtime_s=None):
+    driver = cooperative.agents[operator]
+    driver.crash(cooperative.cluster.random)
+    if downtime_s is not None:
+        cooperative.cluster.scheduler.call_later(downtime_s, driver.start)
+
+
+def run_cold_solve(cooperative, timeout_s, faults=()):
+    """Apply each (delay, function) of `faults`. Return the summary of the first attempt's epoch."""
+    leader, votes = cooperative.cluster.leader, partial(cooperative.list_messages, Vote)
+    cooperative.network.sent.clear()
+    leader.request_solve(is_cold=True)
+    for delay_s, apply_fault in faults:
+        cooperative.cluster.scheduler.call_later(delay_s, apply_fault)
+
+    def list_solves():
+        return [each for each in cooperative.cluster.leader.leader.list_summaries() if each.kind == "cold"]
+
+    assert cooperative.run_until(lambda: len(list_solves()) == 2, timeout_s), "the solve has no verdict"
+    assert len({vote.attempt for vote in votes() if vote.attempt.is_global}) == 1, "the solve started again"
+    summary = list_solves()[-1]
+    cooperative.run_for(max((delay_s for delay_s, _ in faults), default=0) + 30)
+    cooperative.check_promises()
+    assert not cooperative.sum_counters()["rejoin_count"]
+    return summary
+
+
+@pytest.mark.parametrize("downtime_s", [0.5, 3, 10])
+@pytest.mark.parametrize("duration_s", [5, 20])
+def test_different_member_restarts_every_second(monkeypatch, duration_s, downtime_s):
+    cooperative = create_ring(monkeypatch, duration_s)
+    faults = [
+        (index + 0.1, partial(crash_agent, cooperative, NAMES[7 * index % len(NAMES)], downtime_s))
+        for index in range(len(NAMES))
+    ]
+    run_cold_solve(cooperative, 2 * duration_s, faults)
+
+
+def test_members_that_were_offline_at_the_start_return(monkeypatch):
+    cooperative = create_ring(monkeypatch, 10)
+    for name in NAMES[:9:3]:
+        cooperative.stop_agent(name)
+    faults = [(3 * index, cooperative.agents[name].start) for index, name in enumerate(NAMES[:9:3], 1)]
+    assert run_cold_solve(cooperative, 11, faults).unanswered == tuple(NAMES[:9:3])
+
+
+def test_vote_of_a_member_that_stays_offline_commits(monkeypatch):
+    cooperative = create_ring(monkeypatch, 150)
+    assert not run_cold_solve(cooperative, 160, [(60, partial(crash_agent, cooperative, "m05"))]).unanswered
+
+
+def test_member_that_goes_offline_before_its_vote_keeps_its_channel(monkeypatch):
+    cooperative = create_ring(monkeypatch)
+    assignment, votes = (
+        cooperative.read_latest("m05").assignment,
+        cooperative.hold_messages("m05", LEADER, Vote),
+    )
+    faults = [(1, partial(crash_agent, cooperative, "m05")), (1, votes.discard)]
+    assert run_cold_solve(cooperative, 10, faults).unanswered == ("m05",)
+    assert cooperative.read_latest("m05").assignment == assignment
+
+
+def test_outdated_vote_of_an_offline_member_does_not_block(monkeypatch):
+    cooperative = create_ring(monkeypatch, 10)
+    faults = [
+        (3, partial(crash_agent, cooperative, "m05")),
+        (4, partial(crash_agent, cooperative, "m06", 3)),
+    ]
+    assert run_cold_solve(cooperative, 20, faults).unanswered == ("m05",)
+
+
+def test_long_search_outlasts_a_member_whose_frames_are_lost(monkeypatch):
+    cooperative = create_ring(monkeypatch, 200)
+    frames = cooperative.hold_messages(None, "m05", Frame)
+    summary = run_cold_solve(cooperative, 210, [(205, frames.discard)])
+    assert "m05" in summary.unanswered and set(summary.unanswered) <= {"m04", "m05", "m06"}
+
+
+def test_member_aborts(monkeypatch):
+    cooperative = create_ring(monkeypatch, 10)
+    agent = cooperative.agents["m05"].agent
+
+    def abort_attempts():
+        for state in agent._attempts.open.values():
+            AttemptState._request_abort(state)
+        cooperative.clients.read_latest("m05")
+
+    assert run_cold_solve(cooperative, 11, [(3, abort_attempts)]).unanswered == ("m05",)
+
+
+def test_member_is_revoked(monkeypatch):
+    cooperative = create_ring(monkeypatch, 10)
+    run_cold_solve(cooperative, 12, [(3, partial(cooperative.cluster.remove_agent, "m05"))])
+
+
+def test_leader_fails_after_a_member_was_detached(monkeypatch):
+    cooperative = create_ring(monkeypatch, 20)
+    cooperative.stop_agent("m05")
+    faults = [(2, cooperative.agents["m05"].start), (10, cooperative.replace_leader)]
+    assert run_cold_solve(cooperative, 22, faults).unanswered == ("m05",)
