@@ -1,11 +1,10 @@
 """Builds a `History` from the events of a cluster. It is the one module that reads the stores' rows."""
 
 from collections.abc import Callable, Mapping
-from copy import deepcopy
 
 from msgspec import msgpack
 
-from chanmesh.checkers.problem import JsonObject, get_neighbour
+from chanmesh.checkers.problem import JsonObject
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import derive_literal_key, map_values
 from chanmesh.core.agent.storage import rows as agent_rows
@@ -20,6 +19,7 @@ from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.search.messages import Backtrack
 from chanmesh.search.spaces.messages import SpaceNogoods, SpaceValues
 from chanmesh.search.wire_types import Codebook
+from chanmesh.testing.history.documents import remove_neighbours
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.history import Attempt, Cell, Epoch, History, Read, Refusal, SavedRevision
 from chanmesh.testing.simulator.network import COORDINATOR
@@ -205,13 +205,7 @@ class Recorder(Observer):
         whole, deferred = self._revisions[Revision(revision.number, revision.identifier)], revision.deferred
         if not deferred:
             return whole
-        document = deepcopy(whole.document)
-        for cell in document["cells"].values():
-            cell["shared_with"] = [peer for peer in cell.get("shared_with", ()) if peer not in deferred]
-        for section in document.keys() & {"constraints", "accepted"}:
-            entries = document[section].items()
-            document[section] = {name: each for name, each in entries if get_neighbour(each) not in deferred}
-        return SavedRevision(whole.number, document, deferred, whole)
+        return SavedRevision(whole.number, remove_neighbours(whole.document, deferred), deferred, whole)
 
     def _record_epoch(self, header: RegistryHeader, rows: Mapping[str, bytes]) -> None:
         records = {

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
+from chanmesh.testing.history.documents import list_named_neighbours
 from chanmesh.testing.simulator.history import History
 
 
@@ -21,6 +22,10 @@ def _check_epoch_order(history: History) -> Iterator[str]:
             continue
         for operator, old in earlier.in_force.items():
             new = later.in_force.get(operator, old)
+            if dropped := list_named_neighbours(old.document).intersection(
+                new.deferred, earlier.in_force, later.in_force
+            ):
+                yield f"epoch {later.number} defers links of {operator} that were in force: {sorted(dropped)}"
             is_completed = (new.whole or new) == old.whole and set(new.deferred) < set(old.deferred)
             if new != old and new.number <= old.number and not is_completed:
                 yield f"epoch {later.number} replaces revision {old.number} of {operator} by {new.number}"
