@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.core.cooperative import Cooperative, create_document, create_separation
+from chanmesh.protocol.control import Vote
+from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
 
 
 def declare_on_an_offline_member(channels, is_first_document=True):
@@ -71,6 +72,22 @@ def test_consent_to_an_offline_member_is_not_reported_as_solved():
     assert (result.status, result.unbound, result.unverified) == ("incomplete", (), ("m",))
     cooperative.check_promises()
     assert cooperative.read_latest("h").assignment == {"x": 2}
+
+
+def test_deferral_does_not_unbind_what_an_older_revision_commits_meanwhile():
+    cooperative = Cooperative(create_document("h", [1]))
+    cooperative.add_member(create_document("m", [2]))
+    cooperative.run_for(1)
+    votes = cooperative.hold_messages("h", LEADER, Vote)
+    cooperative.patch_document("h", {"cells": {"x": {"shared_with": ["m"]}}})
+    cooperative.run_for(4.5)
+    cooperative.misreport_presence("h", "m")
+    cooperative.set_channels("h", [3])
+    cooperative.run_for(0.5)
+    votes.release()
+    assert cooperative.wait_for_commit("h", 2)
+    assert cooperative.read_latest("h").status == "solved"
+    assert cooperative.agents["m"].agent.links["h"].peer.values == (3,)
 
 
 def test_constraint_on_a_linked_offline_member_is_never_deferred():

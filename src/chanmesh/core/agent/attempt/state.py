@@ -215,6 +215,8 @@ class AttemptState:
             if now < self._drain_started_at + DRAIN_SECONDS_PER_SESSION * len(self._exchange.sessions):
                 return
         self._drain_started_at, self.is_vote_postponed = inf, False
+        if not self._context.committed.index.declarations.keys().isdisjoint(self.revision.deferred):
+            self._request_abort()  # An older revision has bound a deferred member, and this would unbind it.
         if now >= self._timer_at:
             self._check_timers(now)
         self._propagate_changes()
