@@ -64,12 +64,12 @@ class Roster:
         elif operator in self._members:
             self._detach_member(operator)
 
-    def detach_members(self, now: float) -> None:
-        """Detach those that agents have named, and those that the attempt has waited for too long."""
+    def detach_members(self, now: float, is_stalled: bool) -> bool:
+        """Detach those that agents have named, or that are overdue. Return whether there were any."""
         attempt = self.attempt
         due, attempt.detach_requests = attempt.detach_requests, []
         self._settled_at = min(self._settled_at, now) if attempt.is_settled else inf
-        if now >= self._attempts.get_deadline(attempt):
+        if is_stalled:
             due += [*self._offline_since, *(name for name in attempt.missing if name not in attempt.progress)]
         elif self._sessions.reconnect_deadline is None:
             before = now - scale_offline_timeout(self._options.offline_timeout_s, now - attempt.opened_at)
@@ -79,10 +79,15 @@ class Roster:
                 for name, since in self._offline_since.items()
                 if since <= before and (name not in attempt.votes or self._settled_at <= before)
             ]
+        due = [
+            name
+            for name in due
+            if name not in attempt.detached and (name in self._members or name in self._fixed)
+        ]
         for operator in due:
-            if operator not in attempt.detached and (operator in self._members or operator in self._fixed):
-                self._detach_member(operator)
-                attempt.active_at, self._settled_at = now, inf
+            self._detach_member(operator)
+            attempt.active_at, self._settled_at = now, inf
+        return bool(due)
 
     def _detach_member(self, operator: str, needs_broadcast: bool = True) -> None:
         self.attempt.detached[operator] = None

@@ -70,7 +70,8 @@ class SolveScheduler:
         if self._is_overdue(roster.attempt, now):
             self._decider.close_attempt(roster.attempt, Outcome.ABORTED)
             return
-        roster.detach_members(now)
+        is_stalled = now >= self._attempts.get_deadline(roster.attempt)
+        self._counters["stall_count"] += roster.detach_members(now, is_stalled) and is_stalled
         if roster.take_broadcast(now):
             self._updates.add_broadcast(self._sessions.sessions)
 
