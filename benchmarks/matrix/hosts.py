@@ -81,9 +81,12 @@ class FirstHost:
 
     @contextlib.asynccontextmanager
     async def open_cluster(
-        self, run_index: int, documents: Sequence[Document], source: str | None
+        self, run_index: int, documents: Sequence[Document], source: str | None, isolated: Sequence[str] = ()
     ) -> AsyncIterator[ClusterDriver]:
-        """Yield the driver of a connected cluster. If a process exits, raise `ChanmeshError`."""
+        """Yield the driver of a connected cluster. If a process exits, raise `ChanmeshError`.
+
+        Each operator in `isolated` gets a process of its own in `self.machine`.
+        """
         run, hosts = self._runs[run_index], self._group.hosts
         ports = {host: itertools.count(self._group.port + 1) for host in hosts}
         with contextlib.ExitStack() as stack:
@@ -101,11 +104,13 @@ class FirstHost:
                 process_count,
                 1,
                 lambda host: next(ports[host]) if len(hosts) > 1 else reserve_loopback_port(stack),
+                [[operator] for operator in isolated],
+                hosts[0],
             )
             access = provision_cluster(documents, processes, self._options, directory, directory.joinpath)
             run.bundle_directories = {hosts.index(each.host): directory / each.host for each in processes}
             run.is_provisioned.set()
-            machine = SourceMachine(directory / hosts[0], source)
+            self.machine = machine = SourceMachine(directory / hosts[0], source)
             errors: list[str] = []
 
             async def watch_hosts() -> None:

@@ -104,10 +104,11 @@ def plan_processes(
     coordinator_count: int,
     allocate_port: Callable[[str], int],
     dedicated_groups: Sequence[Sequence[str]] = (),
+    dedicated_host: str | None = None,
 ) -> list[ProcessSpec]:
     """Place coordinators and then etcd members on the first `hosts`, and the largest hubs on the last.
 
-    Each of `dedicated_groups` gets an additional process on the last host, so that it can fail alone.
+    Each of `dedicated_groups` gets its own process on `dedicated_host` or the last, so that it can fail alone.
     """
     processes: list[ProcessSpec] = []
 
@@ -128,7 +129,7 @@ def plan_processes(
         for group in partition_operators({name: loads[name] for name in operators}, process_count)
         if group
     ]
-    placements += [(hosts[-1], list(group)) for group in dedicated_groups]
+    placements += [(dedicated_host or hosts[-1], list(group)) for group in dedicated_groups]
     for index, (host, group) in enumerate(placements):
         add_process("agent", index, host, group)
     return processes
