@@ -108,7 +108,7 @@ def plan_processes(
 ) -> list[ProcessSpec]:
     """Place coordinators and then etcd members on the first `hosts`, and the largest hubs on the last.
 
-    Each of `dedicated_groups` gets its own process on `dedicated_host` or the last, so that it can fail alone.
+    Each of `dedicated_groups` gets a process that can fail alone, on `dedicated_host` or the last host.
     """
     processes: list[ProcessSpec] = []
 
