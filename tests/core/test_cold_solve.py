@@ -136,3 +136,22 @@ def test_leader_fails_after_a_member_was_detached(monkeypatch):
     cooperative.stop_agent("m05")
     faults = [(2, cooperative.agents["m05"].start), (10, cooperative.replace_leader)]
     assert run_cold_solve(cooperative, 22, faults).unanswered == ("m05",)
+
+
+def test_lock_withdraws_the_vote_from_before_a_restart():
+    cooperative = Cooperative(create_document("a", [1]), create_document("b", [2]))
+    cooperative.patch_document("a", {"cells": {"x": {"channels": [1, 3], "preferred": [3]}}})
+    cooperative.run_for(1)
+    votes = cooperative.hold_messages("b", LEADER, Vote)
+    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.run_for(1)
+    cooperative.stop_agent("a")
+    later_votes = cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.start_agent("a")
+    cooperative.patch_document("a", {"cells": {"x": {"locked": 1}}})
+    cooperative.run_for(1)
+    for hold in (votes, later_votes):
+        hold.release()
+        cooperative.run_for(1)
+    cooperative.check_promises()
+    assert {each.committed["a"]["x"] for each in cooperative.history.epochs if "a" in each.committed} == {1}
