@@ -150,3 +150,33 @@ def test_what_if_that_adds_consent_or_shares_a_cell_is_local_until_confirmed(liv
     assert not sent and not birch.read_json("status")["what_ifs"]
     assert "shows birch channels of 'x', which is not shared with it" in output and "Ask them?" in prompt
     assert "Fits if 1 neighbour retunes" in alder.run_command(f"{line} --dry-run --disclose")
+
+
+@pytest.mark.parametrize("receiver", ["alder", "cedar", "elm"])
+def test_what_ifs_under_standing_consent_see_a_quarter_of_a_list_across_restarts(live, receiver):
+    channels = list(range(100, 160, 3))
+    target = live.add_operator(receiver, cells={"x": {"channels": channels, "shared_with": ["birch"]}})
+    birch = live.add_operator("birch", cells={"y": {"channels": [1], "shared_with": [receiver]}})
+
+    def run_what_if(*probes):
+        patch = {
+            "cells": {f"p{index}": {"channels": list(probe)} for index, probe in enumerate(probes)},
+            "constraints": {
+                f"k{index}": {"type": "offset", "cells": [f"p{index}", f"{receiver}/x"], "distance": 0}
+                for index in range(len(probes))
+            },
+        }
+        return birch.call_client(lambda client: client.run_what_if(patch=patch, disclose=True, timeout_s=10))
+
+    assert run_what_if([130]).status == "retunes_neighbours"
+    statuses = [run_what_if(range(100, 130), range(130, 160)).status]
+    for channel in channels[1:]:
+        if channel % 10 == 0:
+            for operator in (target, birch):
+                operator.stop_agent()
+                operator.start_agent()
+        statuses.append(run_what_if([channel]).status)
+    assert statuses.count("retunes_neighbours") <= 5 and statuses[-1] == "undecided"
+    assert target.read_json("get disclosure")["x"]["shown"]["birch"] <= 1 + 5
+    birch.run_command("add cell p --channels 157")
+    birch.run_command(f"add constraint k p {receiver}/x --type offset --distance 0 --wait")

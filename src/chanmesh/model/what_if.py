@@ -1,13 +1,20 @@
-"""The answer to a what-if: what saving a document would do."""
+"""The answer to a what-if, which says what saving a document would do, and the limit on answering others'."""
 
+from collections.abc import Iterable
+from math import ceil
 from typing import Literal
 
 from msgspec import Struct
 
 from chanmesh.model.consent import ConsentChange
+from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 
 WhatIfStatus = Literal["fits", "retunes_neighbours", "unsatisfiable", "undecided"]
+
+BUDGET_WINDOW_S = 7 * 86_400.0
+BUDGET_FRACTION = 0.25
+MIN_ANSWER_COUNT = 8
 
 
 class WhatIfResult(Struct, frozen=True, omit_defaults=True):
@@ -43,3 +50,36 @@ class NeighbourWhatIf(Struct, frozen=True):
     operator: str
     time: float | None
     """Seconds since 1970."""
+
+
+class WhatIfBudget(Struct, array_like=True):
+    """What one other operator's what-ifs have drawn from this agent since `started_at`.
+
+    They may see `BUDGET_FRACTION` of each cell's channels. An answer, such as a nogood, tests about one
+    channel, so answers are limited alike. A refusal is an answer too, so the first one lasts for the window.
+    """
+
+    started_at: float = 0.0
+    channels: dict[str, set[int]] = {}
+    answer_count: int = 0
+    is_exhausted: bool = False
+
+    def try_charge(
+        self,
+        document: Document,
+        shared_cells: Iterable[str],
+        shown: Iterable[tuple[str, int]],
+        answer_count: int,
+        now: float,
+    ) -> bool:
+        """Return whether the (cell, channel) pairs in `shown` and `answer_count` answers may be sent."""
+        if now >= self.started_at + BUDGET_WINDOW_S:
+            self.started_at, self.channels, self.answer_count, self.is_exhausted = now, {}, 0, False
+        limits = {name: ceil(BUDGET_FRACTION * len(document.cells[name].channels)) for name in shared_cells}
+        self.answer_count += answer_count
+        self.is_exhausted |= self.answer_count > max(MIN_ANSWER_COUNT, sum(limits.values()))
+        for cell, channel in shown:
+            if not self.is_exhausted:
+                self.channels.setdefault(cell, set()).add(channel)
+                self.is_exhausted = len(self.channels[cell]) > limits.get(cell, 0)
+        return not self.is_exhausted

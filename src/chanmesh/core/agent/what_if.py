@@ -15,9 +15,6 @@ from chanmesh.protocol.control import Closure, Outcome
 from chanmesh.protocol.peer import AttemptKind
 
 MAX_OPEN_COUNT = 2
-MAX_WINDOW_COUNT = 30
-WINDOW_S = 600.0
-"""Each answer says something about the neighbours, so an operator gets `MAX_WINDOW_COUNT` in this time."""
 
 
 @dataclass(slots=True)
@@ -29,13 +26,12 @@ class _WhatIf:
 
 
 class WhatIfTable:
-    __slots__ = ("_attempts", "_context", "_last_ticket", "_start_times", "finished_count", "what_ifs")
+    __slots__ = ("_attempts", "_context", "_last_ticket", "finished_count", "what_ifs")
 
     def __init__(self, context: AgentContext, attempts: AttemptTable) -> None:
         self._context = context
         self._attempts = attempts
         self._last_ticket = self.finished_count = 0
-        self._start_times: tuple[float, ...] = ()
         self.what_ifs: dict[int, _WhatIf] = {}
 
     def add_what_if(self, document: Document) -> int:
@@ -53,22 +49,11 @@ class WhatIfTable:
     def start_attempts(self, now: float) -> None:
         committed = self._context.committed
         for what_if in self.what_ifs.values():
-            if what_if.result is None and what_if.attempt is None and not self._take_token(now):
-                reason = f"the limit of {MAX_WINDOW_COUNT} what-ifs in {WINDOW_S:g} s is reached"
-                what_if.result = WhatIfResult("undecided", reason=reason)
-                self.finished_count += 1
             is_open = what_if.attempt is not None and what_if.attempt.id.number in self._attempts.open
             if what_if.result is None and not is_open and committed.is_in_force:
                 index = DeclarationIndex(what_if.document, committed.header.secret, committed.index)
                 arguments = (committed.header.in_force, what_if.retry_count, now, index)
                 what_if.attempt = self._attempts.start_attempt(AttemptKind.WHAT_IF, *arguments)
-
-    def _take_token(self, now: float) -> bool:
-        self._start_times = tuple(time for time in self._start_times if now < time + WINDOW_S)
-        if len(self._start_times) >= MAX_WINDOW_COUNT:
-            return False
-        self._start_times += (now,)
-        return True
 
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, core: UnsatCore | None) -> None:
         for what_if in self.what_ifs.values():
@@ -96,7 +81,6 @@ class WhatIfTable:
             return WhatIfResult("undecided", reason="the cooperative cancelled the attempt")
         if closure.waiting_for:
             names = ", ".join(closure.waiting_for)
-            return WhatIfResult(
-                "undecided", reason=f"the answer depends on {names}, who cannot take part now"
-            )
+            reason = f"the answer depends on {names}, who is offline or has answered enough of your what-ifs"
+            return WhatIfResult("undecided", reason=reason)
         return None

@@ -3,11 +3,15 @@
 from collections.abc import Iterable, Mapping
 from math import inf
 
+from msgspec.msgpack import encode
+
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.model.what_if import WhatIfBudget
 from chanmesh.protocol.control import Revision
 from chanmesh.protocol.peer import AttemptId, AttemptKind
+from chanmesh.search.abt.messages import PriorityUpdate
 from chanmesh.search.interface import AttemptContext, SearchOutput
 
 SYNC_INTERVAL_S = 1.0
@@ -88,14 +92,40 @@ class SearchRun:
         self._adapter.document = self._overlay.index.document
         self.search.rebase(self._adapter.document, self._get_preferred())
 
-    def step(self, now: float) -> SearchOutput:
+    def step(self, now: float) -> SearchOutput | None:
+        """Return None if neither the output nor the new values may be sent."""
         output = self.search.step(now)
         self.wake_at = inf if output.wake_at is None else output.wake_at
         self._unwritten.update(output.writes)
+        if self._attempt.kind is AttemptKind.WHAT_IF and not self._try_charge_budget(output):
+            return None
         for peer, cell, channels in output.disclosed:
             for channel in channels:
                 self._context.disclosure.add_channel(peer, cell, channel)
         return output
+
+    def _try_charge_budget(self, output: SearchOutput) -> bool:
+        """Charge what a step shows the asker of a what-if to that operator's durable budget."""
+        context, index, (asker, *_) = self._context, self._overlay.index, self._attempt.initiators
+        if asker == context.operator:
+            return True
+        cells, committed = index.get_declaration(asker).cells, context.committed.header.values
+        values = self.search.values or committed
+        shown = [(cell, values[cell]) for cell in cells if values.get(cell) != committed.get(cell)]
+        shown += [(cell, each) for peer, cell, row in output.disclosed if peer == asker for each in row]
+        answers = [
+            item for peer, _, item in output.items if peer == asker and not isinstance(item, PriorityUpdate)
+        ]
+        key = f"what-if/{asker}"
+        budget = context.transaction.load(key, WhatIfBudget) or WhatIfBudget()
+        previous, answer_count = encode(budget), len(answers) + (output.refutation is not None)
+        is_allowed = budget.try_charge(
+            index.document, cells, shown, answer_count, context.wall_clock() or 0.0
+        )
+        if (shown or answer_count) and encode(budget) != previous:
+            context.transaction.put(key, budget)
+            context.transaction.require_sync()
+        return is_allowed
 
     def write_due_rows(self, revision: Revision, now: float) -> float:
         """Return when the rows that remain unwritten are due."""

@@ -291,7 +291,10 @@ class AttemptState:
                     context.counters["bad_message_count"] += 1
 
     def _step_search(self, run: SearchRun, now: float, output: AgentOutput) -> None:
-        result, values, is_consistent = run.step(now), run.search.values, run.search.is_consistent
+        if (result := run.step(now)) is None:
+            self._request_abort((self._context.operator,))
+            return
+        values, is_consistent = run.search.values, run.search.is_consistent
         has_moved = values is not None and values is not self._overlay.values
         if values is not None and has_moved:
             if self._overlay.values is not None or not self._vote_count:
