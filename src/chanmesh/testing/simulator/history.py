@@ -7,7 +7,7 @@ from typing import NamedTuple
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import Result
-from chanmesh.model.what_if import WhatIfResult
+from chanmesh.model.what_if import WhatIfBudget, WhatIfResult
 from chanmesh.search.messages import Nogood
 from chanmesh.search.wire_types import Codebook
 
@@ -127,6 +127,8 @@ class WhatIf(NamedTuple):
     after_save: Snapshot
     may_time_out: bool
     """The network lost or delayed messages."""
+    budgets: dict[str, WhatIfBudget]
+    """What each agent had charged to the asker, after the what-if."""
 
 
 class TimedRequest(NamedTuple):

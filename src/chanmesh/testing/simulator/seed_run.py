@@ -4,9 +4,12 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from random import Random
 
+from msgspec import msgpack
+
 from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.core.options import AgentOptions
 from chanmesh.model.result import Result
+from chanmesh.model.what_if import WhatIfBudget
 from chanmesh.testing.simulator.checkers.audit import check_audit
 from chanmesh.testing.simulator.checkers.availability import check_progress
 from chanmesh.testing.simulator.checkers.completeness import check_snapshot
@@ -222,10 +225,17 @@ class SeedRun:
         self.network.loss_probability = self.network.late_probability = 0.0
         self._run_for(QUIET_PERIOD_S / 4)
         after, _ = self._wait_for_snapshot(check_snapshot)
+        budgets = {
+            name: msgpack.decode(data, type=WhatIfBudget)
+            for name, driver in self.cluster.agents.items()
+            if (data := driver.store.get(f"what-if/{document['operator']}"))
+        }
         self._clients.save_document(document)
         if (after_save := self._wait_for_quiescence()) is not None:
             result = results[0] if results else None
-            self.history.what_ifs.append(WhatIf(document, result, before, after, after_save, may_time_out))
+            self.history.what_ifs.append(
+                WhatIf(document, result, before, after, after_save, may_time_out, budgets)
+            )
 
     def _create_independent_change(
         self, snapshot: Snapshot, operator: str, offline: str

@@ -1,9 +1,12 @@
 """A what-if changes nothing, and agrees with a central solver and with the save that follows it."""
 
+import re
 from collections.abc import Iterator, Mapping
+from math import ceil
 
-from chanmesh.checkers.problem import JsonObject, build_problem
+from chanmesh.checkers.problem import JsonObject, build_problem, is_shared
 from chanmesh.checkers.verify import check_relations
+from chanmesh.model.what_if import WhatIfBudget
 from chanmesh.testing.simulator.history import History, WhatIf
 
 
@@ -14,13 +17,17 @@ def check_what_ifs(history: History) -> Iterator[str]:
 
 
 def _check_what_if(what_if: WhatIf) -> Iterator[str]:
-    document, result, before, after, after_save, may_time_out = what_if
+    document, result, before, after, after_save, may_time_out, budgets = what_if
     operator = document["operator"]
     if (before.saved, before.results) != (after.saved, after.results):
         yield "a revision, the epoch or a channel has changed"
     if result is None or result.status == "undecided":
-        if result is None or not may_time_out:
-            yield "every agent was online"
+        named = set(re.findall(r"\w+", result.reason)) & budgets.keys() if result else set()
+        is_refused = any(
+            _is_over_budget(budgets[name], before.saved[name].document, operator) for name in named
+        )
+        if result is None or not (may_time_out or is_refused):
+            yield "every agent was online, and within its budget"
         return
     if (result.status == "unsatisfiable") != (after_save.results[operator].status == "unsatisfiable"):
         yield f"the save is {after_save.results[operator].status}"
@@ -33,6 +40,18 @@ def _check_what_if(what_if: WhatIf) -> Iterator[str]:
     retuned = [name for name in channels if after_save.results[name].channels != channels[name]]
     if bool(retuned) != (result.status == "retunes_neighbours"):
         yield f"the save retuned {retuned}"
+
+
+def _is_over_budget(budget: WhatIfBudget, document: JsonObject, asker: str) -> bool:
+    """What-ifs may see a quarter of each shared cell's channels, and get as many answers or eight."""
+    limits = {
+        name: ceil(len(cell["channels"]) / 4)
+        for name, cell in document["cells"].items()
+        if is_shared(document, name, asker)
+    }
+    return budget.answer_count > max(8, sum(limits.values())) or any(
+        len(channels) > limits.get(name, 0) for name, channels in budget.channels.items()
+    )
 
 
 def _is_solution(documents: list[JsonObject], assignments: Mapping[str, Mapping[str, int]]) -> bool:
