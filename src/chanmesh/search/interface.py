@@ -39,6 +39,8 @@ class AttemptContext:
     """Peers fixed at their view for the whole attempt. Nothing is sent to them or received from them."""
     saved: Mapping[str, bytes]
     """After a restart: this attempt's surviving rows, except those whose key starts with "log/"."""
+    clock_offset_s: float = 0.0
+    """The wall clock minus the time of the steps. It aligns the agents' ticks, and affects only speed."""
 
 
 class Refutation(NamedTuple):

@@ -25,10 +25,10 @@ from chanmesh.search.local_search.min_conflicts import MinConflicts
 from chanmesh.search.messages import RegionItem, SearchItem
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.regions.joining import list_joining_cells
-from chanmesh.search.regions.messages import Phase, Probe
+from chanmesh.search.regions.messages import Probe
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.stall import StallDetector
-from chanmesh.search.ticker import Ticker, round_interval
+from chanmesh.search.ticker import Ticker
 
 if TYPE_CHECKING:
     from chanmesh.search.counting.counter import CliqueCounter
@@ -46,7 +46,7 @@ class Scheduler:
         self._counting: CliqueCounter | None = None
         self._min_conflicts: MinConflicts | None = None
         self._table: RegionTable | None = None
-        self._ticker = Ticker()
+        self._ticker = Ticker(scope.context.clock_offset_s)
         self._conflict_tick_counts: Counter[Cell] = Counter()
         """The ticks of min-conflicts that each cell has had."""
         self._adoption_count = 0
@@ -128,7 +128,7 @@ class Scheduler:
     def step(self, now: float) -> None:
         scope, problem = self.scope, self.scope.problem
         is_tick = self._ticker.take_tick(now)
-        adopted = self._step_regions(is_tick, now) if self._table is not None else {}
+        adopted = self._step_regions(now) if self._table is not None else {}
         if self._counting is not None and (moves := self._counting.step(now)):
             adopted = {**adopted, **moves}
             self._adopting_until = max(self._adopting_until, now + 2 * scope.options.counting_timeout_s)
@@ -143,24 +143,14 @@ class Scheduler:
             problem.check_rules()
         self._record_activity(adopted or moves, now)
         if self._table is not None or self._stall.is_stalled:
-            self._finish_step(is_tick, now)
+            self._finish_step(now)
 
-    def _step_regions(self, is_tick: bool, now: float) -> Mapping[Cell, int]:
+    def _step_regions(self, now: float) -> Mapping[Cell, int]:
         """Return the values that regions hand over."""
         scope, table = self.scope, self._get_table()
-        table.apply_items(now)
         touched, scope.problem.touched_cells = scope.problem.touched_cells, {}
         self._record_candidate_changes(touched)
-        for region in self._list_regions():
-            if not region.is_over:
-                region.advance_wave(now)
-            if is_tick and not region.is_over and region.plan.phase is Phase.SEARCH:
-                table.offer_cells(region.run_lanes(), region.plan, now)
-        for region in self._list_regions():
-            region.send_probes()
-            is_due = not region.is_over and region.spaces.is_due(region.plan.round_number)
-            if is_due and is_tick and self._has_spare_cpu():
-                region.spaces.run_tick(region.plan.round_number)
+        table.run_ticks(now)
         adopted: dict[Cell, int] = {}
         for region in table.remove_ended_regions():
             if region.result and self._adoption_count < self._options.max_adoption_count:
@@ -180,11 +170,6 @@ class Scheduler:
             if (region := self._find_region(cell)) is not None and cell in region.cells:
                 region.lanes.record_candidate_change(cell)
 
-    def _has_spare_cpu(self) -> bool:
-        """Return whether the spaces get this tick. They get fewer, down to one in four, if ticks run late."""
-        period = min(4, 1 + int(2 * self._ticker.lateness_s / self._options.tick_s))
-        return self._ticker.tick_count % period == 0
-
     def _is_suspended(self, now: float) -> bool:
         """Return whether another search has this agent's conflicts, in place of backtracking."""
         regions, problem = self._list_regions(), self.scope.problem
@@ -200,7 +185,7 @@ class Scheduler:
         )
 
     def _get_resume_time(self, is_suspended: bool, now: float) -> float:
-        """Return when backtracking may decide next. A long suspension is interrupted for two ticks."""
+        """Return when backtracking may decide next. One decision interrupts a long suspension."""
         if not is_suspended:
             self._suspended_at = inf
             return self._adopting_until
@@ -273,19 +258,20 @@ class Scheduler:
                 self._start_region(cell, now)
                 break
 
-    def _finish_step(self, is_tick: bool, now: float) -> None:
+    def _finish_step(self, now: float) -> None:
         """Send what a new region has to, and request the next step."""
         scope, options, regions = self.scope, self._options, self._list_regions()
         violated_cells = {arc.cell: None for arc in scope.problem.violated_arcs}
         if not (is_suspended := self._is_suspended(now)) and self._suspended_at < inf:
             scope.outbox.request_step(now)
-        has_work = is_suspended and not all(map(self._find_region, violated_cells))
-        if is_tick:
+        if is_suspended:
             self._start_counting(violated_cells, now)
         for region in regions:
             region.send_probes()
-        if regions or has_work:
+            scope.outbox.request_step(
+                region.ticker.request_tick(max(region.plan.tick_s, options.tick_s), now)
+            )
+        if is_suspended and not all(map(self._find_region, violated_cells)):
             interval_s = options.tick_s + options.lateness_factor * self._ticker.lateness_s
-            interval_s = max([region.plan.tick_s for region in regions], default=interval_s)
-            scope.outbox.request_step(self._ticker.request_tick(round_interval(interval_s, options), now))
-            scope.outbox.output.is_batching = any(region.plan.is_dense for region in regions)
+            scope.outbox.request_step(self._ticker.request_tick(interval_s, now))
+        scope.outbox.output.is_batching = any(region.plan.is_dense for region in regions)

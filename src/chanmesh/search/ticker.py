@@ -1,37 +1,39 @@
-"""The clock of the searches other than backtracking. All searches of an agent send in the same frames."""
+"""The clock of the searches other than backtracking.
+
+Ticks are multiples of their length on the wall clock. So neighbours tick together, each reads what the others
+sent in the previous tick, and the agents of one host share their writes. A wrong clock only costs time.
+"""
 
 from math import inf
 
-from chanmesh.search.options import SchedulerOptions
+MAX_INTERVAL_S = 3.0
+INTERVAL_STEP_S = 0.025
 
-_MAX_INTERVAL_S = 3.0
 
-
-def round_interval(interval_s: float, options: SchedulerOptions) -> float:
-    """Return the nearest tick length. They are few, so that the agents of one host tick together."""
-    half_s = options.tick_s / 2
-    return max(2, round(min(interval_s, _MAX_INTERVAL_S) / half_s)) * half_s
+def round_interval(interval_s: float) -> float:
+    """Return the nearest tick length. They are few, so that many regions have the same."""
+    return max(1, round(min(interval_s, MAX_INTERVAL_S) / INTERVAL_STEP_S)) * INTERVAL_STEP_S
 
 
 class Ticker:
-    __slots__ = ("_tick_at", "lateness_s", "tick_count")
+    __slots__ = ("_clock_offset_s", "_tick_at", "lateness_s")
 
-    def __init__(self) -> None:
-        self.tick_count = 0
+    def __init__(self, clock_offset_s: float) -> None:
         self.lateness_s = 0.0
-        """How late the recent ticks ran. It measures the load of this agent's CPU."""
+        """How late the last tick ran. It measures the load of this agent's CPU."""
+        self._clock_offset_s = clock_offset_s
         self._tick_at = inf
 
     def request_tick(self, interval_s: float, now: float) -> float:
-        """Return the time of the next tick: a multiple of `interval_s`, unless one is pending."""
+        """Return the time of the next tick."""
         if self._tick_at == inf:
-            self._tick_at = (now // interval_s + 1.001) * interval_s
+            interval_s = round_interval(interval_s)
+            self._tick_at = now + 1.01 * interval_s - (now + self._clock_offset_s) % interval_s
         return self._tick_at
 
     def take_tick(self, now: float) -> bool:
         """Return whether the requested tick is due."""
         if now < self._tick_at:
             return False
-        self.lateness_s += (now - self._tick_at - self.lateness_s) / 3
-        self.tick_count, self._tick_at = self.tick_count + 1, inf
+        self.lateness_s, self._tick_at = now - self._tick_at, inf
         return True

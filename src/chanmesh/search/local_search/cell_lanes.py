@@ -30,6 +30,7 @@ class CellLanes:
         for index, edge in enumerate(self.edges):
             for neighbour in edge.neighbours:
                 self.edge_indices.setdefault(neighbour, []).append(index)
+        self.operators = {operator for operator, _ in self.edge_indices}
         self.lane_work = len(self.edges) * (len(cell.channels) + _EDGE_WORK)
         """The array elements that a step handles for each lane, at most."""
         self.lane_work += _JOINT_RULE_WORK * sum(len(edge.neighbours) > 1 for edge in self.edges)

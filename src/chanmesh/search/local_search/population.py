@@ -53,15 +53,16 @@ class Population:
             self._readers[neighbour] = [each for each in self._readers[neighbour] if each[0] is not member]
         self.remove_values((self._scope.operator, cell.name))
 
-    def update_cell(self, cell: Cell) -> None:
-        """The initial channel, rules or constraints of `cell` may have changed, but not its domain."""
+    def update_cell(self, cell: Cell) -> bool:
+        """Take the initial channel, rules and constraints of `cell`. Return whether its edges changed."""
         member = self.cells[cell]
         member.rules, member.pair = member.build_rules(), find_pair(cell)
         member.outdated_edges.update(member.frozen_edges)
-        if member.is_outdated():
+        if is_outdated := member.is_outdated():
             self.remove_cell(cell)
             self._assign_lanes(self.add_cell(cell, 1 << int(member.lanes.values[0])), member.lanes.values)
             self.send_values(cell, self.receivers.get(cell, ()))
+        return is_outdated
 
     def _assign_lanes(self, member: CellLanes, values: Indices) -> None:
         """Set the first lanes of `member` to `values`, which it has already held in a search."""

@@ -39,7 +39,7 @@ class Plan(Struct, frozen=True, array_like=True, gc=False):
     is_dense: bool = False
     """Whether the region is so large and dense that backtracking only diverges in it."""
     growth: Annotated[float, Meta(ge=0, le=MAX_TOTAL)] = 0.0
-    """The room below the size limit, as a multiple of `cell_count`. A cell joins with this probability."""
+    """The room below the size limit, as a multiple of `cell_count`."""
     round_number: Annotated[int, Meta(ge=0, le=MAX_ROUND_NUMBER)] = 0
     """That of the spaces, or 0 while they have no share of the CPU."""
     solved_space: Annotated[int, Meta(ge=0, lt=MAX_SPACE_COUNT)] | None = None

@@ -9,10 +9,10 @@ from chanmesh.search.local_search.selection import find_best_lane, select_lanes
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import iterate_bits
 from chanmesh.search.regions.messages import MAX_DURATION_S, Echo, Phase, Plan
-from chanmesh.search.ticker import round_interval
+from chanmesh.search.ticker import INTERVAL_STEP_S, round_interval
 
-_DELAY_FACTOR = 0.82
-"""A probe waits for its receiver's tick, so the tick settles at 1 to 1.4 one-way delays."""
+_MIN_LATE_FRACTION, _MAX_LATE_FRACTION = 0.07, 0.18
+"""Of the frames, which miss their receiver's next tick. At 0.2 a town takes 1.6 times the ticks."""
 
 
 class Planner:
@@ -23,6 +23,8 @@ class Planner:
         """It multiplies the size limits, and grows with each failure."""
         self._started_at = self._contested_at = self._had_room_at = self._import_at = now
         self._round_number = 0
+        self._timely_wave_count = 0
+        """The last waves whose frames were on time, or -1 in the first wave with a new tick."""
         self._round_at = self._spaces_at = now + options.regions.space_delay_s
 
     def _get_size_limit(self, is_dense: bool) -> float:
@@ -30,7 +32,13 @@ class Planner:
         return self._size_factor * min(options.size_limit, inf if is_dense else options.sparse_size_limit)
 
     def plan_first_wave(self) -> Plan:
-        return Plan(self._random.getrandbits(63), 1, bytes(4), growth=self._get_size_limit(False))
+        return Plan(
+            self._random.getrandbits(63),
+            1,
+            bytes(4),
+            growth=self._get_size_limit(False),
+            tick_s=self._options.scheduler.tick_s,
+        )
 
     def plan_retry(self, plan: Plan, duration_s: float) -> Plan:
         """Return the plan that follows `plan`, whose wave timed out after `duration_s`."""
@@ -45,9 +53,10 @@ class Planner:
         if phase is not Phase.ADOPT:
             sources = select_lanes(total.costs, total.retunings, total.max_lane_count, self._options.lanes)
         is_growing = phase is Phase.SEARCH and best_cost > 0 and total.is_contested
-        is_dense = (
+        is_dense = plan.is_dense or (
             cell_count >= options.dense_cell_count and total.edge_count >= options.dense_degree * cell_count
         )
+        tick_s = self._adapt_tick(plan.tick_s, total)
         return Plan(
             plan.region,
             plan.wave + 1,
@@ -56,11 +65,24 @@ class Planner:
             cell_count,
             is_dense,
             max(0.0, self._get_size_limit(is_dense) / cell_count - 1) * is_growing,
-            self._advance_round(cell_count, is_dense, now),
+            self._advance_round(cell_count, is_dense, tick_s, now),
             self._select_space(total, now) if is_growing else None,
             min(max(duration_s, plan.duration_s / 2), MAX_DURATION_S),
-            round_interval(_DELAY_FACTOR * total.delay_s, self._options.scheduler),
+            tick_s,
         )
+
+    def _adapt_tick(self, tick_s: float, total: Echo) -> float:
+        """Return the shortest tick within which nearly all frames arrive. The lanes fail on late values."""
+        late_fraction, count = total.delay_s / tick_s - 1, self._timely_wave_count
+        self._timely_wave_count = count + 1 if count < 0 or late_fraction < _MIN_LATE_FRACTION else 0
+        if count >= 0 and late_fraction > _MAX_LATE_FRACTION:
+            new_tick_s = round_interval(max(tick_s + INTERVAL_STEP_S, 0.85 * total.delay_s))
+        elif self._timely_wave_count >= 3 or (self._timely_wave_count and tick_s > 0.3):
+            new_tick_s = round_interval(max(self._options.scheduler.tick_s, 0.85 * tick_s))
+        else:
+            return tick_s
+        self._timely_wave_count = -1 if abs(new_tick_s - tick_s) > INTERVAL_STEP_S / 2 else 0
+        return new_tick_s
 
     def _choose_phase(self, plan: Plan, total: Echo, best_cost: int, now: float) -> Phase:
         options, phase = self._options.regions, plan.phase
@@ -82,10 +104,11 @@ class Planner:
             self._had_room_at = now
         return Phase.COUNT if now >= self._had_room_at + options.failure_timeout_s else Phase.SEARCH
 
-    def _advance_round(self, cell_count: int, is_dense: bool, now: float) -> int:
+    def _advance_round(self, cell_count: int, is_dense: bool, tick_s: float, now: float) -> int:
         """Return the round of the spaces, or 0 while the lanes run alone.
 
-        The lanes solve most towns with a third of the CPU, and only they solve a city.
+        The lanes solve most towns with a third of the CPU, and only they solve a city. So the spaces get
+        a fifth of the time in a large region, and on a busy CPU, which lengthens the ticks.
         """
         options, spaces = self._options.regions, self._options.spaces
         if not spaces.count or now < self._spaces_at:
@@ -95,7 +118,7 @@ class Planner:
             self._round_at = now + spaces.round_s * min(1 + self._round_number / 10, 16)
             if is_dense and self._round_number == spaces.narrow_round_count:
                 self._spaces_at = now + options.lane_period_s
-            elif 2 * cell_count > options.size_limit:
+            elif 2 * cell_count > options.size_limit or tick_s > 2.1 * self._options.scheduler.tick_s:
                 self._spaces_at = now + 4 * (self._round_at - now)
                 self._round_at += self._spaces_at - now
         return self._round_number

@@ -1,6 +1,7 @@
 """One agent's part in one region: its members, their links to other agents, and its searches there."""
 
 from collections.abc import Iterable, Mapping
+from math import inf
 from random import Random
 
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from chanmesh.search.regions.wave import Wave
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.spaces.messages import encode_spaces
 from chanmesh.search.spaces.search import SpaceSearch
+from chanmesh.search.ticker import Ticker
 
 
 class Region:
@@ -25,6 +27,11 @@ class Region:
         if plan is None:
             self._planner = Planner(scope.options, random, now)
             plan = self._planner.plan_first_wave()
+        self._invitation_count = plan.growth if self._planner else 0.0
+        """The cells that this agent may still invite in this wave: its share of the room."""
+        if self._planner is None:
+            plan = replace(plan, growth=plan.growth / 3)  # The retuned neighbours' joins must not cascade.
+        self.ticker = Ticker(scope.context.clock_offset_s)
         self._wave = Wave(plan, self._planner is not None, scope.options.regions, now)
         self.lanes = Population(scope, plan.region, random.getrandbits(64))
         self.lanes.enter_wave(plan.wave, plan.sources, {})
@@ -71,8 +78,9 @@ class Region:
     def update_cells(self, cells: Iterable[Cell]) -> None:
         """The initial channels, rules or constraints of the members `cells` may have changed."""
         for cell in cells:
-            self.lanes.update_cell(cell)
-        self._record_change(())
+            self._has_new_links = True
+            if self.lanes.update_cell(cell):
+                self._record_change(arc.peer for arc in cell.arcs)
 
     def _record_change(self, peers: Iterable[Peer]) -> None:
         self._is_changing = self._has_new_links = True
@@ -133,22 +141,27 @@ class Region:
         else:
             self._wave.echoes[sender] = item
 
-    def run_lanes(self) -> list[Cell]:
-        """Run a tick, and invite the blocking cells that the size limit allows. Return the own ones."""
-        scope, options, own_cells = self._scope, self._scope.options.regions, []
-        factor = max(1.0, self.plan.cell_count / (2 * options.dense_cell_count)) ** 2
-        for operator, name in dict.fromkeys(self.lanes.run_tick(factor * options.invitation_violation_rate)):
-            if self._random.random() >= self.plan.growth:
-                continue
-            if operator == scope.operator:
-                own_cells.append(scope.problem.cells[name])
-            else:
-                self._unsent.setdefault(scope.problem.peers[operator], []).append(name)
+    def run_searches(self) -> list[Cell]:
+        """Run a tick of the lanes and the spaces. Return the own cells that are to join."""
+        own_cells = self._run_lanes() if self.plan.phase is Phase.SEARCH else []
+        if self.spaces.is_due(self.plan.round_number):
+            self.send_probes()
+            self.spaces.run_tick(self.plan.round_number)
         return own_cells
 
-    def limit_growth(self) -> None:
-        """This agent has joined during the wave. Reduce its growth, so that joins do not cascade."""
-        self._wave.plan = replace(self.plan, growth=self.plan.growth / 3)
+    def _run_lanes(self) -> list[Cell]:
+        """Invite the blocking cells that the size limit allows, and return the own ones."""
+        scope, options, own_cells = self._scope, self._scope.options.regions, []
+        factor = max(1.0, self.plan.cell_count / (2 * options.dense_cell_count)) ** 2
+        min_rate = factor * options.invitation_violation_rate if self._invitation_count > 0 else inf
+        for operator, name in dict.fromkeys(self.lanes.run_tick(min_rate)):
+            is_allowed = self._random.random() < self._invitation_count
+            self._invitation_count -= 1
+            if is_allowed and operator == scope.operator:
+                own_cells.append(scope.problem.cells[name])
+            elif is_allowed:
+                self._unsent.setdefault(scope.problem.peers[operator], []).append(name)
+        return own_cells
 
     def send_probes(self) -> None:
         """Send the probes that are due, and the values that new neighbours lack."""
@@ -200,6 +213,7 @@ class Region:
             if wave.links[peer].plan.wave < wave.plan.wave - 1:
                 self._set_link(peer, None)
         wave.enter(plan, parent, now)
+        self._invitation_count = plan.growth * len(self.cells)
         for peer in wave.links:
             self._unsent.setdefault(peer, [])
         if plan.phase >= Phase.ADOPT:

@@ -23,8 +23,8 @@ class RegionTable:
         """The domain under which each member joined."""
         self._left_waves: dict[int, float] = {}
         """For each region that has ended or timed out here: the last wave whose probes invite nobody."""
-        self._probes: list[tuple[Peer, Probe]] = []
-        self._items: list[tuple[Peer, LaneValues | Echo]] = []
+        self._inboxes: dict[int, list[tuple[Peer, Probe | LaneValues | Echo]]] = {}
+        """By region: the items that await its next tick."""
 
     def start_region(self, cell: Cell, now: float) -> None:
         region = Region(self._scope, None, self._random, now)
@@ -42,7 +42,6 @@ class RegionTable:
                 continue
             if (region := self.regions.get(plan.region)) is None:
                 region = self.regions[plan.region] = Region(self._scope, plan, self._random, now)
-                region.limit_growth()
             if not region.is_over:
                 self._move_cell(cell, region)
 
@@ -54,21 +53,35 @@ class RegionTable:
 
     def receive_item(self, sender: Peer, item: RegionItem) -> None:
         """Raises PeerProtocolError on a malformed item."""
-        if isinstance(item, Probe):
-            self._probes.append((sender, item))
-        elif isinstance(item, LaneValues | Echo):
-            self._items.append((sender, item))
+        if isinstance(item, LaneValues | Probe | Echo):
+            self._inboxes.setdefault(item.region, []).append((sender, item))
         elif (region := self.regions.get(item.region)) is not None:
             region.spaces.receive_item(sender, item)
 
-    def apply_items(self, now: float) -> None:
+    def run_ticks(self, now: float) -> None:
+        """Join the regions that have invited this agent, and run the ticks that are due."""
+        for number in [number for number in self._inboxes if number not in self.regions]:
+            self._apply_items(number, now)
+        for number, region in list(self.regions.items()):
+            if region.ticker.take_tick(now) and not region.is_over:
+                self._apply_items(number, now)
+                if not region.is_over:
+                    region.advance_wave(now)
+                if not region.is_over:
+                    self.offer_cells(region.run_searches(), region.plan, now)
+        for region in self.regions.values():
+            region.send_probes()
+
+    def _apply_items(self, number: int, now: float) -> None:
         """Take the probes first, because they say which cells the other items may be about."""
-        for sender, probe in self._probes:
-            self._receive_probe(sender, probe, now)
-        for sender, item in self._items:
-            if (region := self.regions.get(item.region)) is not None:
-                region.receive_item(sender, item)
-        self._probes, self._items = [], []
+        items = self._inboxes.pop(number, ())
+        for sender, item in items:
+            if isinstance(item, Probe):
+                self._receive_probe(sender, item, now)
+        if (region := self.regions.get(number)) is not None:
+            for sender, item in items:
+                if not isinstance(item, Probe):
+                    region.receive_item(sender, item)
 
     def _receive_probe(self, sender: Peer, probe: Probe, now: float) -> None:
         plan = probe.plan
@@ -94,12 +107,10 @@ class RegionTable:
         """The arcs to `peer` were replaced or removed."""
         linked = {arc.cell for arc in peer.arcs}
         for region in self.regions.values():
-            if cells := [
-                cell
-                for cell, member in region.lanes.cells.items()
-                if cell in linked or any(operator == peer.name for operator, _ in member.edge_indices)
-            ]:
-                region.update_cells(cells)
+            members = region.lanes.cells.items()
+            region.update_cells(
+                [cell for cell, each in members if cell in linked or peer.name in each.operators]
+            )
 
     def update_cells(self) -> None:
         """The document or the committed channels changed. A member whose domain did leaves its region."""

@@ -59,8 +59,9 @@ class SearchRun:
         self.install_links(adapter.outdated | dict.fromkeys(links))
         saved = context.rows.load_state(attempt.number) if is_resumed else {}
         preferred = self._get_preferred()
+        clock_offset_s = (context.wall_clock() or now) - now
         self.search.begin_attempt(
-            AttemptContext(attempt.tag, attempt.is_global, preferred, self.fixed, saved), now
+            AttemptContext(attempt.tag, attempt.is_global, preferred, self.fixed, saved, clock_offset_s), now
         )
 
     def _is_fixed(self, peer: str) -> bool:
