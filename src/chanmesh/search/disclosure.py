@@ -3,7 +3,7 @@
 A link starts with none, and earns it through dead ends, where textbook ABT would be enumerating the list.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from chanmesh.search.outbox import Outbox
@@ -15,7 +15,7 @@ class DisclosureBudget:
         self._outbox = outbox
         self._dead_ends_per_channel = dead_ends_per_channel
         self._dead_end_counts: Counter[str] = Counter()
-        self._cell_dead_end_counts: Counter[Cell] = Counter()
+        self._cell_dead_end_counts: defaultdict[Cell, float] = defaultdict(float)
         self._disclosed: dict[tuple[str, str], set[int]] = {}
         """The channels that were charged to the budget, by (peer, own cell)."""
         self._peer_values: dict[Arc, set[int]] = {}
@@ -24,7 +24,7 @@ class DisclosureBudget:
         """Count one dead end, of this agent or of the peer, on the link to each of `peers`."""
         self._dead_end_counts.update(peer.name for peer in peers)
 
-    def record_cell_nogoods(self, cell: Cell, count: int) -> None:
+    def record_cell_nogoods(self, cell: Cell, count: float) -> None:
         """Add `count` dead ends that the own `cell` had or caused."""
         self._cell_dead_end_counts[cell] += count
 
@@ -33,11 +33,7 @@ class DisclosureBudget:
 
         They have dead ends far faster than one search, so a round earns one channel at most.
         """
-        return 1 + min(round_count, self._cell_dead_end_counts[cell] // self._dead_ends_per_channel)
-
-    def has_dead_ends(self, cell: Cell) -> bool:
-        """Return whether the own `cell` has had or caused dead ends repeatedly."""
-        return self._cell_dead_end_counts[cell] > 1
+        return 1 + min(round_count, int(self._cell_dead_end_counts[cell] / self._dead_ends_per_channel))
 
     def record_peer_value(self, arc: Arc) -> set[int]:
         """Return the values that the peer's cell has had at the dead ends of `arc`, including this one."""

@@ -71,7 +71,7 @@ class Lanes:
         self._is_waiting = np.zeros(1, np.bool_)
         """By lane: whether the cell has just moved, and leaves its conflict to the neighbour for one tick."""
         self.costs: Costs = np.zeros(1, np.float32)
-        """By lane: the sum over the steps. It is positive if any step began with a conflict."""
+        """By lane: the decayed sum over the steps. It is positive if any step began with a conflict."""
         self.violation_rates = np.zeros(edge_count)
         """By edge: over all steps, the fraction of the lanes that had no free channel and violated it."""
         self.has_work = True
@@ -115,22 +115,22 @@ class Lanes:
 
     def step(self, rules: MoveRules, partner: Partner | None) -> None:
         """Move in the lanes with a conflict. Afterwards `has_work` says whether there were any."""
-        values = self.values
-        is_conflicted = self._find_conflicts(values)
+        values, tuples = self.values, self._rows * self._channel_count + self.values
+        is_violated = self._table.take(tuples) > 0
+        is_conflicted = np.logical_or.reduce(is_violated)
         if rules.initial is not None:
-            values[~self._find_conflicts(rules.initial)] = rules.initial
+            values[~self._table[:, rules.initial].astype(np.bool_).take(self._rows).any(axis=0)] = (
+                rules.initial
+            )
         self._is_waiting, was_waiting = np.zeros(len(values), np.bool_), self._is_waiting
         self.has_work = bool(np.count_nonzero(is_conflicted))
         if self.has_work:
             self.costs += is_conflicted
+            self._raise_tuple_weights(tuples[is_violated])
             lanes = (is_conflicted > was_waiting).nonzero()[0]
             lanes = lanes[self._random.random(len(lanes)) < self._options.move_probability]
             if len(lanes):
                 self._move_lanes(lanes, rules, partner)
-
-    def _find_conflicts(self, values: Indices | int) -> NDArray[np.bool_]:
-        weights: Costs = np.add.reduce(self._table.take(self._rows * self._channel_count + values))
-        return weights > 0
 
     def _compute_costs(self, lanes: Indices, ignored_edge_index: int | None) -> tuple[Indices, Costs]:
         """Return the rows of `lanes`, and the weight of the violations by lane and channel index."""
@@ -176,9 +176,8 @@ class Lanes:
         options, weights = self._options, self._weights.take(lanes, axis=1)
         violations = self._table.take(tuples)
         is_violated = violations > 0
-        self.costs[lanes] += np.add.reduce(violations * weights)
+        self.costs[lanes] += np.add.reduce(violations)
         self.violation_rates += np.add.reduce(is_violated & is_blocked, axis=1) / len(self.values)
-        self._raise_tuple_weights(tuples[is_violated])
         weights += (1 - weights) * options.weight_decay + is_violated * np.float32(options.weight_increment)
         self._weights[:, lanes] = weights
 

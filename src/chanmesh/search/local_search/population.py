@@ -113,6 +113,7 @@ class Population:
         blocking_cells = []
         for member in self.cells.values():
             member.refresh_edges(self._values, self._wave)
+            member.lanes.costs *= self._scope.options.lanes.cost_decay_factor
             if member.idle_tick_count:
                 member.idle_tick_count -= 1
             elif member.lanes.has_work:
@@ -145,7 +146,7 @@ class Population:
                 costs += member.lanes.costs
             member.lanes.costs[:] = 0
             retunings += member.count_retunings()
-        return encode_integers(costs.astype(np.intp)), encode_integers(retunings)
+        return encode_integers(np.ceil(costs).astype(np.intp)), encode_integers(retunings)
 
     def get_lane(self, sources: bytes) -> dict[Cell, int]:
         """Return the members' masks in the lane at the first of `sources`."""

@@ -8,6 +8,8 @@ from chanmesh.search.local_search.messages import MAX_LANE_CHANNEL_COUNT, LaneVa
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 
+_LANES_PER_DEAD_END = 32
+
 
 class ShownChannels:
     """The channels that a cell may hold in a lane."""
@@ -28,13 +30,13 @@ class ShownChannels:
     def allow_values(self, values: Indices) -> NDArray[np.bool_] | bool:
         """Return which of the channel indices in `values` the cell has earned.
 
-        A conflict that calls for a further channel counts as a dead end, once for all lanes.
+        A conflict that calls for a further channel is a fraction of a dead end, so noise earns little.
         """
         if self._shown_count == len(self._is_shown) or not len(
             hidden := values[~self._is_shown.take(values)]
         ):
             return True
-        self._budget.record_cell_nogoods(self._cell, 1)
+        self._budget.record_cell_nogoods(self._cell, min(1.0, len(hidden) / _LANES_PER_DEAD_END))
         if self._shown_count < self._budget.get_value_limit(self._cell, MAX_LANE_CHANNEL_COUNT - 1):
             self.show_channels([int(hidden[0])])
         return self._is_shown.take(values)

@@ -111,7 +111,8 @@ class Planner:
         a fifth of the time in a large region, and on a busy CPU, which lengthens the ticks.
         """
         options, spaces = self._options.regions, self._options.spaces
-        if not spaces.count or now < self._spaces_at:
+        is_young = is_dense and now < self._started_at + 5 * options.space_delay_s
+        if not spaces.count or is_young or now < self._spaces_at:
             return 0
         if now >= self._round_at:
             self._round_number += 1

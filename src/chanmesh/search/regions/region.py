@@ -31,7 +31,7 @@ class Region:
         """The cells that this agent may still invite in this wave: its share of the room."""
         if self._planner is None:
             plan = replace(plan, growth=plan.growth / 3)  # The retuned neighbours' joins must not cascade.
-        self.ticker = Ticker(scope.context.clock_offset_s)
+        self.ticker = Ticker(scope.context.clock_offset_s + plan.region % 1_000 / 1_000)
         self._wave = Wave(plan, self._planner is not None, scope.options.regions, now)
         self.lanes = Population(scope, plan.region, random.getrandbits(64))
         self.lanes.enter_wave(plan.wave, plan.sources, {})
