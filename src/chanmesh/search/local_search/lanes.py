@@ -150,8 +150,9 @@ class Lanes:
             answers = partner.supports[np.arange(self._channel_count), choices]
             costs += np.take_along_axis(partner_costs, answers, axis=1)
             channel_costs = channel_costs + partner.rules.channel_costs.take(answers)
-        chosen = (costs + channel_costs + self._draw_noise(costs)).argmin(axis=1)
-        self._raise_weights(lanes, rows * self._channel_count + chosen, costs.min(axis=1) > 0)
+        is_blocked = costs.min(axis=1) > 0
+        chosen = (costs + channel_costs + self._draw_noise(costs, is_blocked)).argmin(axis=1)
+        self._raise_weights(lanes, rows * self._channel_count + chosen, is_blocked)
         is_accepted = np.full(len(lanes), rules.allow_values(chosen))
         if partner is not None:
             is_accepted &= partner.rules.allow_values(answers[positions, chosen])
@@ -164,10 +165,11 @@ class Lanes:
         self.values[lanes] = values[has_moved]
         self._is_waiting[lanes] = True
 
-    def _draw_noise(self, costs: Costs) -> Costs:
+    def _draw_noise(self, costs: Costs, is_blocked: NDArray[np.bool_]) -> Costs:
+        """A lane with a free channel gets little noise, or it would spread conflicts over light edges."""
         options = self._options
         noise: Costs = np.log(self._random.standard_exponential(costs.shape, np.float32) + _MIN_NOISE)
-        total_costs = np.add.reduce(costs, axis=1, keepdims=True)
+        total_costs = (np.add.reduce(costs, axis=1) * is_blocked)[:, None]
         noise *= options.temperature + options.relative_temperature / self._channel_count * total_costs
         return noise
 

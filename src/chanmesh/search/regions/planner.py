@@ -25,7 +25,10 @@ class Planner:
         self._round_number = 0
         self._timely_wave_count = 0
         """The last waves whose frames were on time, or -1 in the first wave with a new tick."""
-        self._round_at = self._spaces_at = now + options.regions.space_delay_s
+        self._round_at = now
+        self._period_index = 0
+        """In a dense region, the spaces run in the odd periods."""
+        self._period_ends_at = now + options.regions.space_period_s
 
     def _get_size_limit(self, is_dense: bool) -> float:
         options = self._options.regions
@@ -107,21 +110,26 @@ class Planner:
     def _advance_round(self, cell_count: int, is_dense: bool, tick_s: float, now: float) -> int:
         """Return the round of the spaces, or 0 while the lanes run alone.
 
-        The lanes solve most towns with a third of the CPU, and only they solve a city. So the spaces get
-        a fifth of the time in a large region, and on a busy CPU, which lengthens the ticks.
+        In a dense region the spaces double the CPU time, and the lanes solve most towns without them. So
+        they get periods that grow, and only a quarter of each in a city or where a busy CPU slows the ticks.
         """
         options, spaces = self._options.regions, self._options.spaces
-        is_young = is_dense and now < self._started_at + 5 * options.space_delay_s
-        if not spaces.count or is_young or now < self._spaces_at:
+        if not spaces.count or now < self._started_at + options.space_delay_s:
+            return 0
+        if is_dense and now >= self._period_ends_at:
+            self._period_index += 1
+            length_s = options.space_period_s * (
+                3 if self._period_index % 2 == 0 else (self._period_index + 1) / 2
+            )
+            is_spare = tick_s < 1.3 * self._options.scheduler.tick_s and 2 * cell_count < options.size_limit
+            self._period_ends_at = now + (
+                length_s if is_spare or self._period_index % 2 == 0 else length_s / 4
+            )
+        if is_dense and self._period_index % 2 == 0:
             return 0
         if now >= self._round_at:
             self._round_number += 1
             self._round_at = now + spaces.round_s * min(1 + self._round_number / 10, 16)
-            if is_dense and self._round_number == spaces.narrow_round_count:
-                self._spaces_at = now + options.lane_period_s
-            elif 2 * cell_count > options.size_limit or tick_s > 2.1 * self._options.scheduler.tick_s:
-                self._spaces_at = now + 4 * (self._round_at - now)
-                self._round_at += self._spaces_at - now
         return self._round_number
 
     def _select_space(self, total: Echo, now: float) -> int | None:
