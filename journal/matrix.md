@@ -38,3 +38,17 @@ still searching. A run without a verdict is a miss anyway, so its verification n
 CP-SAT gets 20 s for each region. For 36 additions that proved every town in 7 of 12 runs (never for `disk`), with totals of 57 to 214 cells. For an
 on-air plan it never proved all, and in 10 of 12 runs it returned a bound of 0 for the rural network, which has over 400 conflicts that share no cell. So the
 bound is now at least the count of such conflicts. Where the table says "at least", a missed retuning aim may be the bound's fault.
+
+## Baselines
+
+Cold solves of 20,000 operators on the same four 8-core virtual machines, under the reference WAN, one run each, not alternated. Every solution was verified.
+
+| kind, seed | 0.2.0 (a9e4e19) | 0.3.0 (12c98d1) |
+| --- | --- | --- |
+| `medium`, 1 | 5.6 s | 7.7 s |
+| `medium`, 2 | 6.4 s | |
+| `tight`, 1 | 8.8 s | 15.2 s |
+| `duplex`, 1 | 12.4 s | no verdict in 30 s |
+
+The stores were on disk, except for the last two runs of 0.3.0. The musts are 1.25 times the figures of seed 1, which is strict for a worst of three seeds.
+On four other such machines, `withdrawal-disk` at 0.3.0 had decided 19,803 of 20,000 changes 30 s after the last one, with a p99 of 1.76 s for ordinary additions.
