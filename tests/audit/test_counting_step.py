@@ -146,6 +146,13 @@ def test_each_member_is_told_exactly_its_entries_in_the_clique():
         assert len(names) == (11 if operator == owners[0] else 6)
 
 
+def test_claim_uses_the_link_of_each_alias_even_without_its_constraints():
+    network, [_, (derivation, premises), *_] = refute_instance(build_unequal_lists(7, Random(1)))
+    claim_only = replace(derivation, nogood=replace_cells(derivation.nogood, excluded=()))
+    used = verify_step(network, claim_only, premises)
+    assert not used.constraints and used.links == set(derivation.peers) != set()
+
+
 def test_count_honours_locked_cells_and_refuses_a_negative_weight():
     (document,) = build_clique(["a"] * 2, 2)
     cells = tuple(CountedCell(name, Footprint(1), (0,)) for name in document.cells)

@@ -207,6 +207,8 @@ class ProofStepVerifier:
         """Return what remains of the claim or certificates in `derivation`, and whether the rest is valid."""
         claims = [premise.claim for premise in premises if premise.claim is not None]
         names = self._open_aliases(peers, claims)
+        if claims or derivation.nogood.claim is not None:
+            self.used.links.update(peers)  # A repeated audit needs their keys to open the aliases.
         reduction = CountingReduction(
             self._checker.domains,
             chain(self._rules, *map(self._list_constraints, peers)),
