@@ -20,6 +20,7 @@ from chanmesh.testing.history.format import (
     Listing,
     QuietNightly,
     WhatIf,
+    Withdrawal,
     Write,
 )
 
@@ -301,6 +302,23 @@ def test_channel_of_an_offline_member_is_protected_after_a_lost_registry(history
     events = [history[name] for name in ("initial_a", "initial_b", "a1", "b1", "retry", "a2")]
     events += [build_read("b", 9, 3, 1, {"x": 1}), Fault(2, "registry_loss", is_registry_lost=True)]
     assert_violation(dict(enumerate(events)), "P12", "epoch 2 does not protect the channels that b was told")
+
+
+@pytest.mark.parametrize(("locked_at", "is_reported"), [(2, True), (4.2, False)])
+def test_acknowledged_lock_holds_before_its_revision_is_in_force(history, locked_at, is_reported):
+    pending = {"status": "pending", "saved_revision": 2}
+    events = [history[name] for name in ("initial_a", "initial_b", "b1", "retry")] + [
+        build_write("b", locked_at, "lock", {"cells": {"x": {"locked": 1}}}, 2),
+        build_read("a", 4, 1, 1, in_force={"revision": 1, "assignment": {"x": 2, "y": 3}}, **pending),
+        build_read("b", 6, 2, 1, in_force={"revision": 1, "assignment": {"x": 2}}, **pending),
+    ]
+    messages = [each.message for each in check_history(events).violations if each.promise == "P12"]
+    assert ["locked on 1" in message for message in messages] == [True] * is_reported
+
+
+def test_no_cell_moves_onto_a_withdrawn_channel(history):
+    history["withdrawal"] = Withdrawal(3, 3.5, 2)
+    assert_violation(history, "P12", "b: epoch 2 has 'x' on channel 2, which the band plan had withdrawn")
 
 
 def test_reported_epoch_must_stay_readable(history):

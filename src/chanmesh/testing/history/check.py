@@ -26,6 +26,11 @@ from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.listings import check_consent_listings, check_explanations
 from chanmesh.testing.history.protection import check_protection
 from chanmesh.testing.history.refutations import RefutationChecker
+from chanmesh.testing.history.restrictions import (
+    check_restrictions,
+    list_restricted_documents,
+    remove_withdrawn,
+)
 
 _REFUTATION_OUTCOMES = {"unsatisfiable": "confirmed", "solved": "false", "undecided": "undecided"}
 
@@ -52,6 +57,7 @@ def check_history(events: Iterable[Event], solver_timeout_s: float = DEFAULT_TIM
         *reads.check_feeds(history),
         *check_epochs(history, refutations),
         *check_protection(history),
+        *check_restrictions(history),
         *reads.check_what_ifs(history),
         *check_listings(history),
         *check_liveness(history, refutations),
@@ -88,8 +94,12 @@ def _check_refutations(
 ) -> Iterator[Violation]:
     """Each refuted revision contradicts those in force by itself. Only a first solve judges all together."""
     decided_by = min(report.completed_at for report in reports.values())
-    list_in_force = cache(partial(history.list_possible_documents, epoch=epoch, decided_by=decided_by))
-    owners = {operator: report.refuted.document for operator, report in reports.items() if report.refuted}
+    list_in_force = cache(partial(list_restricted_documents, history, epoch=epoch, decided_by=decided_by))
+    owners = {
+        operator: remove_withdrawn(history, report.refuted.document, decided_by)
+        for operator, report in reports.items()
+        if report.refuted
+    }
     is_first_solve = len(owners) == len(history.logs) and not any(each.in_force for each in reports.values())
     for group in [owners] if is_first_solve else [{owner: owners[owner]} for owner in owners]:
         status = refutations.solve_revisions(group, list_in_force)
@@ -111,7 +121,9 @@ def check_listings(history: HistoryIndex) -> Iterator[Violation]:
         in_force = {name: document for name, each in reports.items() if (document := each.document)}
         refuted = {name: each.refuted.document for name, each in reports.items() if each.refuted}
         yield from check_consent_listings(listings, in_force, refuted)
-        yield from check_explanations(listings, in_force, refuted)
+        yield from check_explanations(
+            listings, in_force, refuted, {each.channel for each in history.withdrawals}
+        )
 
 
 def check_quiet_nightly(history: HistoryIndex) -> Iterator[Violation]:

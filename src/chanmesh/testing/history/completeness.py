@@ -9,6 +9,7 @@ from chanmesh.testing.history.format import Blocked, Healed, Violation
 from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.protection import get_channels
 from chanmesh.testing.history.refutations import RefutationChecker
+from chanmesh.testing.history.restrictions import list_restricted_documents, remove_withdrawn
 
 
 def check_liveness(history: HistoryIndex, refutations: RefutationChecker) -> Iterator[Violation]:
@@ -63,7 +64,7 @@ def _check_blocked_change(
     @cache
     def list_fixed_documents(operator: str) -> list[JsonObject]:
         channels = get_channels(lost.get(operator))
-        documents = history.list_possible_documents(operator, event.epoch, event.at)
+        documents = list_restricted_documents(history, operator, event.epoch, event.at)
         return [
             merge_patch(
                 document,
@@ -77,7 +78,10 @@ def _check_blocked_change(
             for document in documents
         ]
 
-    saved = {operator: history.logs[operator].versions[-1].document for operator in blocked}
+    saved = {
+        operator: remove_withdrawn(history, history.logs[operator].versions[-1].document, event.at)
+        for operator in blocked
+    }
     groups = [{event.operator: saved[event.operator]}, saved]
     statuses = {refutations.solve_revisions(group, list_fixed_documents) for group in groups[: len(saved)]}
     is_certain = all(report and history.is_last_before_loss(name, report) for name, report in lost.items())

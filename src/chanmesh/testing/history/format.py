@@ -89,6 +89,14 @@ class Fault(Struct, tag="fault", omit_defaults=True, gc=False):
     is_registry_lost: bool = False
 
 
+class Withdrawal(Struct, tag="withdrawal", gc=False):
+    """The cooperative published a band plan that lacks only `channel`."""
+
+    invoked_at: float
+    completed_at: float
+    channel: int
+
+
 class Healed(Struct, tag="healed", gc=False):
     """No fault remains. Within `timeout_s`, every agent must report an epoch that covers all its changes."""
 
@@ -122,6 +130,7 @@ Event = (
     | Listing
     | Audit
     | Fault
+    | Withdrawal
     | Healed
     | Blocked
     | QuietNightly

@@ -17,8 +17,10 @@ from chanmesh.testing.history.format import (
     Event,
     Fault,
     Initial,
+    QuietNightly,
     Request,
     Violation,
+    Withdrawal,
     Write,
 )
 
@@ -66,6 +68,10 @@ class HistoryIndex:
         self._registry_loss_times = [
             event.at for event in events if isinstance(event, Fault) and event.is_registry_lost
         ]
+        self.withdrawals = [event for event in events if isinstance(event, Withdrawal)]
+        self.final_epoch = min(
+            (each.epoch for each in events if isinstance(each, QuietNightly)), default=math.inf
+        )
         self.reads.sort(key=lambda entry: entry[0].completed_at)
         self.logs = {
             operator: DocumentLog(document, writes[operator], loss_times[operator])

@@ -41,6 +41,7 @@ def check_explanations(
     listings: Sequence[Listing],
     in_force: Mapping[str, JsonObject],
     refuted: Mapping[str, JsonObject],
+    withdrawn: Collection[int],
 ) -> Iterator[Violation]:
     """Explanations hold only their operators' entries, and those around each owner's have no solution."""
     explanations = {listing.operator: listing.explanation for listing in listings if listing.explanation}
@@ -55,9 +56,9 @@ def check_explanations(
         documents[operator] = {"operator": operator, "cells": shared, "rules": {}, "constraints": {}}
     for operator, explanation in explanations.items():
         entries = [
-            (operator, section, *item)
+            (operator, section, name, entry)
             for section in ("rules", "constraints")
-            for item in explanation[section].items()
+            for name, entry in explanation[section].items()
         ]
         entries += [
             (item["operator"], "constraints", item["name"], item["constraint"])
@@ -65,7 +66,14 @@ def check_explanations(
         ]
         for author, section, name, entry in entries:
             sources = [each[author] for each in (in_force, refuted) if author in each]
-            if sources and not any(name in source.get(section, {}) for source in sources):
+            is_band_plan = name.startswith("band plan for ") and all(
+                row[0] in withdrawn for row in entry["tuples"]
+            )
+            if (
+                sources
+                and not is_band_plan
+                and not any(name in source.get(section, {}) for source in sources)
+            ):
                 yield Violation(
                     "P10", f"{operator}: the explanation has {section}.{name}, which {author} lacks"
                 )

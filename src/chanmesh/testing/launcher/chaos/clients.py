@@ -16,9 +16,12 @@ import msgspec
 
 from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.errors import ChanmeshError
+from chanmesh.limits import MAX_CHANNEL
+from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.testing.launcher.chaos.recorder import RETRY_INTERVAL_S, Recorder
+from chanmesh.testing.launcher.chaos.workload import create_claim
 from chanmesh.testing.launcher.polling import join_tasks
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.network import list_neighbours
@@ -103,6 +106,29 @@ class ClientLoad:
         for change, is_satisfiable in what_ifs:
             await asyncio.sleep(started_at + change.at_s - self._recorder.get_time())
             self._start_task(self._recorder.run_what_if(change.operator, change.patch, is_satisfiable))
+
+    async def run_withdrawal(self, at_s: float, publish: Callable[[BandPlan], Awaitable[object]]) -> None:
+        """Withdraw the other channel of a cell after `at_s`, and have a neighbour claim its present one."""
+        recorder, (holder, claimant) = self._recorder, self._random.sample(self._operators, 2)
+        for change in create_claim(0.0, holder, claimant, "plan"):
+            self._submit_change(change, recorder.get_time())
+        # The operator's own copy lacks the channel, because a replacement with it would be refused later.
+        entry = (
+            {"cells": {"plan": {"channels": [1, MAX_CHANNEL]}}},
+            ChangeTiming(holder, recorder.get_time()),
+        )
+        self._writers[holder].backlog.append(entry)
+        await asyncio.sleep(at_s)
+        while entry in self._writers[holder].backlog:
+            await asyncio.sleep(RETRY_INTERVAL_S)
+        invoked_at = recorder.get_time()
+        await publish(BandPlan(1, (Band(0, MAX_CHANNEL - 1),)))
+        recorder.record_withdrawal(invoked_at, MAX_CHANNEL)
+        for channel, delay_s in ((1, at_s), (2, 0.0)):
+            self._submit_change(
+                Change(0.0, claimant, {"cells": {"plan": {"channels": [channel]}}}), recorder.get_time()
+            )
+            await asyncio.sleep(delay_s)
 
     async def read_before_loss(self, operators: Sequence[str]) -> None:
         """Learn the channels that the neighbours must protect, if the agents answer at once."""

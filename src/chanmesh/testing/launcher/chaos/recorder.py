@@ -29,6 +29,7 @@ from chanmesh.testing.history.format import (
     QuietNightly,
     Request,
     WhatIf,
+    Withdrawal,
     Write,
 )
 from chanmesh.testing.launcher.driver import retry_request
@@ -81,6 +82,9 @@ class Recorder:
 
     def record_healing(self, timeout_s: float) -> None:
         self._append_event(Healed(self.get_time(), timeout_s))
+
+    def record_withdrawal(self, invoked_at: float, channel: int) -> None:
+        self._append_event(Withdrawal(invoked_at, self.get_time(), channel))
 
     def record_quiet_nightly(self, epoch: int) -> None:
         self._append_event(QuietNightly(self.get_time(), epoch))

@@ -12,6 +12,7 @@ import msgspec
 from chanmesh.client import AgentClient
 from chanmesh.coordinator.admin import SolveReceipt
 from chanmesh.errors import ChanmeshError
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
 from chanmesh.net.descriptors import get_open_file_limit
 from chanmesh.net.http_client import create_session
@@ -28,6 +29,7 @@ from chanmesh.testing.workloads.network import Workload
 
 STATUS_FILE = "statuses.jsonl"
 STATUS_TIMEOUT_S = 15.0
+MIN_WITHDRAWAL_DURATION_S = 15.0
 HUB_COUNT = 2
 """The largest hubs get a process each, so that a fault can strike one alone."""
 
@@ -159,8 +161,17 @@ async def run_chaos(
             fault_options.max_duration_s,
         )
 
+    async def publish_band_plan(plan: BandPlan) -> None:
+        await retry_request(
+            lambda: cluster.driver.get_cooperative_client().publish_band_plan(plan, is_confirmed=True)
+        )
+
     async def inject_faults(recorder: Recorder, load: ClientLoad) -> None:
-        await FaultInjector(cluster, recorder, load, hubs).run_faults(faults, load_options.duration_s)
+        duration_s = load_options.duration_s
+        operations = [FaultInjector(cluster, recorder, load, hubs).run_faults(faults, duration_s)]
+        if duration_s >= MIN_WITHDRAWAL_DURATION_S:
+            operations.append(load.run_withdrawal(duration_s / 3, publish_band_plan))
+        await join_tasks(list(map(asyncio.create_task, operations)))
 
     documents, groups = workload.documents, [[hub] for hub in hubs]
     async with ChaosCluster(

@@ -19,6 +19,7 @@ MIN_OPERATOR_COUNT = MIN_SPAN
 MAX_CONTRADICTION_SPAN = 7
 WHAT_IF_RATE = 2.0
 STANDING_INTERVAL_S = 10.0
+LOCK_INTERVAL_S = 15.0
 
 
 def generate_chaos_changes(workload: Workload, seed: int, duration_s: float, rate: float) -> list[Change]:
@@ -30,6 +31,7 @@ def generate_chaos_changes(workload: Workload, seed: int, duration_s: float, rat
         *_generate_consents(workload, random, duration_s),
         *_generate_acceptances(workload, random, duration_s),
         *_generate_standing_contradictions(workload, random, duration_s),
+        *_generate_locks(workload, random, duration_s),
     ]
     return sorted((change for change in changes if change.at_s <= duration_s), key=lambda change: change.at_s)
 
@@ -151,3 +153,28 @@ def _generate_standing_contradictions(
                 yield Change(at_s + random.choice((2, 2, 3)), operator, {"cells": {name: cell}})
         if random.random() < 0.5:
             yield Change(at_s + random.uniform(4, 20), first, {"cells": {name: {"channels": [1, 2]}}})
+
+
+def create_claim(at_s: float, holder: str, claimant: str, name: str) -> list[Change]:
+    """Return changes that put the cell `name` of `holder` on channel 1, and that of `claimant` beside it."""
+    constraint = {"type": "separation", "cells": [name, f"{holder}/{name}"], "distance": 1}
+    return [
+        Change(at_s, holder, {"cells": {name: {"channels": [1], "current": 1, "shared_with": [claimant]}}}),
+        Change(at_s, claimant, {"cells": {name: {"channels": [2]}}, "constraints": {name: constraint}}),
+    ]
+
+
+def _generate_locks(workload: Workload, random: Random, duration_s: float) -> Iterator[Change]:
+    """Lock a cell, mostly behind a refuted revision, and have a neighbour claim its channel."""
+    operators = [document.operator for document in workload.documents]
+    for index in range(int(duration_s / LOCK_INTERVAL_S)):
+        at_s, name = LOCK_INTERVAL_S * index + random.uniform(0, 3), f"lock{index}"
+        holder, claimant = random.sample(operators, 2)
+        yield from create_claim(at_s, holder, claimant, name)
+        yield Change(at_s + 1, holder, {"cells": {name: {"channels": [1, 3]}}})
+        typo = {"type": "forbidden", "cells": [name], "tuples": [[1], [3]]} if random.random() < 0.7 else None
+        yield Change(at_s + 3, holder, {"cells": {name: {"locked": 1}}, "rules": {name: typo}})
+        yield Change(at_s + 3 + random.choice((0, 0.5, 2)), claimant, {"cells": {name: {"channels": [1]}}})
+        yield Change(at_s + random.uniform(7, 11), holder, {"rules": {name: None}})
+        if random.random() < 0.8:
+            yield Change(at_s + random.uniform(7, 11), holder, {"cells": {name: {"locked": None}}})
