@@ -180,3 +180,12 @@ def test_what_ifs_under_standing_consent_see_a_quarter_of_a_list_across_restarts
     assert target.read_json("get disclosure")["x"]["shown"]["birch"] <= 1 + 5
     birch.run_command("add cell p --channels 157")
     birch.run_command(f"add constraint k p {receiver}/x --type offset --distance 0 --wait")
+
+
+def test_local_answer_to_an_acceptance_names_the_declarer_which_then_moves(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [1, 5], "current": 1}})
+    birch = live.add_operator("birch", cells={"y": {"channels": [1, 9], "current": 1}})
+    birch.run_command("add constraint k y alder/x --distance 1 --wait", exit_code=5)
+    assert "so birch may move instead" in alder.run_command("accept birch --dry-run")
+    assert alder.read_json("accept birch --wait")["assignment"] == {"x": 1}
+    assert birch.get_result().assignment == {"y": 9}

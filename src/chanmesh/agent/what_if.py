@@ -15,8 +15,14 @@ from chanmesh.model.feasibility import Contradiction, find_start_values, solve_d
 from chanmesh.model.what_if import WhatIfResult
 
 
-def _apply_links(index: DeclarationIndex, links: Mapping[str, Link]) -> tuple[dict[str, list[int]], set[str]]:
-    """Return each constrained cell's channels that fit the neighbours' values, and the unbound own names."""
+def _apply_links(
+    index: DeclarationIndex, links: Mapping[str, Link], start: Mapping[str, int]
+) -> tuple[dict[str, list[int]], set[str], dict[str, set[str]]]:
+    """Return each constrained cell's channels that fit the neighbours' values, and the unbound own names.
+
+    The third value has, for each cell, the neighbours whose constraints its channel in `start` violates.
+    """
+    declarers: dict[str, set[str]] = {}
     conflicts: dict[str, set[ChannelSet]] = {}
     declared = index.document.constraints
     unbound = set(declared)
@@ -25,7 +31,10 @@ def _apply_links(index: DeclarationIndex, links: Mapping[str, Link]) -> tuple[di
             continue
         for own_cell, peer_cell, terms, name, is_own in bind_constraints(own, link.peer.declaration):
             value = link.peer.values[link.peer.declaration.cells.index(peer_cell)]
-            conflicts.setdefault(own_cell, set()).add(terms.get_conflicts(0 if is_own else 1, (value, value)))
+            excluded = terms.get_conflicts(0 if is_own else 1, (value, value))
+            conflicts.setdefault(own_cell, set()).add(excluded)
+            if not is_own and own_cell in start and has_channel(excluded, start[own_cell]):
+                declarers.setdefault(own_cell, set()).add(peer)
             if is_own and terms == declared[name]:
                 unbound.remove(name)
     domains = {}
@@ -33,7 +42,7 @@ def _apply_links(index: DeclarationIndex, links: Mapping[str, Link]) -> tuple[di
         excluded = unite_sets(list(sets))
         domain = index.document.cells[cell].domain
         domains[cell] = [channel for channel in domain if not has_channel(excluded, channel)]
-    return domains, unbound
+    return domains, unbound, declarers
 
 
 def _describe_disclosures(saved: DeclarationIndex, document: Document) -> Iterator[str]:
@@ -85,16 +94,19 @@ def answer_locally(
     A `doubt` is the reason why `links` may be out of date. A document with neighbours then cannot fit.
     """
     index = DeclarationIndex(document, b"")
-    domains, unbound = _apply_links(index, links)
-    result = WhatIfResult("undecided", unbound=tuple(sorted(unbound)), is_local=True)
     start = find_start_values(document, values)
+    domains, unbound, declarers = _apply_links(index, links, start)
+    result = WhatIfResult("undecided", unbound=tuple(sorted(unbound)), is_local=True)
     outcome = solve_document(document, start, domains)
     if outcome is None:
         return replace(result, reason="the rules are too hard for the local check")
     if not isinstance(outcome, Contradiction):
         if doubt and index.declarations:
             return replace(result, unbound=(), reason=doubt)
-        return add_retunings(replace(result, status="fits", assignment=outcome), document, values)
+        names = tuple(sorted(set().union(*declarers.values())))
+        return add_retunings(
+            replace(result, status="fits", assignment=outcome, declarers=names), document, values
+        )
     if domains:
         outcome = solve_document(document, start)
     if not isinstance(outcome, Contradiction):

@@ -5,7 +5,7 @@ what changed and not the agent's degree. The core owns links, the exchange of ca
 delivery and votes. The search owns the choice of values, nogoods and priorities.
 """
 
-from collections.abc import Hashable, Mapping, Sequence, Set
+from collections.abc import Callable, Hashable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -39,6 +39,8 @@ class AttemptContext:
     """Peers fixed at their view for the whole attempt. Nothing is sent to them or received from them."""
     saved: Mapping[str, bytes]
     """After a restart: this attempt's surviving rows, except those whose key starts with "log/"."""
+    has_peer_moved: Callable[[str, str, int | None], bool] = lambda peer, cell, channel: True
+    """Whether the committed link gives that cell of `peer` another channel."""
 
 
 class Refutation(NamedTuple):

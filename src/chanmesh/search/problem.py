@@ -127,6 +127,11 @@ class Arc:
         self.mask = 0
         """The channels of `cell` that conflict with `peer_channel`."""
 
+    @property
+    def is_own(self) -> bool:
+        """Whether this agent declares the constraint."""
+        return self.index == 0
+
     def compute_mask(self, peer_channel: int) -> int:
         return compute_mask(
             self.cell.channels, self.constraint.get_conflicts(self.index, (peer_channel, peer_channel))

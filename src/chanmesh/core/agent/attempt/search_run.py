@@ -8,6 +8,7 @@ from msgspec.msgpack import encode
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.state import map_values
 from chanmesh.model.what_if import WhatIfBudget
 from chanmesh.protocol.control import Revision
 from chanmesh.protocol.peer import AttemptId, AttemptKind
@@ -59,7 +60,10 @@ class SearchRun:
         saved = context.rows.load_state(attempt.number) if is_resumed else {}
         preferred = self._get_preferred()
         self.search.begin_attempt(
-            AttemptContext(attempt.tag, attempt.is_global, preferred, self.fixed, saved), now
+            AttemptContext(
+                attempt.tag, attempt.is_global, preferred, self.fixed, saved, self._has_peer_moved
+            ),
+            now,
         )
 
     def _is_fixed(self, peer: str) -> bool:
@@ -68,6 +72,10 @@ class SearchRun:
         return link is not None and bool(
             link.state or not self._context.peers.is_reachable(peer, self._attempt)
         )
+
+    def _has_peer_moved(self, peer: str, cell: str, channel: int | None) -> bool:
+        link = self._context.committed.links.get(peer)
+        return link is not None and map_values(link.peer).get(cell, channel) != channel
 
     def _get_preferred(self) -> Mapping[str, int]:
         if self._start_values is not None:

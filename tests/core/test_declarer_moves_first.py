@@ -1,0 +1,62 @@
+"""Whoever declares a constraint moves before the operator that accepts it."""
+
+from itertools import product
+
+import pytest
+
+from tests.core.cooperative import Cooperative, create_separation
+
+
+def create_network(declarer, acceptor, channels, retune_cost, hub):
+    """Both have x on channel 1. `hub` shares x with enough absent operators to have the higher priority."""
+    documents = {
+        name: {"operator": name, "cells": {"x": {"channels": listed, "current": 1}}}
+        for name, listed in ((declarer, channels), (acceptor, [1, 5]))
+    }
+    documents[declarer]["cells"]["x"]["retune_cost"] = retune_cost
+    documents[declarer]["constraints"] = {"k": create_separation("x", f"{acceptor}/x")}
+    if hub:
+        documents[hub]["cells"]["x"]["shared_with"] = [f"absent{index}" for index in range(300)]
+    return documents
+
+
+def give_consent(cooperative, declarer, acceptor, kind):
+    accepted = {"accepted": {f"{declarer}/k": create_separation("x", f"{declarer}/x")}}
+    shared_with = [*cooperative.documents[acceptor]["cells"]["x"].get("shared_with", ()), declarer]
+    standing = {"cells": {"x": {"shared_with": shared_with}}}
+    cooperative.patch_document(acceptor, accepted if kind == "accept" else standing)
+    assert cooperative.wait_for_commit(acceptor, 30)
+    cooperative.check_promises()
+    return [cooperative.agents[name].agent.in_force.assignment for name in (declarer, acceptor)]
+
+
+@pytest.mark.parametrize(("names", "hub"), list(product(["ab", "ba"], [None, "a", "b"])))
+@pytest.mark.parametrize(("kind", "retune_cost"), [("accept", 1), ("accept", 1_000_000), ("share", 50)])
+def test_declarer_moves_if_it_can(names, hub, kind, retune_cost):
+    cooperative = Cooperative(*create_network(*names, [1, 9], retune_cost, hub).values())
+    assert give_consent(cooperative, *names, kind) == [{"x": 9}, {"x": 1}]
+
+
+@pytest.mark.parametrize("hub", "ab")
+def test_declarer_moves_another_of_its_cells_to_make_room(hub):
+    documents = create_network("a", "b", [1, 9], 1, hub)
+    documents["a"]["cells"]["y"] = {"channels": [9, 10], "current": 9}
+    documents["a"]["rules"] = {"apart": create_separation("x", "y")}
+    assert give_consent(Cooperative(*documents.values()), "a", "b", "accept") == [{"x": 9, "y": 10}, {"x": 1}]
+
+
+@pytest.mark.parametrize("hub", "ab")
+def test_acceptor_moves_if_the_declarer_cannot(hub):
+    cooperative = Cooperative(*create_network("a", "b", [1], 1, hub).values())
+    assert give_consent(cooperative, "a", "b", "accept") == [{"x": 1}, {"x": 5}]
+
+
+@pytest.mark.parametrize("hub", "ab")
+def test_declarer_moves_under_standing_consent(hub):
+    documents = create_network("a", "b", [1, 9], 1_000, hub)
+    constraints = documents["a"].pop("constraints")
+    documents["b"]["cells"]["x"].setdefault("shared_with", []).append("a")
+    cooperative = Cooperative(*documents.values())
+    cooperative.patch_document("a", {"constraints": constraints})
+    assert cooperative.wait_for_commit("a", 30)
+    assert [cooperative.agents[name].agent.in_force.assignment["x"] for name in "ab"] == [9, 1]
