@@ -24,6 +24,9 @@ because the explanation then names the cause, and an empty list needs no special
 An agent on a withdrawn channel saves its unchanged document. The condition is stateless (saved equals in force, and a channel is outside the
 plan), so a crash between the plan's file and the store loses nothing.
 
+Restricting a document of 50 cells with 30 channels takes 0.3 ms, and 0.04 ms when it is cached. At the limits of 2,000 cells with 4,096 channels, it takes 390 ms and 1.5 ms
+(one run each, on a loaded machine).
+
 ## Races that the restriction alone leaves
 
 | Race | Fix |

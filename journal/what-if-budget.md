@@ -24,6 +24,10 @@ These were compared by reasoning. Only the last was built.
 Only what goes to the asker is charged, so a search among third parties is not cut short. The first refusal lasts for the whole window, because a refusal of
 one particular channel would itself say that the list has it.
 
+In the regression test, an asker with standing consent probes each of the 19 free channels of a list of 20, and both agents restart meanwhile. Before, all 19
+were confirmed. Now at most 5 are. In `tests/simulator/test_seeds.py`, the budget made two probing what-ifs undecided (seeds 67 and 74), so the checker now
+accepts that answer if the stored budget is really exceeded.
+
 ## Costs and limits
 
 - A what-if that needs a long exchange with one neighbour is undecided, and so are the asker's next ones that need that neighbour, for up to seven days.

@@ -60,3 +60,28 @@ def test_declarer_moves_under_standing_consent(hub):
     cooperative.patch_document("a", {"constraints": constraints})
     assert cooperative.wait_for_commit("a", 30)
     assert [cooperative.agents[name].agent.in_force.assignment["x"] for name in "ab"] == [9, 1]
+
+
+@pytest.mark.parametrize(("newcomer", "hub"), list(product("ab", "ab")))
+@pytest.mark.parametrize("slow_sender", "ab")
+def test_declarer_moves_when_either_end_joins(newcomer, hub, slow_sender):
+    documents = create_network("a", "b", [1, 9], 1_000, hub)
+    documents["b"]["cells"]["x"].setdefault("shared_with", []).append("a")
+    joining = documents.pop(newcomer)
+    cooperative = Cooperative(*documents.values())
+    cooperative.network.delays_s[slow_sender] = 0.2
+    cooperative.add_member(joining)
+    cooperative.run_for(30)
+    assert [cooperative.agents[name].agent.in_force.assignment["x"] for name in "ab"] == [9, 1]
+
+
+@pytest.mark.parametrize("hub", "abc")
+def test_no_declarer_moves_in_vain_if_another_forces_the_acceptor_to_move(hub):
+    documents = create_network("a", "b", [1, 9], 1, None) | create_network("c", "b", [1], 1, None)
+    documents[hub]["cells"]["x"]["shared_with"] = [f"absent{index}" for index in range(300)]
+    cooperative = Cooperative(*documents.values())
+    accepted = {f"{name}/k": create_separation("x", f"{name}/x") for name in "ac"}
+    cooperative.patch_document("b", {"accepted": accepted})
+    assert cooperative.wait_for_commit("b", 30)
+    cooperative.run_for(1)
+    assert [cooperative.agents[name].agent.in_force.assignment["x"] for name in "abc"] == [1, 5, 1]
