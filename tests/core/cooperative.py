@@ -79,9 +79,9 @@ class ScriptedNetwork:
 
 
 class Cooperative:
-    """Starts with `documents` solved in epoch 1."""
+    """Starts with `documents` saved, and with `is_solved` also solved in epoch 1."""
 
-    def __init__(self, *documents, agent_options=DEFAULT_AGENT_OPTIONS):
+    def __init__(self, *documents, agent_options=DEFAULT_AGENT_OPTIONS, is_solved=True):
         scheduler = Scheduler()
         self.network = ScriptedNetwork(scheduler)
         self.recorder = Recorder(scheduler)
@@ -94,9 +94,10 @@ class Cooperative:
         for document in documents:
             self.add_member(document)
         self.run_for(1)
-        self.cluster.leader.request_solve(is_cold=True)
-        self.run_for(10)
-        assert [epoch.number for epoch in self.history.epochs] == [1]
+        if is_solved:
+            self.cluster.leader.request_solve(is_cold=True)
+            self.run_for(10)
+            assert [epoch.number for epoch in self.history.epochs] == [1]
 
     def run_for(self, duration_s):
         self.cluster.scheduler.run_until(self.cluster.scheduler.now + duration_s)

@@ -24,14 +24,15 @@ class SlowColdSearch(SlowSearch):
         self._deadline = self._deadline if self._is_busy else now
 
 
-def create_ring(monkeypatch, duration_s=0):
+def create_ring(monkeypatch, duration_s=0, is_solved=True):
     """Each member differs from the next. The search of the unrelated member "slow" takes `duration_s`."""
     monkeypatch.setattr(search_pool, "SearchEngine", SlowColdSearch)
     ring = (
         create_document(name, [1, 2, 3], [NAMES[index - 1]], [NAMES[(index + 1) % len(NAMES)]])
         for index, name in enumerate(NAMES)
     )
-    cooperative = Cooperative(*ring, {"operator": "slow", "cells": {"hard": {"channels": [duration_s]}}})
+    slow = {"operator": "slow", "cells": {"hard": {"channels": [duration_s]}}}
+    cooperative = Cooperative(*ring, slow, is_solved=is_solved)
     monkeypatch.setattr(SlowColdSearch, "is_enabled", True)
     return cooperative
 
@@ -54,7 +55,10 @@ def run_cold_solve(cooperative, timeout_s, faults=()):
     def list_solves():
         return [each for each in cooperative.cluster.leader.leader.list_summaries() if each.kind == "cold"]
 
-    assert cooperative.run_until(lambda: len(list_solves()) == 2, timeout_s), "the solve has no verdict"
+    solve_count = len(list_solves())
+    assert cooperative.run_until(lambda: len(list_solves()) > solve_count, timeout_s), (
+        "the solve has no verdict"
+    )
     assert len({vote.attempt for vote in votes() if vote.attempt.is_global}) == 1, "the solve started again"
     summary = list_solves()[-1]
     cooperative.run_for(max((delay_s for delay_s, _ in faults), default=0) + 30)
@@ -65,13 +69,15 @@ def run_cold_solve(cooperative, timeout_s, faults=()):
 
 @pytest.mark.parametrize("downtime_s", [0.5, 3, 10])
 @pytest.mark.parametrize("duration_s", [5, 20])
-def test_different_member_restarts_every_second(monkeypatch, duration_s, downtime_s):
-    cooperative = create_ring(monkeypatch, duration_s)
+@pytest.mark.parametrize("is_solved", [True, False], ids=["later", "first"])
+def test_different_member_restarts_every_second(monkeypatch, is_solved, duration_s, downtime_s):
+    cooperative = create_ring(monkeypatch, duration_s, is_solved)
     faults = [
         (index + 0.1, partial(crash_agent, cooperative, NAMES[7 * index % len(NAMES)], downtime_s))
         for index in range(len(NAMES))
     ]
     run_cold_solve(cooperative, 2 * duration_s, faults)
+    assert cooperative.read_statuses() == {"solved"}
 
 
 def test_members_that_were_offline_at_the_start_return(monkeypatch):

@@ -148,3 +148,26 @@ def test_demo(tmp_path):
     assert "harbour" in completed.stdout
     assert "Epoch 2: solved" in completed.stdout
     assert list_processes(tmp_path) == []
+
+
+def test_first_solve_goes_on_without_a_member_that_is_killed(tmp_path):
+    workload = generate_workload("medium", 30, seed=2)
+    operator = workload.rank_operators()[0].operator
+
+    async def run_check():
+        options = ClusterOptions(process_count=1)
+        async with LocalCluster(
+            workload.documents, tmp_path, options, dedicated_groups=[[operator]]
+        ) as cluster:
+            name, restarts = cluster.get_operator_process(operator).name, []
+
+            def start_restart():
+                cluster.pause_process(name)
+                restarts.append(asyncio.create_task(cluster.restart_process(name, downtime_s=6)))
+
+            outcome = await cluster.driver.solve("cold", on_start=start_restart)
+            await Session(cluster.driver, workload, seed=2).verify_solution(outcome.results)
+            return (await cluster.driver.get_leader_status()).history
+
+    first, *later = uvloop.run(run_check())
+    assert (first.kind, first.voter_count) == ("cold", 29) and later

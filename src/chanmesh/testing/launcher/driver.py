@@ -231,10 +231,15 @@ class ClusterDriver:
 
         polling = asyncio.create_task(poll_agents(polls, are_polls_sent.set, answers.append))
         await join_tasks([polling, asyncio.create_task(request_solve())])
-        answers = await self.map_concurrently(read_solve_epoch, answers)
+        if epoch == 0 and any(answer.result.epoch > solve_epoch for answer in answers):
+            # The first solve went on without a member, which has joined since.
+            results = await self.read_results(operators)
+        else:
+            answers = await self.map_concurrently(read_solve_epoch, answers)
+            results = [answer.result for answer in answers]
         self._on_progress("Solving: votes", len(polls), len(polls))
         latencies_s = [answer.received_at - started_at for answer in answers]
-        return SolveOutcome([answer.result for answer in answers], latencies_s, started_at)
+        return SolveOutcome(results, latencies_s, started_at)
 
     async def apply_changes(
         self, changes: Sequence[Change], starts_at: float | None = None
