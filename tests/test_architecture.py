@@ -20,6 +20,7 @@ ALLOWED_IMPORTS = {
     "checkers": {"errors"},
     "testing.history": {"errors", "checkers"},
     "search": FOUNDATION,
+    "search.local_solver": FOUNDATION | {"search.derivation", "search.options", "search.problem"},
     "protocol": FOUNDATION | {"search.messages", "search.wire_types"},
     "core.timeline": set(),
     "core.io": {"protocol"},

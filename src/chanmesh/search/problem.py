@@ -148,6 +148,8 @@ class LocalProblem:
         self._rule_parts: dict[str, list[BaseRule]] = {}
         self.peers: dict[str, Peer] = {}
         self.bit_count = 0
+        self.state = 0
+        """The wide mask of the current values."""
         self.violated_arcs: dict[Arc, None] = {}
         self.changed_arcs: dict[Arc, None] = {}
         """The violated arcs that the search has not examined since they became violated."""
@@ -171,7 +173,7 @@ class LocalProblem:
             _list_changed_keys(previous.rules, document.rules),
         )
         changed = {
-            self._get_cell(name): None
+            self._get_or_create_cell(name): None
             for name in entries
             if name not in previous.cells
             or name not in document.cells
@@ -197,13 +199,13 @@ class LocalProblem:
         """Return the cells of the rule `name`, before and after it becomes `rule`."""
         parts = self._rule_parts.pop(name, ())
         removed_ids = set(map(id, parts))
-        changed = {self._get_cell(cell): None for part in parts for cell in part.cells}
+        changed = {self._get_or_create_cell(cell): None for part in parts for cell in part.cells}
         for cell in changed:
             cell.rules = [entry for entry in cell.rules if id(entry[0]) not in removed_ids]
         if rule is not None:
             self._rule_parts[name] = list(copy(rule).split())  # Two names can share one rule object.
             for part in self._rule_parts[name]:
-                cells = tuple(map(self._get_cell, part.cells))
+                cells = tuple(map(self._get_or_create_cell, part.cells))
                 for index, cell in enumerate(cells):
                     cell.rules.append((part, index, cells))
                     changed[cell] = None
@@ -239,12 +241,13 @@ class LocalProblem:
         for cell in changed:
             cell.rule_masks = {}
         self.unchecked_cells = {cell: None for cell in self.unchecked_cells | changed if cell.name in entries}
-        self.bit_count = 0
+        self.bit_count = self.state = 0
         for cell in self.cells.values():
             cell.offset = self.bit_count
+            self.state |= cell.value << cell.offset
             self.bit_count += len(cell.channels)
 
-    def get_peer(self, name: str) -> Peer:
+    def get_or_create_peer(self, name: str) -> Peer:
         peer = self.peers.get(name)
         if peer is None:
             peer = self.peers[name] = Peer(name)
@@ -252,19 +255,19 @@ class LocalProblem:
 
     def set_link(self, name: str, constraints: Sequence[BoundConstraint], key: bytes | None) -> Peer:
         """Replace the arcs to a peer. A `key` of None leaves it without a link."""
-        peer = self.get_peer(name)
+        peer = self.get_or_create_peer(name)
         for arc in peer.arcs:
             del arc.cell.arcs[arc]
             arc.peer_channel, arc.mask = None, 0
             self.violated_arcs.pop(arc, None)
             self.changed_arcs.pop(arc, None)
         peer.key, peer.view = key, None
-        peer.arcs = [Arc(self._get_cell(bound.own_cell), peer, bound) for bound in constraints]
+        peer.arcs = [Arc(self._get_or_create_cell(bound.own_cell), peer, bound) for bound in constraints]
         for arc in peer.arcs:
             arc.cell.arcs[arc] = None
         return peer
 
-    def _get_cell(self, name: str) -> Cell:
+    def _get_or_create_cell(self, name: str) -> Cell:
         return self.cells.get(name) or self._removed_cells.setdefault(name, Cell(name))
 
     def set_view(self, peer: Peer, view: Mapping[str, int] | None) -> None:
@@ -288,6 +291,7 @@ class LocalProblem:
 
     def assign_value(self, cell: Cell, value: int) -> None:
         previous, cell.value, cell.channel = cell.value, value, cell.get_channel(value)
+        self.state ^= (previous ^ value) << cell.offset
         for arc in cell.arcs:
             if arc.mask & value:
                 self.violated_arcs[arc] = self.changed_arcs[arc] = None
@@ -329,7 +333,3 @@ class LocalProblem:
 
     def get_channels(self) -> dict[str, int]:
         return {name: cell.channel for name, cell in self.cells.items() if cell.channel is not None}
-
-    def compute_state(self) -> int:
-        """Return the wide mask of the current values."""
-        return sum([cell.value << cell.offset for cell in self.cells.values()])

@@ -261,7 +261,7 @@ class Scheduler:
         for cell in moved_cells + failed_cells:
             if (region := self._find_region(cell)) is not None:
                 region.is_contested = True
-        if backtracking.is_pruning:
+        if backtracking.is_propagating:
             moved_cells = []  # That is no thrashing, and a local search would show the neighbour's list.
         was_stalled = self._stall.is_stalled
         self._stall.record_activity(moved_cells, failed_cells)

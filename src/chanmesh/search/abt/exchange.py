@@ -12,17 +12,17 @@ from chanmesh.search.abt.nogood_rows import NogoodRows
 from chanmesh.search.abt.store import NogoodStore, StoredNogood
 from chanmesh.search.abt.subscriptions import Publisher, Subscriber
 from chanmesh.search.interface import AttemptContext
-from chanmesh.search.options import CONTACTS_PER_NOGOOD_QUOTA, MAX_CACHE_SIZE
+from chanmesh.search.options import MAX_CACHE_SIZE, PEERS_PER_NOGOOD_QUOTA
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.wire_types import TOKEN_BYTES, Nogood, SealedTerm
 
-CONTACT_PREFIX = "contact/"
+NOGOOD_PEER_PREFIX = "contact/"
 
 
 def has_exchange_rows(context: AttemptContext) -> bool:
-    """Whether the agent restarted in this attempt, and may have had contacts before."""
-    return any(key.startswith(CONTACT_PREFIX) for key in context.saved)
+    """Whether the agent restarted in this attempt, and may have had nogood peers before."""
+    return any(key.startswith(NOGOOD_PEER_PREFIX) for key in context.saved)
 
 
 def _build_backtrack(nogood: Nogood, owners: Iterable[Peer]) -> Backtrack:
@@ -60,14 +60,14 @@ class NogoodExchange:
         self._rows = NogoodRows(scope.outbox)
         for item in self._rows.load_nogoods(context.saved):
             self._store_nogood(item, None)
-        for contact in self._load_nogood_peers(context.saved):
-            # The frame shows the restart, so the contact subscribes again. Its eviction may be lost too.
-            self._nogood_peers[contact] = None
-            self._send_eviction(contact)
+        for peer in self._load_nogood_peers(context.saved):
+            # The frame shows the restart, so the peer subscribes again. Its eviction may be lost too.
+            self._nogood_peers[peer] = None
+            self._send_eviction(peer)
 
     def _load_nogood_peers(self, rows: Mapping[str, bytes]) -> list[Peer]:
-        keys = sorted(key for key in rows if key.startswith(CONTACT_PREFIX))
-        return [self._scope.learn_priority(key.removeprefix(CONTACT_PREFIX), ()) for key in keys]
+        keys = sorted(key for key in rows if key.startswith(NOGOOD_PEER_PREFIX))
+        return [self._scope.learn_priority(key.removeprefix(NOGOOD_PEER_PREFIX), ()) for key in keys]
 
     def _remove_rows(self, nogood_ids: list[bytes]) -> None:
         for nogood_id in self._rows.remove_nogoods(nogood_ids):
@@ -75,15 +75,16 @@ class NogoodExchange:
                 self._rows.add_nogood(
                     _build_backtrack(stored.nogood, [each.owner for each in stored.literals])
                 )
+        self._rows.write_row()
 
     def _add_nogood_peer(self, peer: Peer) -> None:
         if peer not in self._nogood_peers:
             self._nogood_peers[peer] = None
-            self._outbox.output.writes[CONTACT_PREFIX + peer.name] = b""
+            self._outbox.output.writes[NOGOOD_PEER_PREFIX + peer.name] = b""
 
-    def _send_eviction(self, contact: Peer) -> None:
-        if not contact.is_offline:
-            self._outbox.send_item(contact, "eviction", Eviction())
+    def _send_eviction(self, peer: Peer) -> None:
+        if not peer.is_offline:
+            self._outbox.send_item(peer, "eviction", Eviction())
 
     def receive_nogood(self, sender: Peer, item: Backtrack) -> None:
         self._add_nogood_peer(sender)
@@ -124,8 +125,8 @@ class NogoodExchange:
         store.add_nogood(StoredNogood(nogood, literals, own_tokens, clause))
         return True
 
-    def refresh_store(self, state: int) -> None:
-        """Bring the store up to date with the links, the ranks and the wide mask `state` of the values."""
+    def refresh_store(self) -> None:
+        """Bring the store up to date with the links, the ranks and the values."""
         scope, store = self._scope, self.store
         if self.has_stale_masks:
             self.has_stale_masks = False
@@ -134,7 +135,7 @@ class NogoodExchange:
                 store.set_clause(stored, tuple(map(scope.keyring.open_token, stored.own_tokens)))
         store.update_ranks(scope.promoted_peers)
         scope.promoted_peers.clear()
-        store.refresh(scope.rank, state)
+        store.refresh(scope.rank, scope.problem.state)
 
     def resubscribe(self, owner: Peer) -> None:
         self._subscriber.replace_list(owner, self.store.literals.get(owner, {}).values())
@@ -154,6 +155,13 @@ class NogoodExchange:
 
     def send_nogood(self, target: Peer, nogood: Nogood, owners: Iterable[Peer]) -> None:
         self._outbox.send_item(target, nogood.id, _build_backtrack(nogood, owners))
+
+    def finish_step(self) -> None:
+        self._rows.write_row()
+        self.refresh_store()
+        self.forward_nogoods()
+        self._evict_nogoods()
+        self._send_subscriptions()
 
     def forward_nogoods(self) -> None:
         """Pass each violated nogood whose lowest agent is another to that agent."""
@@ -182,11 +190,11 @@ class NogoodExchange:
             if not owner.is_offline:
                 self._outbox.send_priority(owner)
 
-    def evict_nogoods(self) -> None:
-        """An eviction costs a frame for each contact, so an agent with many contacts evicts less often."""
+    def _evict_nogoods(self) -> None:
+        """An eviction costs a frame for each nogood peer, so an agent with many evicts less often."""
         store = self.store
         quota = self._scope.options.max_unpinned_nogoods * (
-            1 + len(self._nogood_peers) // CONTACTS_PER_NOGOOD_QUOTA
+            1 + len(self._nogood_peers) // PEERS_PER_NOGOOD_QUOTA
         )
         if len(store.nogoods) <= self._pinned_count + quota:
             return
@@ -194,14 +202,14 @@ class NogoodExchange:
         self._pinned_count = max(0, len(store.nogoods) - quota // 2)
         self._scope.counters["evicted_nogood_count"] += len(evicted_ids)
         self._remove_rows(evicted_ids)
-        for contact in self._nogood_peers if evicted_ids else ():
-            self._send_eviction(contact)
+        for peer in self._nogood_peers if evicted_ids else ():
+            self._send_eviction(peer)
         for owner, literals in store.literals.items():
             if 2 * len(literals) < self._subscriber.get_count(owner):
                 self.resubscribe(owner)
 
-    def send_subscriptions(self, state: int) -> None:
+    def _send_subscriptions(self) -> None:
         for owner, subscribe in self._subscriber.take_items():
             self._outbox.send_item(owner, ("subscribe", subscribe.start), subscribe)
-        for subscriber, truths in self._publisher.take_items(state):
+        for subscriber, truths in self._publisher.take_items(self._scope.problem.state):
             self._outbox.send_item(subscriber, "truths", truths)

@@ -9,7 +9,6 @@ from collections.abc import Iterator, Mapping
 import msgspec
 
 from chanmesh.search.abt.messages import Backtrack
-from chanmesh.search.options import MAX_ROW_NOGOOD_COUNT
 from chanmesh.search.outbox import Outbox
 
 NOGOOD_PREFIX = "nogood/"
@@ -24,28 +23,30 @@ class NogoodRows:
         """The nogoods of each row."""
         self._keys: dict[bytes, str] = {}
         self._last_number = 0
-        self._last_key = ""
-        self._last_batch: list[msgspec.Raw] = []
+        self._unwritten: list[Backtrack] = []
 
     def load_nogoods(self, rows: Mapping[str, bytes]) -> Iterator[Backtrack]:
         for key, row in sorted(rows.items()):
             if key.startswith(NOGOOD_PREFIX):
                 items = decode_nogood_row(row)
-                self._ids[key] = [item.nogood.id for item in items]
-                self._keys.update(dict.fromkeys(self._ids[key], key))
+                self._index_row(key, items)
                 self._last_number = int(key.removeprefix(NOGOOD_PREFIX))
                 yield from items
 
     def add_nogood(self, item: Backtrack) -> None:
-        writes = self._outbox.output.writes
-        if writes.get(self._last_key) is None or len(self._last_batch) >= MAX_ROW_NOGOOD_COUNT:
-            self._last_number += 1
-            self._last_key, self._last_batch = f"{NOGOOD_PREFIX}{self._last_number:010d}", []
-            self._ids[self._last_key] = []
-        self._ids[self._last_key].append(item.nogood.id)
-        self._keys[item.nogood.id] = self._last_key
-        self._last_batch.append(msgspec.Raw(_encode(item)))
-        writes[self._last_key] = _encode(self._last_batch)
+        self._unwritten.append(item)
+
+    def write_row(self) -> None:
+        """Write the nogoods that were added since the last call."""
+        if items := self._unwritten:
+            self._unwritten, self._last_number = [], self._last_number + 1
+            key = f"{NOGOOD_PREFIX}{self._last_number:010d}"
+            self._index_row(key, items)
+            self._outbox.output.writes[key] = _encode(items)
+
+    def _index_row(self, key: str, items: list[Backtrack]) -> None:
+        self._ids[key] = [item.nogood.id for item in items]
+        self._keys.update(dict.fromkeys(self._ids[key], key))
 
     def remove_nogoods(self, nogood_ids: list[bytes]) -> list[bytes]:
         """Delete the rows that have any of `nogood_ids`. Return their other nogoods, which need new rows."""

@@ -8,7 +8,6 @@ a support inside it, and is charged to the disclosure budget as that channel.
 """
 
 from bisect import bisect_right
-from collections import defaultdict
 from collections.abc import Iterable
 from itertools import pairwise
 
@@ -26,8 +25,6 @@ from chanmesh.search.scope import AttemptScope
 class LiteralWidener:
     def __init__(self, scope: AttemptScope) -> None:
         self._scope = scope
-        self._failed_channels: defaultdict[Arc, set[int]] = defaultdict(set)
-        """The values of each arc's peer cell that took part in a dead end."""
         self._supported_arcs: set[Arc] = set()
         """Those whose peer knows that one of its failed values has a support."""
         self._conflicts: dict[tuple[Arc, int], ChannelSet] = {}
@@ -62,16 +59,16 @@ class LiteralWidener:
         """Return whether the literal of `arc` could have more than the peer's current value."""
         if isinstance(arc.constraint, Separation) or arc.peer.is_offline:
             return False
-        assert arc.peer_channel is not None
-        self._failed_channels[arc].add(arc.peer_channel)
+        failed_channels = self._scope.disclosure.record_peer_value(arc)
         if culprit_count > 1 or arc.cell.value & ~arc.mask:
             self._supported_arcs.add(arc)
-        return arc in self._supported_arcs and len(self._failed_channels[arc]) > 1
+        return arc in self._supported_arcs and len(failed_channels) > 1
 
     def _build_literal(self, arc: Arc, feasible: int) -> ChannelSet:
         """Return the peer's failed values, and the intervals between them, with no support in `feasible`."""
         assert arc.peer_channel is not None
-        disclosure, channels = self._scope.disclosure, sorted(self._failed_channels[arc])
+        disclosure = self._scope.disclosure
+        channels = sorted(disclosure.record_peer_value(arc))
         excluded = {each for each in channels if not self._find_supports(arc, feasible, each, each + 1)}
         intervals = [(channel, channel + 1) for channel in excluded | {arc.peer_channel}]
         for start, last in pairwise(channels):
