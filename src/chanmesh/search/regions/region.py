@@ -236,7 +236,7 @@ class Region:
             plan.wave,
             *self.lanes.take_totals(plan.phase is Phase.COUNT),
             self.lanes.compute_max_lane_count(),
-            encode_spaces(self.spaces.take_solved_spaces()),
+            encode_spaces(self.spaces.find_stable_spaces()),
             len(self.cells),
             sum(len(each.edges) - len(each.frozen_edges) for each in self.lanes.cells.values()),
             conflict_count,

@@ -33,8 +33,6 @@ class SpaceSearch:
         """Whether values or reasons have changed since the last tick."""
         self._tick = self._round_number = 0
         self._space_count = scope.options.spaces.count
-        self._solved = 0
-        """The spaces in which all members have kept their values since the last `take_solved_spaces`."""
 
     def set_members(
         self, cells: Mapping[Cell, Iterable[Peer]], neighbours: Container[tuple[str, str]]
@@ -61,10 +59,6 @@ class SpaceSearch:
         else:
             self._table.receive_subscription(sender, item)
 
-    def take_solved_spaces(self) -> int:
-        solved, self._solved = self._solved, self._find_stable_spaces() if self._round_number else 0
-        return solved
-
     def get_solution(self, space: int) -> Mapping[Cell, int]:
         """Return the members' values in the space at index `space`, with those of the other own cells."""
         values = {cell: member.get_value(1 << space) for cell, member in self._members.items()}
@@ -90,13 +84,13 @@ class SpaceSearch:
         self._has_input = self._router.route_nogoods(members, self._round_number)
         self._has_input |= self._rules.check_spaces(self._round_number)
         has_unsent_values = table.send_items(changed_members, self._tick)
-        self._solved &= self._find_stable_spaces()
         self.has_work = bool(self._has_input or has_unsent_values or self._rules.unchecked) or any(
             member.is_outdated for member in members
         )
 
-    def _find_stable_spaces(self) -> int:
-        stable = (1 << self._space_count) - 1 & ~self._rules.unchecked
+    def find_stable_spaces(self) -> int:
+        """Return the spaces in which the last tick kept a value of each member."""
+        stable = (1 << self._space_count) - 1 & ~self._rules.unchecked if self._round_number else 0
         for member in self._members.values():
             stable &= member.stable
         return stable
