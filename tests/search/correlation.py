@@ -15,7 +15,10 @@ class Observer:
         self._network = network
         documents = [sharing.document for sharing in network.sharings.values()]
         self._band = {
-            channel for each in documents for cell in each.cells.values() for channel in cell.channels
+            channel
+            for sharing in network.sharings.values()
+            for cell, peers in sharing.peers_by_cell.items()
+            for channel in (sharing.document.cells[cell].channels if peers else ())
         }
         self._relations = defaultdict(list)
         for document in documents:
