@@ -2,15 +2,13 @@
 
 import math
 from bisect import bisect_left
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import accumulate
 from typing import Any, NamedTuple
 
-from chanmesh.checkers.problem import JsonObject, get_neighbour, merge_patch
+from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.errors import InputError
 from chanmesh.testing.history.format import AssignmentRead, DocumentRead, Initial, Violation, Write
-
-_LINK_SECTIONS = ("constraints", "accepted", "declined")
 
 
 class Version(NamedTuple):
@@ -114,29 +112,6 @@ class DocumentLog:
                 f"{self.operator}: the read at {read.invoked_at:.3f} s is {result['status']} at revision "
                 f"{revision}, but revision {expected} was acknowledged before",
             )
-
-
-def list_named_neighbours(document: JsonObject) -> set[str]:
-    entries = (entry for section in _LINK_SECTIONS for entry in document.get(section, {}).values())
-    shares = (cell.get("shared_with", ()) for cell in document["cells"].values())
-    return set(map(get_neighbour, entries)).union(*shares)
-
-
-def remove_neighbours(document: JsonObject, neighbours: Collection[str]) -> JsonObject:
-    """Return `document` without its constraints, consent and sharing towards `neighbours`."""
-    cells = {
-        name: cell | {"shared_with": [each for each in cell.get("shared_with", ()) if each not in neighbours]}
-        for name, cell in document["cells"].items()
-    }
-    sections = {
-        section: {
-            name: entry
-            for name, entry in document.get(section, {}).items()
-            if get_neighbour(entry) not in neighbours
-        }
-        for section in _LINK_SECTIONS
-    }
-    return document | {"cells": cells} | sections
 
 
 def _normalize_json(value: Any) -> Any:

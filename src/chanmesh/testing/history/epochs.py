@@ -6,10 +6,11 @@ A history rarely holds every agent's result for an epoch, so the check works on 
 from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
+from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_neighbour
 from chanmesh.checkers.refuted import find_excluded, get_in_force
 from chanmesh.checkers.verify import check_assignments
-from chanmesh.testing.history.documents import Version, remove_neighbours
+from chanmesh.testing.history.documents import Version
 
 
 class Report(NamedTuple):

@@ -7,10 +7,11 @@ from collections.abc import Iterable, Iterator
 from functools import cached_property
 from itertools import accumulate
 
+from chanmesh.checkers.neighbours import list_named_neighbours, remove_neighbours
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.checkers.refuted import check_fields, get_in_force
 from chanmesh.errors import InputError
-from chanmesh.testing.history.documents import DocumentLog, list_named_neighbours, remove_neighbours
+from chanmesh.testing.history.documents import DocumentLog
 from chanmesh.testing.history.epochs import Report
 from chanmesh.testing.history.format import (
     AssignmentRead,

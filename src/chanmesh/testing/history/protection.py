@@ -4,10 +4,10 @@ import math
 from bisect import bisect_right
 from collections.abc import Iterator
 
+from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import JsonObject, build_problem
 from chanmesh.checkers.refuted import get_in_force
 from chanmesh.checkers.verify import check_relations
-from chanmesh.testing.history.documents import list_named_neighbours
 from chanmesh.testing.history.epochs import Report
 from chanmesh.testing.history.format import Violation
 from chanmesh.testing.history.index import HistoryIndex

@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping
 
 from msgspec import msgpack
 
+from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import derive_literal_key, map_values
@@ -19,7 +20,6 @@ from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.search.messages import Backtrack
 from chanmesh.search.spaces.messages import SpaceNogoods, SpaceValues
 from chanmesh.search.wire_types import Codebook
-from chanmesh.testing.history.documents import remove_neighbours
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.history import Attempt, Cell, Epoch, History, Read, Refusal, SavedRevision
 from chanmesh.testing.simulator.network import COORDINATOR

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from chanmesh.testing.history.documents import list_named_neighbours
+from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.testing.simulator.history import History
 
 

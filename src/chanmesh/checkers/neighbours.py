@@ -1,0 +1,30 @@
+"""The neighbours that a plain JSON document names."""
+
+from collections.abc import Collection
+
+from chanmesh.checkers.problem import JsonObject, get_neighbour
+
+_LINK_SECTIONS = ("constraints", "accepted", "declined")
+
+
+def list_named_neighbours(document: JsonObject) -> set[str]:
+    entries = (entry for section in _LINK_SECTIONS for entry in document.get(section, {}).values())
+    shares = (cell.get("shared_with", ()) for cell in document["cells"].values())
+    return set(map(get_neighbour, entries)).union(*shares)
+
+
+def remove_neighbours(document: JsonObject, neighbours: Collection[str]) -> JsonObject:
+    """Return `document` without its constraints, consent and sharing towards `neighbours`."""
+    cells = {
+        name: cell | {"shared_with": [each for each in cell.get("shared_with", ()) if each not in neighbours]}
+        for name, cell in document["cells"].items()
+    }
+    sections = {
+        section: {
+            name: entry
+            for name, entry in document.get(section, {}).items()
+            if get_neighbour(entry) not in neighbours
+        }
+        for section in _LINK_SECTIONS
+    }
+    return document | {"cells": cells} | sections
