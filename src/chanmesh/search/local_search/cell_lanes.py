@@ -62,8 +62,11 @@ class CellLanes:
             costs[initial] = -retuning_cost * (2 - 1 / max(cell.retune_cost, 1))
         return MoveRules(costs, initial, self.shown.allow_values)
 
-    def refresh_edges(self, values: Mapping[CellId, LaneValues], wave: int) -> None:
-        """Read the neighbours of `outdated_edges`. Those without `values` are frozen at their candidate."""
+    def refresh_edges(self, values: Mapping[CellId, LaneValues], wave: int, sources: Indices) -> None:
+        """Read the neighbours of `outdated_edges`. Those without `values` are frozen at their candidate.
+
+        Values from the wave before `wave` are resampled by `sources`, as their sender is about to do.
+        """
         if not self.outdated_edges:
             return
         indices: Iterable[int] = range(len(self.edges)) if self._rows.evict_rows() else self.outdated_edges
@@ -80,6 +83,10 @@ class CellLanes:
                 self.lanes.set_rows(index, self._rows.get_row(index, (None,) * len(items)))
             elif all(item.wave == wave for item in items if item.indices):
                 self.lanes.set_rows(index, self._rows.get_lane_rows(index, items))
+            elif len(items) == 1 and items[0].wave == wave - 1:
+                self.lanes.set_rows(
+                    index, np.take(self._rows.get_lane_rows(index, items), sources, mode="wrap")
+                )
         self.outdated_edges = set()
 
     def _read_candidate(self, neighbour: CellId) -> LaneValues:

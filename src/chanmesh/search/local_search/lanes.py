@@ -21,6 +21,8 @@ Costs = NDArray[np.float32]
 FREE_ROW = 0
 """The row of an edge that no channel violates."""
 _MIN_NOISE = np.float32(1e-30)
+_MAX_BLOCKER_COUNT = 2
+"""A channel that more cells block is no reason to invite them. A hub's cell would invite hundreds."""
 _MAX_TUPLE_WEIGHT = 1e5
 """It keeps the sums of an echo within 32 bits."""
 
@@ -179,7 +181,8 @@ class Lanes:
         violations = self._table.take(tuples)
         is_violated = violations > 0
         self.costs[lanes] += np.add.reduce(violations)
-        self.violation_rates += np.add.reduce(is_violated & is_blocked, axis=1) / len(self.values)
+        is_near = is_blocked & (np.add.reduce(is_violated) <= _MAX_BLOCKER_COUNT)
+        self.violation_rates += np.add.reduce(is_violated & is_near, axis=1) / len(self.values)
         weights += (1 - weights) * options.weight_decay + is_violated * np.float32(options.weight_increment)
         self._weights[:, lanes] = weights
 

@@ -25,6 +25,9 @@ class Population:
         self._random = np.random.default_rng(seed)
         self._wave = 0
         self._lane_count = 1
+        self._has_imported = False
+        self._sources = np.zeros(0, np.intp)
+        """For each lane, the lane of the previous wave that it copies."""
         self._values: dict[CellId, LaneValues] = {}
         """Those of the own members, and of the other members next to them."""
         self._readers: dict[CellId, list[tuple[CellLanes, list[int]]]] = {}
@@ -99,6 +102,7 @@ class Population:
         """Replace the lanes by copies of those at `sources`, and the first ones by the `imported` masks."""
         indices = decode_integers(sources)[: self.compute_max_lane_count()]
         self._wave, self._lane_count = wave, len(indices) or self._lane_count
+        self._has_imported, self._sources = bool(imported), indices
         for cell, member in self.cells.items():
             if len(indices):
                 member.lanes.resample(indices)
@@ -112,20 +116,26 @@ class Population:
         """Move each member in the lanes in which it has a conflict. Return the frozen cells that block."""
         blocking_cells = []
         for member in self.cells.values():
-            member.refresh_edges(self._values, self._wave)
+            member.refresh_edges(self._values, self._wave, self._sources)
             member.lanes.costs *= self._scope.options.lanes.cost_decay_factor
             if member.idle_tick_count:
                 member.idle_tick_count -= 1
-            elif member.lanes.has_work:
+            elif member.lanes.has_work and not (self._has_imported and self._has_late_neighbour(member)):
                 self._move_cell(member)
                 if member.frozen_edges:
                     blocking_cells += member.take_blocking_cells(min_violation_rate)
         return blocking_cells
 
+    def _has_late_neighbour(self, member: CellLanes) -> bool:
+        """Return whether a neighbour's values are from the previous wave, and so precede its import."""
+        return any(
+            self._values[each].wave < self._wave for each in member.edge_indices if each in self._values
+        )
+
     def _move_cell(self, member: CellLanes) -> None:
         movers, partner = [member], None
         if member.pair is not None and (other := self.cells.get(member.pair.partner)) is not None:
-            other.refresh_edges(self._values, self._wave)
+            other.refresh_edges(self._values, self._wave, self._sources)
             movers, partner = [member, other], member.build_partner(other)
         previous = [each.lanes.values.tobytes() for each in movers]
         member.lanes.step(member.rules, partner)
@@ -140,7 +150,7 @@ class Population:
         """
         costs, retunings = np.zeros(self._lane_count, np.float32), np.zeros(self._lane_count, np.intp)
         for member in self.cells.values():
-            member.refresh_edges(self._values, self._wave)
+            member.refresh_edges(self._values, self._wave, self._sources)
             costs += member.count_conflicts()
             if not is_exact:
                 costs += member.lanes.costs

@@ -53,7 +53,7 @@ class ShownChannels:
         held = np.bincount(values).nonzero()[0][:MAX_LANE_CHANNEL_COUNT]
         channels = tuple([cell.channels[index] for index in held.tolist()])
         if len(held) == 1:
-            return LaneValues(region, cell.name, channels)
+            return LaneValues(region, cell.name, channels, wave=wave)
         positions = np.zeros(len(cell.channels), np.uint8)
         positions[held] = np.arange(len(held))
         return LaneValues(region, cell.name, channels, positions.take(values).tobytes(), wave)
