@@ -36,7 +36,8 @@ from tests.search.scenarios import assert_solution, build_mycielski_graph, build
 
 SPACES = SearchOptions(has_counting=False, scheduler=EAGER_SPACES.scheduler)
 SPACES_ALONE = replace(
-    EAGER_SPACES, regions=replace(EAGER_SPACES.regions, dense_cell_count=2, dense_degree=0)
+    EAGER_SPACES,
+    regions=replace(EAGER_SPACES.regions, dense_cell_count=2, dense_degree=0, space_period_s=600),
 )
 """Backtracking is suspended in every region."""
 CLIQUE = build_clique(list("abcdef"), 5)
@@ -116,6 +117,7 @@ def test_a_solved_space_reaches_the_candidate_through_lanes_that_cannot_move():
         dense_cell_count=2,
         dense_degree=1,
         space_delay_s=1.0,
+        space_period_s=600,
         invitation_violation_rate=0.0,
     )
     options = replace(EAGER_SPACES, regions=regions, lanes=LaneOptions(count=8, move_probability=0.02))

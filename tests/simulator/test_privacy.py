@@ -37,7 +37,7 @@ EAGER_SEARCH = SearchOptions(
         global_stall_level=1,
         min_conflicts_tick_count=2,
     ),
-    regions=RegionOptions(space_delay_s=0.0, dense_cell_count=2, dense_degree=0),
+    regions=RegionOptions(space_delay_s=0.0, dense_cell_count=2, dense_degree=0, space_period_s=600),
     spaces=SpaceOptions(count=64, max_count=64),
 )
 

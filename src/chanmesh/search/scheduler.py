@@ -251,8 +251,7 @@ class Scheduler:
         was_stalled = self._stall.is_stalled
         self._stall.record_activity(moved_cells, failed_cells)
         self.scope.counters["stall_count"] += self._stall.is_stalled > was_stalled
-        if self._stall.level >= 0.5:
-            self._start_counting(failed_cells, now)
+        self._start_counting(list(filter(self._stall.should_count, failed_cells)), now)
         for cell in failed_cells + moved_cells if self._stall.is_stalled else ():
             if cell.arcs and not (self._find_region(cell) or self._may_run_min_conflicts(cell)):
                 self._start_region(cell, now)

@@ -10,25 +10,31 @@ from chanmesh.search.scope import AttemptScope
 
 _MIN_WEIGHT = 10
 """Added to an agent's weight, so that an agent with few constraints does not stall after a few moves."""
+_HUB_WEIGHT = 512
+_ARCS_PER_LEVEL = 24
 
 
 class StallDetector:
-    __slots__ = ("_activity", "_dead_end_counts", "_scope", "level")
+    __slots__ = ("_activity", "_dead_end_counts", "_scope", "_stall_level", "level")
 
     def __init__(self, scope: AttemptScope) -> None:
         self.level = 0.0
         """The work so far, as a multiple of that at which a change has stalled."""
         self._scope = scope
+        self._stall_level = 1.0
+        if scope.context.is_cold:  # Every cell moves, and the hubs converge last.
+            self._stall_level = scope.options.scheduler.global_stall_level * (1 + scope.weight / _HUB_WEIGHT)
         self._activity = 0.0
         """The constraints on the cells of all moves and dead ends, as a multiple of the agent's own."""
         self._dead_end_counts: dict[Cell, int] = {}
 
     @property
     def is_stalled(self) -> bool:
-        """A global attempt moves every cell, and its hubs converge last, so it gets more work."""
-        return self.level >= (
-            self._scope.options.scheduler.global_stall_level if self._scope.context.is_cold else 1
-        )
+        return self.level >= self._stall_level
+
+    def should_count(self, cell: Cell) -> bool:
+        """Return whether to count around `cell`, which costs a few frames for each of its constraints."""
+        return self.level >= min(self._stall_level, max(0.5, len(cell.arcs) / _ARCS_PER_LEVEL))
 
     def record_activity(self, moved_cells: Sequence[Cell], failed_cells: Sequence[Cell]) -> None:
         scope, options, counts = self._scope, self._scope.options.scheduler, self._dead_end_counts

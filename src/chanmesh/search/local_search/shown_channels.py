@@ -8,7 +8,8 @@ from chanmesh.search.local_search.messages import MAX_LANE_CHANNEL_COUNT, LaneVa
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 
-_LANES_PER_DEAD_END = 32
+_DEAD_END_FRACTION = 1 / 16
+"""A conflict in this fraction of the lanes counts as a whole dead end."""
 
 
 class ShownChannels:
@@ -20,6 +21,7 @@ class ShownChannels:
         self._cell = cell
         self._is_shown = np.zeros(len(cell.channels), np.bool_)
         self._shown_count = 0
+        self._lane_count = 1
         self._reported: dict[Peer, tuple[int, ...]] = {}
         self.show_channels([first_index])
 
@@ -36,7 +38,9 @@ class ShownChannels:
             hidden := values[~self._is_shown.take(values)]
         ):
             return True
-        self._budget.record_cell_nogoods(self._cell, min(1.0, len(hidden) / _LANES_PER_DEAD_END))
+        self._budget.record_cell_nogoods(
+            self._cell, min(1.0, len(hidden) / self._lane_count / _DEAD_END_FRACTION)
+        )
         if self._shown_count < self._budget.get_value_limit(self._cell, MAX_LANE_CHANNEL_COUNT - 1):
             self.show_channels([int(hidden[0])])
         return self._is_shown.take(values)
@@ -49,7 +53,7 @@ class ShownChannels:
 
     def build_item(self, region: int, values: Indices, wave: int) -> LaneValues:
         """Return the item for `values`. It names only channels that a lane holds now."""
-        cell = self._cell
+        cell, self._lane_count = self._cell, len(values)
         held = np.bincount(values).nonzero()[0][:MAX_LANE_CHANNEL_COUNT]
         channels = tuple([cell.channels[index] for index in held.tolist()])
         if len(held) == 1:

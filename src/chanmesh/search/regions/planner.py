@@ -28,7 +28,7 @@ class Planner:
         self._round_at = now
         self._period_index = 0
         """In a dense region, the spaces run in the odd periods."""
-        self._period_ends_at = now + options.regions.space_period_s
+        self._period_ends_at = now + 5 * options.regions.space_delay_s
 
     def _get_size_limit(self, is_dense: bool) -> float:
         options = self._options.regions
