@@ -38,7 +38,9 @@ class AliasGraph:
 
     def index_shared_vertices(self, peer: Peer) -> dict[bytes, Vertex]:
         """Return the own vertices that have a constraint with `peer`, by their aliases on its link."""
-        cells = dict.fromkeys(arc.cell for arc in peer.arcs if arc.cell in self.vertices)
+        cells = dict.fromkeys(
+            arc.cell for arc in peer.arcs if arc.cell in self.vertices and not peer.is_offline
+        )
         operator = self._scope.operator
         return {self._derive_alias(peer, operator, cell.name): self.vertices[cell] for cell in cells}
 

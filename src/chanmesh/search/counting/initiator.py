@@ -5,12 +5,12 @@ they are confined to those blocks. Every other answer adds a value, or removes a
 rounds are finite. A member is sent only values of its own neighbours.
 """
 
-from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 
 from chanmesh.search.counting.aliases import AliasGraph
 from chanmesh.search.counting.blocks import build_conflict_blocks, build_interval_blocks
 from chanmesh.search.counting.conflict_graph import Edge, Vertex
-from chanmesh.search.counting.footprints import compute_capacity
+from chanmesh.search.counting.footprints import compute_capacity, compute_max_demand
 from chanmesh.search.counting.full_cliques import Candidate, iterate_full_cliques
 from chanmesh.search.counting.messages import CountingReply
 from chanmesh.search.derivation import Premise
@@ -46,23 +46,26 @@ class CliqueCount:
     def refute_clique(self) -> Generator[None, None, None]:
         blank = {alias: ClaimedCell((alias,), ()) for alias in self._owners}
         topology, _ = yield from self._ask_owners(blank, ())
-        for footprint in self._iterate_footprints(topology):
+        edges = [edge for alias, edge in self._edges.items() if alias in topology]
+        tables = {edge.capacity: edge for edge in edges if edge.table_channels}
+        distances = sorted({1, *(edge.distance for edge in edges)} - {0}, reverse=True)
+        guesses: list[Edge | int] = [*tables.values(), *distances]
+        for guess in guesses:
+            footprint = self._build_footprint(guess)
             cells = {
                 alias: cell
                 for alias, cell in topology.items()
                 if alias not in self._edges or self._edges[alias].prevents_overlap(footprint, footprint)
             }
-            while (yield from self._run_round(cells, footprint)):
+            while (yield from self._run_round(cells, self._build_footprint(guess))):
                 pass
 
-    def _iterate_footprints(self, cells: Cells) -> Iterator[Footprint]:
-        """Yield the guesses at which channels conflict: by each kind of table, and by each distance."""
-        edges = [edge for alias, edge in self._edges.items() if alias in cells]
-        for edge in {edge.capacity: edge for edge in edges if edge.table_channels}.values():
-            channels = edge.table_channels.union(self._vertex.channels, *self._values.values())
-            yield Footprint(slots=build_conflict_blocks(channels, [edge]))
-        for distance in sorted({1, *(edge.distance for edge in edges)} - {0}, reverse=True):
-            yield Footprint(distance)
+    def _build_footprint(self, guess: Edge | int) -> Footprint:
+        """Return the units that a cell occupies if one table, or one distance, holds for the whole clique."""
+        if isinstance(guess, int):
+            return Footprint(guess)
+        channels = set(self._vertex.channels).union(*self._values.values())
+        return Footprint(slots=build_conflict_blocks(channels, [guess]))
 
     def _run_round(self, cells: Cells, footprint: Footprint) -> Generator[None, None, bool]:
         """Ask one clique of `cells`, update `cells` by its answers, and return whether to ask again."""
@@ -103,9 +106,8 @@ class CliqueCount:
         Its cells keep only the aliases and exclusions that name each other.
         """
         options, channels = self._scope.options, self._vertex.channels
-        if self._alias not in cells or compute_capacity(footprint, channels) >= len(cells) * (
-            2 * footprint.width or 1
-        ):
+        max_demand = len(cells) * compute_max_demand(footprint)
+        if self._alias not in cells or max_demand <= compute_capacity(footprint, channels):
             return {}
         candidates = [Candidate(footprint, list(self._values[alias])) for alias in cells]
         candidates[0] = Candidate(footprint, channels)
