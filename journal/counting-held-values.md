@@ -70,7 +70,8 @@ Towns, as simulated seconds, with a limit of about 12 CPU seconds (3 to 5 simula
 | `excess-buildings`, 5 seeds | 4 | 0 | |
 | `excess-sectors`, 5 seeds | 1 | 0 | |
 
-The lost cliques have cells of widths 1, 2 and 4, and tables with rows only for the two lists. The unsatisfiable FCC problem is still
+The lost cliques have cells of widths 1, 2 and 4, and tables with rows only for the two lists. On real processes the other searches
+refuted seeds 1 and 2 of `excess-buildings` in 15 s each, against a published 3.3 and 4.0 s. The unsatisfiable FCC problem is still
 refuted, in 1.3 simulated seconds. Of the 14 cliques in `tests/search/overfull_instances.py`, 5 are still counted. The other 9 are undecided
 after 11 to 15 simulated seconds at 12 cells, and by then their values have shown the whole lists. So on these kinds the rule costs the
 verdict and saves no disclosure.
