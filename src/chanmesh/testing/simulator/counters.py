@@ -22,7 +22,7 @@ def collect_counters(cluster: Cluster, history: History) -> Counter[str]:
         counters["checked.nogood_count"] += len(attempt.nogoods)
     for what_if in history.what_ifs:
         counters[f"checked.what_if_{what_if.result.status if what_if.result else 'timeout'}_count"] += 1
-    counters["checked.excused_pending_count"] = sum(
+    counters["checked.blocked_count"] = sum(
         result.status == "pending" for snapshot in history.settled for result in snapshot.results.values()
     )
     counters["checked.result_count"] = len(history.results)

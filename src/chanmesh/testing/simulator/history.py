@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.model.explanation import Explanation
-from chanmesh.model.result import Result
+from chanmesh.model.result import AgentStatus, Result
 from chanmesh.model.what_if import WhatIfBudget, WhatIfResult
 from chanmesh.search.messages import Nogood
 from chanmesh.search.wire_types import Codebook
@@ -102,9 +102,11 @@ class Snapshot(NamedTuple):
     saved: dict[str, SavedRevision]
     audit_state: str | None
     """None unless the last epoch refutes a revision."""
-    unavailable: tuple[str, ...]
-    """The members that have lost their links, or whose revision in force the registry has lost."""
-    waiting_for: dict[str, tuple[str, ...]]
+    statuses: dict[str, AgentStatus]
+    states: dict[str, OperatorState]
+    """The last known state of each member."""
+    lost_documents: frozenset[str]
+    """The members whose disk was replaced by one that lacks the revision of that state."""
 
 
 class Probe(NamedTuple):

@@ -9,7 +9,7 @@ from chanmesh.checkers.problem import JsonObject
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import derive_literal_key, map_values
 from chanmesh.core.agent.storage import rows as agent_rows
-from chanmesh.core.io import AgentOutput
+from chanmesh.core.io import AgentOutput, format_number
 from chanmesh.core.leader.rows import HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.document import Document
@@ -109,6 +109,11 @@ class Recorder(Observer):
                     has_answered or not is_full
                 ):
                     self.history.refusals.append(Refusal(self._scheduler.now, read))
+
+    def has_lost_revision(self, driver: AgentDriver, revision: SavedRevision) -> bool:
+        data = driver.store.get(f"revision/{format_number(revision.number)}")
+        stored = data and self._revisions.get(Revision(revision.number, msgpack.decode(data)))
+        return driver.operator in self.history.lost_disks and stored != (revision.whole or revision)
 
     def record_registry_loss(self, rows: Mapping[str, bytes]) -> None:
         """The registry went back to `rows`."""

@@ -21,7 +21,7 @@ from chanmesh.testing.simulator.faults import FaultInjector, LossInjector
 from chanmesh.testing.simulator.history import Probe, Snapshot, WhatIf
 from chanmesh.testing.simulator.instances import InstanceGenerator
 from chanmesh.testing.simulator.network import LossyNetwork
-from chanmesh.testing.simulator.oracle import is_satisfiable
+from chanmesh.testing.simulator.oracle import fix_channels, is_satisfiable
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scheduler import Scheduler
 from chanmesh.testing.simulator.tuning import draw_options
@@ -104,7 +104,9 @@ class SeedRun:
         is_lossy = self.network.loss_probability or self.network.late_probability
         if not (self._faults or is_lossy or self.cluster.removed_operators):
             self.history.unexplained_stall_count = self.cluster.leader.leader.counters["stall_count"]
-        if snapshot is not None and all(r.status != "unsatisfiable" for r in snapshot.results.values()):
+        if snapshot is not None and all(
+            result.assignment is not None for result in snapshot.results.values()
+        ):
             self._probe_offline_operator(snapshot)
             if (snapshot := self._wait_for_quiescence()) is not None:
                 self._probe_what_if(snapshot, may_time_out=bool(is_lossy))
@@ -132,18 +134,23 @@ class SeedRun:
         saved = {driver.operator: get_saved_revision(driver) for driver in drivers}
         leader = self.cluster.leader
         status = leader.leader.get_status(leader.read_clock())
-        forgotten = [
-            d.operator
-            for d in drivers
-            if d.agent.in_force and d.operator not in self.history.epochs[-1].in_force
-        ]
-        waiting_for = {driver.operator: driver.agent.get_status().waiting_for for driver in drivers}
+        states = {
+            operator: state
+            for operator in self.cluster.agents
+            for epoch in self.history.epochs[-1:]
+            if (state := next(self.history.iterate_states(operator, epoch), None))
+        }
         return Snapshot(
             dict(results),
             saved,
             status.audit.state if status.audit else None,
-            (*status.unavailable, *forgotten),
-            waiting_for,
+            {driver.operator: driver.agent.get_status() for driver in drivers},
+            states,
+            frozenset(
+                operator
+                for operator, state in states.items()
+                if self.recorder.has_lost_revision(self.cluster.agents[operator], state.revision)
+            ),
         )
 
     def _wait_for_snapshot(
@@ -242,11 +249,7 @@ class SeedRun:
     ) -> JsonObject | None:
         """Return a document that forces a retuning and is solvable without `offline` moving, if any."""
         documents = {name: saved.document for name, saved in snapshot.saved.items()}
-        fixed = snapshot.results[offline].assignment or {}
-        documents[offline] = merge_patch(
-            documents[offline],
-            {"cells": {cell: {"channels": [channel], "locked": None} for cell, channel in fixed.items()}},
-        )
+        documents[offline] = fix_channels(documents[offline], snapshot.results[offline].assignment or {})
         for cell, channel in (snapshot.results[operator].assignment or {}).items():
             channels = [other for other in documents[operator]["cells"][cell]["channels"] if other != channel]
             patch = {"channels": channels, "locked": None, "preferred": None}

@@ -1,9 +1,10 @@
 """P6: with every agent up and connected, all report one epoch with the right verdict on their documents."""
 
 from collections.abc import Iterator
+from itertools import combinations
 
 from chanmesh.testing.simulator.history import History, Snapshot
-from chanmesh.testing.simulator.oracle import is_satisfiable
+from chanmesh.testing.simulator.oracle import fix_channels, is_satisfiable
 
 
 def check_completeness(history: History) -> Iterator[str]:
@@ -26,36 +27,59 @@ def _check_documents(snapshot: Snapshot, history: History) -> Iterator[str]:
 
 
 def check_coverage(snapshot: Snapshot) -> Iterator[str]:
-    """Every agent answered, with the same epoch, which covers its newest revision.
-
-    A member that lost its disk cannot take part while the only document that it has is refuted, so a change
-    that needs it may wait.
-    """
-    refuted = {name for name, result in snapshot.results.items() if result.status == "unsatisfiable"}
-    unusable = refuted.intersection(snapshot.unavailable)
-    for _ in snapshot.unavailable:
-        unusable |= {
-            name for name in snapshot.unavailable if unusable.intersection(snapshot.waiting_for.get(name, ()))
-        }
+    """Every agent answered, with the same epoch, which covers its newest revision unless that is blocked."""
     for operator, saved in snapshot.saved.items():
         result = snapshot.results.get(operator)
         if result is None:
             yield f"{operator} does not answer"
-        elif result.status == "pending" and unusable.intersection(snapshot.waiting_for[operator]):
-            continue
+        elif result.status == "pending" and _names_lost_member(snapshot, operator):
+            if owners := _find_committable_set(snapshot, operator):
+                yield f"{operator} is blocked, but the revisions of {owners} fit the fixed channels"
         elif result.status == "pending" or result.revision != saved.number:
             yield f"no epoch covers revision {saved.number} of {operator}"
     if len(epochs := {result.epoch for result in snapshot.results.values()}) > 1:
         yield f"the agents report epochs {sorted(epochs)}"
 
 
+def _names_lost_member(snapshot: Snapshot, operator: str) -> bool:
+    """Return whether `operator` waits for a member whose rules are lost, or for a change that does."""
+    named = [operator]
+    for name in named:
+        if (status := snapshot.statuses.get(name)) and status.state == "blocked":
+            if snapshot.lost_documents.intersection(status.waiting_for) - {name}:
+                return True
+            named += [other for other in status.waiting_for if other not in named]
+    return False
+
+
+def _find_committable_set(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
+    """Return the owners of pending revisions that have a solution together with that of `operator`."""
+    documents = {
+        name: fix_channels(state.revision.document, state.channels if name in snapshot.lost_documents else {})
+        for name, state in snapshot.states.items()
+    }
+    others = [
+        name for name, each in snapshot.results.items() if each.status == "pending" and name != operator
+    ]
+    for size in range(len(others) + 1):
+        for subset in combinations(others, size):
+            saved = {name: snapshot.saved[name].document for name in (operator, *subset)}
+            if is_satisfiable((documents | saved).values()):
+                return tuple(saved)
+    return ()
+
+
 def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
     if violations := list(check_coverage(snapshot)):
         yield from violations
-    else:
-        refuted = [name for name, result in snapshot.results.items() if result.status == "unsatisfiable"]
-        if is_satisfiable(saved.document for saved in snapshot.saved.values()) == bool(refuted):
-            yield f"{refuted} are refuted, but a central solver disagrees about the saved revisions"
-        for operator, result in snapshot.results.items():
-            if not set(result.unverified) <= set(snapshot.unavailable):
-                yield f"{operator} has not verified its links to {result.unverified}, which are online"
+        return
+    left_out = [name for name, result in snapshot.results.items() if result.assignment is None]
+    if is_satisfiable(saved.document for saved in snapshot.saved.values()) == bool(left_out):
+        yield f"{left_out} are refuted or blocked, but a central solver disagrees about the saved revisions"
+    for operator, result in snapshot.results.items():
+        state = snapshot.states.get(operator)
+        excused = snapshot.lost_documents.union(
+            state.revision.deferred if state and operator in left_out else ()
+        )
+        if online := [name for name in result.unverified if name in snapshot.saved.keys() - excused]:
+            yield f"{operator} has not verified its links to {online}, which are online"
