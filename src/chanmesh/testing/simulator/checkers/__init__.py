@@ -6,6 +6,7 @@ from chanmesh.testing.simulator.checkers.completeness import check_completeness
 from chanmesh.testing.simulator.checkers.durability import check_durability
 from chanmesh.testing.simulator.checkers.linearizability import check_linearizability
 from chanmesh.testing.simulator.checkers.nogoods import check_nogoods
+from chanmesh.testing.simulator.checkers.protection import check_protection
 from chanmesh.testing.simulator.checkers.refutation import check_refutations
 from chanmesh.testing.simulator.checkers.retuning import check_retuning
 from chanmesh.testing.simulator.checkers.validity import check_validity
@@ -22,6 +23,7 @@ _CHECKERS = {
     "P8": check_availability,
     "P9": check_retuning,
     "P10": check_audits,
+    "P12": check_protection,
     "what-if": check_what_ifs,
 }
 

@@ -1,0 +1,68 @@
+"""P12: channels that an operator was told to use stay its own, and protected, whatever is lost."""
+
+from collections.abc import Iterator
+from itertools import takewhile
+
+from chanmesh.checkers.problem import build_problem
+from chanmesh.checkers.verify import check_relations
+from chanmesh.model.result import Result
+from chanmesh.testing.simulator.history import Epoch, History, OperatorState, Read, SavedRevision
+
+
+def check_protection(history: History) -> Iterator[str]:
+    epochs = {epoch.number: epoch for epoch in history.epochs}
+    told: dict[str, list[Read]] = {}
+    for read in history.reads:
+        operator = read.result.operator
+        if read.result.channels is not None:
+            told.setdefault(operator, []).append(read)
+        elif operator in told and not _may_have_lost_channels(history, told[operator][-1], read, epochs):
+            yield f"{read.result} has no channels, but its disk holds those of {told[operator][-1].result}"
+    for epoch in history.epochs:
+        for operator, reads in told.items():
+            numbers = [read.result.epoch for read in reads if read.result.epoch <= epoch.number]
+            if numbers and (states := _list_uncovered_states(history, operator, max(numbers), epoch)):
+                yield from _check_neighbours(history, epoch, operator, states)
+
+
+def _may_have_lost_channels(history: History, earlier: Read, read: Read, epochs: dict[int, Epoch]) -> bool:
+    operator, epoch = read.result.operator, epochs.get(earlier.result.epoch)
+    return history.was_disk_lost(operator, earlier.ended_at, read.ended_at) or history.was_revoked(
+        operator, epoch.time if epoch else 0.0, read.ended_at
+    )
+
+
+def _list_uncovered_states(
+    history: History, operator: str, told_epoch: int, epoch: Epoch
+) -> list[OperatorState]:
+    """Return the state that `operator` was told and the later ones, unless P1 covers it in `epoch`.
+
+    A later state was decided, but its agent may not have heard of it before the registry was lost.
+    """
+    states = list(
+        takewhile(lambda each: each.epoch.number >= told_epoch, history.iterate_states(operator, epoch))
+    )
+    if not states or history.was_revoked(operator, states[0].epoch.time, epoch.time):
+        return []
+    is_covered = states[0].epoch.history_id == epoch.history_id and operator in epoch.in_force
+    return [] if is_covered else states
+
+
+def _check_neighbours(
+    history: History, epoch: Epoch, operator: str, states: list[OperatorState]
+) -> Iterator[str]:
+    for neighbour, revision in epoch.in_force.items():
+        for result in history.results.get((neighbour, epoch.number), ())[:1]:
+            if neighbour != operator and result.channels and operator not in result.unverified:
+                conflicts = [_find_conflict(state, revision, result) for state in states]
+                if all(conflicts):
+                    yield f"{result} does not protect the channels that {operator} was told: {conflicts[-1]}"
+
+
+def _find_conflict(state: OperatorState, revision: SavedRevision, result: Result) -> str | None:
+    problem = build_problem([state.revision.document, revision.document])
+    channels = [
+        (result.channels or {} if operator == result.operator else state.channels).get(cell)
+        for operator, cell in problem.cells
+    ]
+    return next(check_relations(problem, channels), None)
