@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import AgentStatus, Result

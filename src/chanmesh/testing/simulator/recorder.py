@@ -1,6 +1,6 @@
 """Builds a `History` from the events of a cluster. It is the one module that reads the stores' rows."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from msgspec import msgpack
 
@@ -95,8 +95,9 @@ class Recorder(Observer):
             self.record_result(read.result)
             self._reported[read.result.operator, read.result.epoch] = read
 
-    def read_past_epochs(self, driver: AgentDriver) -> None:
-        is_full = len(list(driver.store.scan("history/"))) >= driver.cluster.agent_options.history_length - 1
+    def read_past_epochs(self, driver: AgentDriver, unapplied_keys: Iterable[str] = ()) -> None:
+        keys = {key for key in (*driver.store.rows, *unapplied_keys) if key.startswith("history/")}
+        is_full = len(keys) >= driver.cluster.agent_options.history_length
         has_answered = False
         for epoch in self.history.epochs:
             if epoch.number > driver.agent.applied_epoch:
@@ -152,7 +153,7 @@ class Recorder(Observer):
                 self._record_link_keys(driver.operator, msgpack.decode(data, type=agent_rows.Header).secret)
         if self._applied_epochs.get(driver.operator) != driver.agent.applied_epoch:
             self._applied_epochs[driver.operator] = driver.agent.applied_epoch
-            self.read_past_epochs(driver)
+            self.read_past_epochs(driver, output.writes)
 
     def _record_attempts(self, driver: AgentDriver, output: AgentOutput) -> None:
         operator, epoch = driver.operator, driver.agent.applied_epoch

@@ -12,6 +12,28 @@ def check_linearizability(history: History) -> Iterator[str]:
     yield from _check_answers(history)
     yield from _check_reads(history)
     yield from _check_uncovered_reads(history)
+    yield from _check_reported_revisions(history)
+    for time, read in history.refusals:
+        if not history.was_disk_lost(read.result.operator, read.ended_at, time):
+            yield f"{read.result} was reported at {read.ended_at} s, and was unknown at {time} s"
+
+
+def _check_reported_revisions(history: History) -> Iterator[str]:
+    """Only an operator's disk and the registry hold its revision in force."""
+    last: dict[str, tuple[float, int]] = {}
+    for read in history.reads:
+        operator, result = read.result.operator, read.result
+        if result.channels is None:
+            continue
+        number = result.in_force.revision if result.in_force else result.revision
+        time, earlier = last.get(operator, (0.0, 0))
+        has_lost_both = history.was_disk_lost(operator, time, read.ended_at) and (
+            history.was_registry_lost(0.0, read.ended_at)
+            or history.was_revoked(operator, time, read.ended_at)
+        )
+        if number < earlier and not has_lost_both:
+            yield f"a read returned {result} after revision {earlier} was in force"
+        last[operator] = (read.ended_at, number)
 
 
 def _check_epoch_order(history: History) -> Iterator[str]:
