@@ -8,7 +8,7 @@ import pytest
 
 from chanmesh.core.options import AgentOptions
 from chanmesh.search.options import SearchOptions
-from chanmesh.testing.simulator.seeds import run_seed, run_seeds
+from chanmesh.testing.simulator.seeds import run_seeds
 
 
 def test_verdicts_and_nogoods_agree_with_a_central_solver():
@@ -61,12 +61,15 @@ def test_unrelated_changes_stay_quick_beside_every_kind_of_lasting_fault():
     assert sum(name.startswith("fault.") for name in summary.totals) == 9
 
 
-@pytest.mark.parametrize("seed", [10734, 502143, 509641, 9392308, 76005248, 420006497, 420068513])
-def test_fault_seed_that_once_failed_passes(seed):
-    assert run_seed(seed, has_faults=True).violations == []
+def test_promises_hold_when_disks_and_registries_are_lost_together():
+    summary = run_seeds(range(1, 101), has_faults=True, has_losses=True)
+    assert summary.failures == {}
+    for name in ("erase_disk", "restore_old_disk", "empty_registry", "old_registry", "start_outage"):
+        assert summary.seed_counts[f"fault.{name}_count"] > 15
+    assert summary.seed_counts["checked.partial_epoch_count"] > 50
 
 
-@pytest.mark.parametrize("flags", [[], ["--faults"]])
+@pytest.mark.parametrize("flags", [[], ["--faults"], ["--losses"]])
 def test_trace_is_independent_of_the_hash_seed(flags):
     command = [sys.executable, "-m", "chanmesh", "simulate", "--seeds", "1..25", "--trace", *flags]
     traces = []

@@ -1,0 +1,73 @@
+"""Fault seeds that once failed, with the edits, options and faults that they had then.
+
+A seed's faults depend on the protocol, because a crash draws from their generator once for each outcome that
+it can have. Its options depend on which options exist. `pinned_seeds.jsonl` therefore holds both. A fault is
+its name, its operator, and how many 32-bit words the generator had produced before the fault's own draws.
+"""
+
+import dataclasses
+import json
+import zlib
+from pathlib import Path
+
+import pytest
+
+from chanmesh.core.options import LeaderOptions
+from chanmesh.testing.simulator import seed_run
+from chanmesh.testing.simulator.events import EventPlan
+from chanmesh.testing.simulator.faults import FaultInjector
+from chanmesh.testing.simulator.seeds import run_seed
+from tests.core.cooperative import wrap_method
+
+SCENARIOS = [json.loads(line) for line in Path(__file__).with_name("pinned_seeds.jsonl").open()]
+
+
+def apply_options(options, values):
+    """An option that no longer exists is ignored."""
+    changes = {
+        name: apply_options(getattr(options, name), value) if isinstance(value, dict) else value
+        for name, value in values.items()
+        if hasattr(options, name)
+    }
+    return dataclasses.replace(options, **changes)
+
+
+def pin_scenario(monkeypatch, scenario):
+    """Return the list that receives the seed's edits."""
+    faults, states, edits = iter(scenario["faults"]), [], []
+
+    def draw_options(random, timing, base):
+        return tuple(map(apply_options, (timing, base, LeaderOptions()), scenario["options"]))
+
+    def record_state(initialize, injector, *arguments):
+        initialize(injector, *arguments)
+        states.append(injector._random.getstate())
+
+    def inject_fault(injector, fault=None):
+        if (fault := fault or next(faults)) is None:
+            return
+        name, operator, word_count = fault
+        driver = injector._cluster.agents[operator]
+        if not driver.is_running:
+            injector._call_later(0.01, inject_fault, injector, fault)
+            return
+        injector._random.setstate(states[0])
+        injector._random.getrandbits(32 * word_count)
+        injector.apply_fault(getattr(injector, name), driver)
+
+    def record_edit(apply_edit, plan, edit):
+        edits.append((plan._cluster.scheduler.now, edit))
+        apply_edit(plan, edit)
+
+    monkeypatch.setattr(seed_run, "draw_options", draw_options)
+    monkeypatch.setattr(FaultInjector, "inject_fault", inject_fault)
+    wrap_method(FaultInjector, "__init__", record_state)(monkeypatch)
+    wrap_method(EventPlan, "_apply_edit", record_edit)(monkeypatch)
+    return edits
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS, ids=lambda scenario: str(scenario["seed"]))
+def test_fault_seed_that_once_failed_passes(scenario, monkeypatch):
+    edits = pin_scenario(monkeypatch, scenario)
+    assert run_seed(scenario["seed"], has_faults=True).violations == []
+    assert zlib.crc32(json.dumps(edits).encode()) == scenario["edit_checksum"]
