@@ -11,6 +11,7 @@ from msgspec import msgpack
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent import Agent
 from chanmesh.core.io import AgentOutput
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
 from chanmesh.protocol.peer import PeerMessage
@@ -43,6 +44,8 @@ class AgentDriver(Process):
         self.session: LeaderDriver | None = None
         self.presence_overrides: dict[str, Presence] = {}
         """Presence that replaces the directory's: an unreachable peer, or wrong advice."""
+        self.band_plan: tuple[BandPlan | None, int] = (None, 0)
+        """The agent's copy, with its version."""
         self.fails_next_write = False
         self.disk_full_until = 0.0
         self.sent_count = 0
@@ -67,6 +70,7 @@ class AgentDriver(Process):
             self._request_vote,
             has_failed_write=has_failed_write,
         )
+        self.agent.set_band_plan(*self.band_plan)
         self.is_running, self._is_batching = True, False
         cluster.observer.on_agent_start(self)
         self.request_step()
@@ -155,6 +159,14 @@ class AgentDriver(Process):
                 self.agent.set_presence(peer, presence)
                 self.request_step()
 
+    def fetch_band_plan(self) -> None:
+        """The plan arrives over the control session. An agent without one gets it with the next."""
+        cluster = self.cluster
+        if self.session is not None and self.band_plan[1] < cluster.band_plan_version:
+            self.band_plan = (cluster.band_plan, cluster.band_plan_version)
+            self.agent.set_band_plan(*self.band_plan)
+            self.request_step()
+
     def notify_reconnected(self, peer: str) -> None:
         if self.is_running:
             self.agent.on_peer_reconnected(peer)
@@ -173,6 +185,7 @@ class AgentDriver(Process):
             return
         self.session = leader
         leader.open_session(self)
+        self.fetch_band_plan()
         self.agent.on_control_connected()
         self.request_step()
         self.scheduler.call_later(self.cluster.timing.lookup_s, self.refresh_presence, list(self._watched))

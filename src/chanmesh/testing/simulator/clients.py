@@ -3,15 +3,16 @@
 from collections.abc import Callable
 from functools import partial
 
-from chanmesh.checkers.problem import JsonObject
+from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.model.parsing import parse_document
+from chanmesh.model.restrictions import apply_band_plan
 from chanmesh.model.result import Result
 from chanmesh.model.what_if import WhatIfResult
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.cluster import Cluster
-from chanmesh.testing.simulator.history import Read, Restart, SavedRevision
+from chanmesh.testing.simulator.history import Lock, Read, Restart, SavedRevision
 from chanmesh.testing.simulator.recorder import Recorder, convert_document
 
 _RETRY_INTERVAL_S = 2.0
@@ -34,6 +35,21 @@ class Clients:
         document = self._files[data["operator"]] = parse_document(data)
         self._recorder.history.submitted.setdefault(document.operator, []).append(convert_document(document))
         self._submit_document(document, [], is_replacement=self._cluster.random.random() < 0.3)
+
+    def lock_any_cell(self, operator: str) -> None:
+        """Lock a cell of the operator's own copy on its channel in force, if it lists that channel."""
+        driver = self._get_responsive_driver(operator)
+        if driver is None or driver.agent.in_force is None or operator not in self._files:
+            return
+        document = convert_document(self._files[operator])
+        locks = [
+            {cell: {"locked": channel}}
+            for cell, channel in driver.agent.in_force.assignment.items()
+            if channel in document["cells"].get(cell, {}).get("channels", ())
+        ]
+        if locks:
+            self._recorder.log(f"EDIT lock {operator}")
+            self.save_document(merge_patch(document, {"cells": self._cluster.random.choice(locks)}))
 
     def supply_lost_document(self, operator: str) -> None:
         """Do what the agent's status asks for, unless it has acknowledged a replacement on this disk."""
@@ -79,7 +95,7 @@ class Clients:
             return results
         agent = driver.agent
         try:
-            ticket = agent.start_what_if(parse_document(data))
+            ticket = agent.start_what_if(apply_band_plan(parse_document(data), driver.band_plan[0]))
         except ConflictError:
             return results
 
@@ -135,6 +151,19 @@ class Clients:
         self._acknowledged[operator] = revision
         saves = self._unacknowledged[operator]
         saves[:] = [save for save in saves if save.number > revision.number]
+        driver = self._cluster.agents[operator]
+        if driver.agent.has_unconfirmed_lock:  # The API's reply waits for this read.
+            driver.establish_read_index(partial(self._record_locks, driver, revision))
+        else:
+            self._record_locks(driver, revision)
+
+    def _record_locks(self, driver: AgentDriver, revision: SavedRevision) -> None:
+        in_force, now = driver.agent.in_force, self._cluster.scheduler.now
+        self._recorder.history.locks += [
+            Lock(now, driver.operator, revision.number, cell, channel)
+            for cell, channel in (in_force.assignment.items() if in_force else ())
+            if revision.document["cells"].get(cell, {}).get("locked") == channel
+        ]
 
     def _record_restart(self, driver: AgentDriver) -> None:
         operator = driver.operator

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from random import Random
 
 from chanmesh.core.options import AgentOptions, LeaderOptions
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.leader_driver import LeaderDriver
 from chanmesh.testing.simulator.network import Network
@@ -53,6 +54,8 @@ class Cluster:
         self.agents: dict[str, AgentDriver] = {}
         self.removed_operators: list[str] = []
         self.registry: dict[str, bytes] = {}
+        self.band_plan: BandPlan | None = None
+        self.band_plan_version = 0
         self.counters: Counter[str] = Counter()
         self._watchers: defaultdict[str, dict[AgentDriver, None]] = defaultdict(dict)
         self.leaders = [LeaderDriver(self)]
@@ -76,6 +79,12 @@ class Cluster:
         self.observer.on_revocation(operator)
         if self.leader.is_running:
             self.leader.remove_member(operator)
+
+    def publish_band_plan(self, plan: BandPlan) -> None:
+        """No fault loses the plan."""
+        self.band_plan, self.band_plan_version = plan, self.band_plan_version + 1
+        for driver in self.agents.values():
+            self.scheduler.call_later(self.random.random(), driver.fetch_band_plan)
 
     def elect_leader(self) -> None:
         """Give the lease to a new leader. The previous one is not told."""

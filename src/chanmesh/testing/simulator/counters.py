@@ -27,6 +27,8 @@ def collect_counters(cluster: Cluster, history: History) -> Counter[str]:
     )
     counters["checked.result_count"] = len(history.results)
     counters["checked.explanation_count"] = len(history.explanations)
+    counters["checked.lock_count"] = len(history.locks)
+    counters["checked.band_plan_count"] = len(history.band_plans) - 1
     counters["checked.read_count"] = len(history.reads)
     counters["checked.restart_count"] = len(history.restarts)
     counters["checked.probe_count"] = len(history.probes)

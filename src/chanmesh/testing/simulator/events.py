@@ -2,6 +2,8 @@
 
 from random import Random
 
+from chanmesh.limits import MAX_CHANNEL
+from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.faults import FaultInjector
@@ -133,7 +135,7 @@ class EventPlan:
 
 
 class LossEventPlan(EventPlan):
-    """The loss mix adds standing contradictions and later changes, and each operator watches its feed."""
+    """The loss mix adds standing contradictions, locks and band plans, and each operator watches its feed."""
 
     def schedule_events(self, faults: FaultInjector | None) -> float:
         self._recorder.on_new_channels = self._read_soon
@@ -147,6 +149,23 @@ class LossEventPlan(EventPlan):
             self._advance_time(plan.choice([0.3, 6.0, 30.0]))
             for edit in edits:
                 self._call_at(self._advance_time(plan.choice([0.02, 2.0])), self._apply_edit, edit)
+        for time in self._times if plan.random() < 0.4 else ():
+            if plan.random() < 0.4:
+                self._call_at(time + plan.choice([0.1, 1.0, 5.0]) * plan.random(), self._lock_any_cell)
+        for _ in range(plan.choice([0, 0, 0, 1, 1, 3])):
+            time = plan.choice(self._times) + plan.choice([0.1, 3.0]) * plan.random()
+            self._call_at(time, self._withdraw_channel, plan.choice(generator.channels))
+
+    def _lock_any_cell(self) -> None:
+        if operators := list(self._cluster.agents):
+            self._clients.lock_any_cell(self._cluster.random.choice(operators))
+
+    def _withdraw_channel(self, channel: int) -> None:
+        """Publish a plan that has every other channel, and so restores the last one's."""
+        self._recorder.log(f"BAND PLAN without {channel}")
+        self._recorder.history.band_plans.append((self._cluster.scheduler.now, frozenset([channel])))
+        bands = (Band(0, channel - 1), Band(channel + 1, MAX_CHANNEL))
+        self._cluster.publish_band_plan(BandPlan(1, bands if channel else bands[1:]))
 
     def _read_soon(self, operator: str) -> None:
         self._cluster.scheduler.call_later(0.0, self._clients.read_latest, operator)

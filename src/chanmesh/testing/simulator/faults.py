@@ -147,7 +147,7 @@ class FaultInjector:
 
     def _replace_disk(self, driver: AgentDriver, rows: dict[str, bytes], downtime_s: float) -> None:
         self._stop_agent(driver, downtime_s)
-        driver.store = SimulatedStore(rows)
+        driver.store, driver.band_plan = SimulatedStore(rows), (None, 0)
         self._clients.forget_saves(driver.operator)
         for _ in range(2):
             self._call_later(

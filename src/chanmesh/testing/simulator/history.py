@@ -96,6 +96,16 @@ class Restart(NamedTuple):
     """The saves after `acknowledged`, whose acknowledgements the crash prevented."""
 
 
+class Lock(NamedTuple):
+    """The acknowledged `revision` locks `cell` on the channel that it had in force at `time`."""
+
+    time: float
+    operator: str
+    revision: int
+    cell: str
+    channel: int
+
+
 class Snapshot(NamedTuple):
     """The latest result of each running agent, with the newest revision that each had saved."""
 
@@ -108,6 +118,8 @@ class Snapshot(NamedTuple):
     """The last known state of each member."""
     lost_documents: frozenset[str]
     """The members whose disk was replaced by one that lacks the revision of that state."""
+    withdrawn: frozenset[int]
+    """The channels that the band plan lacks."""
 
 
 class Probe(NamedTuple):
@@ -175,6 +187,9 @@ class History:
     """Agents and registries that found their state behind, although no disk was replaced."""
     lost_disks: dict[str, list[float]] = field(default_factory=dict)
     """The times at which each operator's disk was replaced by an old or empty one."""
+    locks: list[Lock] = field(default_factory=list)
+    band_plans: list[tuple[float, frozenset[int]]] = field(default_factory=lambda: [(0.0, frozenset())])
+    """The time of each publication, with the channels that the plan lacks."""
     registry_losses: list[float] = field(default_factory=list)
     revocations: dict[str, list[float]] = field(default_factory=dict)
 

@@ -43,10 +43,10 @@ class InstanceGenerator:
         """Draws the optional cell fields and the form of consent, without advancing `random`."""
         self._name_count = 0
         base = random.choice([0, 0, 0, 100, 2**31 - 12])
-        self._channels = sorted(random.sample(range(base, base + 8), random.randint(3, 7)))
+        self.channels = sorted(random.sample(range(base, base + 8), random.randint(3, 7)))
         self._max_cell_count = random.randint(1, 4)
         if is_colouring:
-            self._channels, self._max_cell_count = self._channels[:3], 2
+            self.channels, self._max_cell_count = self.channels[:3], 2
         self._earlier: dict[str, list[JsonObject]] = {}
         self._future_operator = self._create_name("op")
         """Constraints may name this operator before it joins."""
@@ -74,12 +74,12 @@ class InstanceGenerator:
 
     def create_rotation(self) -> list[list[Edit]]:
         """Return edits that pin a ring of new cells, and then edits that are satisfiable only together."""
-        count = self._random.randint(2, min(len(self.documents), len(self._channels)))
+        count = self._random.randint(2, min(len(self.documents), len(self.channels)))
         operators, cell = self._random.sample(list(self.documents), count), self._create_name("c")
         batches: list[list[Edit]] = [[], []]
         for shift, (index, operator) in product((0, 1), enumerate(operators)):
             cells = [cell, f"{operators[(index + 1) % count]}/{cell}"]
-            channels = [self._channels[(index + shift) % count]]
+            channels = [self.channels[(index + shift) % count]]
             patch = {
                 "cells": {cell: {"channels": channels, "shared_with": [operators[index - 1]]}},
                 "constraints": {f"k{cell}": {"type": "separation", "cells": cells, "distance": 1}},
@@ -92,7 +92,7 @@ class InstanceGenerator:
         """Return an edit with a private contradiction, or edits of two operators that conflict in the end."""
         first, second = self._random.sample(list(self.documents), 2)
         cell, other = self._create_name("c"), self._create_name("c")
-        pinned, free = {"channels": self._channels[:1], "shared_with": []}, {"channels": self._channels[:2]}
+        pinned, free = {"channels": self.channels[:1], "shared_with": []}, {"channels": self.channels[:2]}
         relation = {"type": "separation", "cells": [cell, other], "distance": 1}
         patches = [(first, {"cells": {cell: pinned, other: pinned}, "rules": {f"r{cell}": relation}})]
         if self._random.random() < 0.6:
@@ -125,7 +125,7 @@ class InstanceGenerator:
         return f"{prefix}{self._random.choice('abcdefgh')}{self._name_count}"
 
     def _create_cell(self) -> JsonObject:
-        random, channels = self._random, self._channels
+        random, channels = self._random, self.channels
         if self._is_colouring:
             return {"channels": channels, "shared_with": []}
         size = (
@@ -141,7 +141,7 @@ class InstanceGenerator:
         random, channels = self._field_random, cell["channels"]
         preferred = random.sample(channels, random.randint(1, len(channels)))
         return {
-            "current": random.choice(self._channels) if random.random() < 0.3 else None,
+            "current": random.choice(self.channels) if random.random() < 0.3 else None,
             "retune_cost": random.randint(2, 9) if random.random() < 0.2 else None,
             "preferred": preferred if random.random() < 0.2 else None,
             "locked": random.choice(channels) if self._has_locks and random.random() < 0.25 else None,
@@ -159,7 +159,7 @@ class InstanceGenerator:
         return document
 
     def _create_relation(self, cells: list[str], is_rule: bool) -> JsonObject:
-        random, channels = self._random, self._channels
+        random, channels = self._random, self.channels
         if self._is_colouring:
             return {"type": "separation", "cells": cells, "distance": 1}
         types = ["separation"] * 4 + ["forbidden", "allowed"] + ["offset"] * (len(cells) == 2)
@@ -285,7 +285,7 @@ class InstanceGenerator:
         return {"cells": {name: self._draw_tuning(cell)}}
 
     def _add_channels(self, document: JsonObject) -> JsonObject | None:
-        return {"cells": {self._random.choice(list(document["cells"])): {"channels": self._channels}}}
+        return {"cells": {self._random.choice(list(document["cells"])): {"channels": self.channels}}}
 
     def _add_rule(self, document: JsonObject) -> JsonObject | None:
         names = list(document["cells"])

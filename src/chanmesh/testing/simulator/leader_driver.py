@@ -85,6 +85,7 @@ class LeaderDriver(Process):
 
     def _step(self) -> None:
         started_at = perf_counter()
+        self.leader.set_band_plan_version(self.cluster.band_plan_version)
         output = self.leader.step(self.read_clock())
         self.cpu_s += perf_counter() - started_at
         self._set_timer(output.wake_at)

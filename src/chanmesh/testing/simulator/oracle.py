@@ -1,13 +1,39 @@
 """A central solver for the simulator's small instances. It shares no logic with the agents."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from chanmesh.checkers.central_sat import solve_with_cadical
-from chanmesh.checkers.problem import JsonObject, build_problem, merge_patch
+from chanmesh.checkers.problem import JsonObject, build_problem, get_domain, merge_patch
 
 
 def is_satisfiable(documents: Iterable[JsonObject]) -> bool:
-    return solve_with_cadical(build_problem(documents)).status == "solved"
+    problem = build_problem(documents)
+    return all(problem.domains) and solve_with_cadical(problem).status == "solved"
+
+
+def restrict_document(
+    document: JsonObject,
+    withdrawn: Collection[int],
+    held: Mapping[str, int] | None = None,
+    later: Iterable[JsonObject] = (),
+) -> JsonObject:
+    """Return `document` without the `withdrawn` channels.
+
+    A revision in force keeps its `held` channels, and obeys the locks that `later` revisions put on them.
+    """
+    held = held or {}
+    locked = {
+        name
+        for other in later
+        for name, cell in other["cells"].items()
+        if cell.get("locked") == held.get(name, -1)
+    }
+    cells = {}
+    for name, cell in document["cells"].items():
+        domain = [held[name]] if name in locked else get_domain(cell)
+        channels = [channel for channel in domain if channel not in withdrawn or channel == held.get(name)]
+        cells[name] = cell | {"channels": channels, "locked": None}
+    return document | {"cells": cells}
 
 
 def fix_channels(document: JsonObject, channels: Mapping[str, int]) -> JsonObject:

@@ -21,7 +21,7 @@ from chanmesh.testing.simulator.faults import FaultInjector, LossInjector
 from chanmesh.testing.simulator.history import Probe, Snapshot, WhatIf
 from chanmesh.testing.simulator.instances import InstanceGenerator
 from chanmesh.testing.simulator.network import LossyNetwork
-from chanmesh.testing.simulator.oracle import fix_channels, is_satisfiable
+from chanmesh.testing.simulator.oracle import fix_channels, is_satisfiable, restrict_document
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scheduler import Scheduler
 from chanmesh.testing.simulator.tuning import draw_options
@@ -151,6 +151,7 @@ class SeedRun:
                 for operator, state in states.items()
                 if self.recorder.has_lost_revision(self.cluster.agents[operator], state.revision)
             ),
+            self.history.band_plans[-1][1],
         )
 
     def _wait_for_snapshot(
@@ -254,6 +255,7 @@ class SeedRun:
             channels = [other for other in documents[operator]["cells"][cell]["channels"] if other != channel]
             patch = {"channels": channels, "locked": None, "preferred": None}
             document: JsonObject = merge_patch(documents[operator], {"cells": {cell: patch}})
-            if channels and is_satisfiable({**documents, operator: document}.values()):
+            changed = (documents | {operator: document}).values()
+            if channels and is_satisfiable(restrict_document(each, snapshot.withdrawn) for each in changed):
                 return document
         return None

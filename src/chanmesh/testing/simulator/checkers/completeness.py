@@ -3,8 +3,9 @@
 from collections.abc import Iterator
 from itertools import combinations
 
+from chanmesh.checkers.problem import JsonObject
 from chanmesh.testing.simulator.history import History, Snapshot
-from chanmesh.testing.simulator.oracle import fix_channels, is_satisfiable
+from chanmesh.testing.simulator.oracle import fix_channels, is_satisfiable, restrict_document
 
 
 def check_completeness(history: History) -> Iterator[str]:
@@ -52,18 +53,33 @@ def _names_lost_member(snapshot: Snapshot, operator: str) -> bool:
     return False
 
 
-def _find_committable_set(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
-    """Return the owners of pending revisions that have a solution together with that of `operator`."""
-    documents = {
-        name: fix_channels(state.revision.document, state.channels if name in snapshot.lost_documents else {})
+def _restrict_saved(snapshot: Snapshot, operator: str) -> JsonObject:
+    return restrict_document(snapshot.saved[operator].document, snapshot.withdrawn)
+
+
+def _list_documents_in_force(snapshot: Snapshot) -> dict[str, JsonObject]:
+    return {
+        name: restrict_document(
+            state.revision.document,
+            snapshot.withdrawn,
+            state.channels,
+            [snapshot.saved[name].document] if name in snapshot.saved else [],
+        )
         for name, state in snapshot.states.items()
     }
+
+
+def _find_committable_set(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
+    """Return the owners of pending revisions that have a solution together with that of `operator`."""
+    documents = _list_documents_in_force(snapshot)
+    for name in snapshot.lost_documents:
+        documents[name] = fix_channels(documents[name], snapshot.states[name].channels)
     others = [
         name for name, each in snapshot.results.items() if each.status == "pending" and name != operator
     ]
     for size in range(len(others) + 1):
         for subset in combinations(others, size):
-            saved = {name: snapshot.saved[name].document for name in (operator, *subset)}
+            saved = {name: _restrict_saved(snapshot, name) for name in (operator, *subset)}
             if is_satisfiable((documents | saved).values()):
                 return tuple(saved)
     return ()
@@ -74,9 +90,17 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
         yield from violations
         return
     left_out = [name for name, result in snapshot.results.items() if result.assignment is None]
-    if is_satisfiable(saved.document for saved in snapshot.saved.values()) == bool(left_out):
+    if is_satisfiable(_restrict_saved(snapshot, name) for name in snapshot.saved) == bool(left_out):
         yield f"{left_out} are refuted or blocked, but a central solver disagrees about the saved revisions"
+    in_force = _list_documents_in_force(snapshot)
     for operator, result in snapshot.results.items():
+        is_refuted = result.status == "unsatisfiable" and bool(in_force)
+        if is_refuted and is_satisfiable(
+            (in_force | {operator: _restrict_saved(snapshot, operator)}).values()
+        ):
+            yield f"{operator} stays refuted, although its revision fits those in force"
+        if withdrawn := snapshot.withdrawn.intersection((result.assignment or {}).values()):
+            yield f"{operator} is {result.status} on the withdrawn channels {sorted(withdrawn)}"
         state = snapshot.states.get(operator)
         excused = snapshot.lost_documents.union(
             state.revision.deferred if state and operator in left_out else ()

@@ -16,7 +16,8 @@ def check_durability(history: History) -> Iterator[str]:
     for restart in history.restarts:
         saves = [restart.acknowledged, *restart.later]
         # An agent saves a replacement again, under a higher number, if its lost disk had used that number.
-        is_renumbered = restart.operator in history.lost_disks and any(
+        # It also saves its document again to leave a withdrawn channel.
+        is_renumbered = (restart.operator in history.lost_disks or len(history.band_plans) > 1) and any(
             save.document == restart.found.document and save.number < restart.found.number for save in saves
         )
         if restart.found not in saves and not is_renumbered:

@@ -1,15 +1,67 @@
-"""P12: channels that an operator was told to use stay its own, and protected, whatever is lost."""
+"""P12: channels that an operator was told to use stay its own, and protected, whatever is lost.
+
+A lock holds from its acknowledgement on, and no cell moves onto a channel that the band plan lacks.
+"""
 
 from collections.abc import Iterator
-from itertools import takewhile
+from itertools import pairwise, takewhile
+from math import inf
 
 from chanmesh.checkers.problem import build_problem
 from chanmesh.checkers.verify import check_relations
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.history import Epoch, History, OperatorState, Read, SavedRevision
 
+_MAX_TRANSACTION_S = 0.05
+"""A registry transaction that began before a publication of the band plan commits within this time."""
+
 
 def check_protection(history: History) -> Iterator[str]:
+    yield from _check_told_channels(history)
+    yield from _check_locks(history)
+    yield from _check_band_plans(history)
+
+
+def _check_locks(history: History) -> Iterator[str]:
+    for time, operator, revision, cell, channel in history.locks:
+        lifted_at = min(
+            (
+                saved_at
+                for saved_at, each in history.saves[operator]
+                if each.number > revision and each.document["cells"].get(cell, {}).get("locked") != channel
+            ),
+            default=inf,
+        )
+        for epoch in history.epochs:
+            if not time < epoch.time < lifted_at or operator not in epoch.committed:
+                continue
+            is_lost = history.was_disk_lost(operator, time, epoch.time)
+            if epoch.committed[operator].get(cell) != channel and not is_lost:
+                yield f"epoch {epoch.number} moves {operator}/{cell}, locked on {channel} at {time} s"
+
+
+def _check_band_plans(history: History) -> Iterator[str]:
+    for (start, withdrawn), (end, _) in pairwise([*history.band_plans, (inf, frozenset[int]())]):
+        for epoch in history.epochs:
+            if withdrawn and start + _MAX_TRANSACTION_S < epoch.time < end:
+                yield from (
+                    f"epoch {epoch.number} moves {cell} onto the withdrawn channel {channel}"
+                    for cell, channel in _iterate_moves(history, epoch)
+                    if channel in withdrawn
+                )
+
+
+def _iterate_moves(history: History, epoch: Epoch) -> Iterator[tuple[str, int]]:
+    for operator, channels in epoch.committed.items():
+        earlier = next(
+            (each for each in history.iterate_states(operator, epoch) if each.epoch != epoch), None
+        )
+        for cell, channel in channels.items():
+            if earlier is None or earlier.channels.get(cell) != channel:
+                yield f"{operator}/{cell}", channel
+
+
+def _check_told_channels(history: History) -> Iterator[str]:
     epochs = {epoch.number: epoch for epoch in history.epochs}
     told: dict[str, list[Read]] = {}
     for read in history.reads:

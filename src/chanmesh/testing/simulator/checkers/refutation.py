@@ -1,10 +1,15 @@
-"""P3: a central solver confirms what each epoch refutes."""
+"""P3: a central solver confirms what each epoch refutes.
+
+The leader hears late of a lifted lock or a restored channel, so an epoch may rest on any earlier one. The
+completeness checker requires that no such refutation stays.
+"""
 
 from collections.abc import Iterator
 from itertools import islice, product
 
+from chanmesh.checkers.problem import JsonObject
 from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
-from chanmesh.testing.simulator.oracle import is_satisfiable
+from chanmesh.testing.simulator.oracle import is_satisfiable, restrict_document
 
 _MAX_COMBINATION_COUNT = 2_000
 """Beyond this many satisfiable combinations of saves, the checker reports a violation."""
@@ -12,25 +17,45 @@ _MAX_COMBINATION_COUNT = 2_000
 
 def check_refutations(history: History) -> Iterator[str]:
     for epoch in history.epochs:
-        if not _is_satisfiable_with(epoch, ()):
+        if not is_satisfiable(revision.document for revision in epoch.in_force.values()):
             yield f"the revisions in force in epoch {epoch.number} are unsatisfiable"
-        if not epoch.refuted:
-            continue
-        if _is_satisfiable_with(epoch, tuple(epoch.refuted)):
-            yield f"epoch {epoch.number} refutes {sorted(epoch.refuted)}, whose revisions are satisfiable"
-        elif _are_saves_satisfiable(history, epoch):
-            yield f"epoch {epoch.number} refutes {sorted(epoch.refuted)}, but the saves are satisfiable"
-        for owner in () if epoch.is_first_solve else epoch.refuted:
-            if _is_satisfiable_with(epoch, (owner,)):
-                yield f"epoch {epoch.number} refutes {owner}, whose revision fits those in force"
+        if epoch.refuted:
+            yield from _check_epoch(history, epoch)
 
 
-def _are_saves_satisfiable(history: History, epoch: Epoch) -> bool:
+def _check_epoch(history: History, epoch: Epoch) -> Iterator[str]:
+    withdrawn = {
+        channel for time, channels in history.band_plans if time <= epoch.time for channel in channels
+    }
+    in_force = {name: _restrict_in_force(history, epoch, name, withdrawn) for name in epoch.in_force}
+    refuted = {name: restrict_document(each.document, withdrawn) for name, each in epoch.refuted.items()}
+    if is_satisfiable((in_force | refuted).values()):
+        yield f"epoch {epoch.number} refutes {sorted(refuted)}, whose revisions are satisfiable"
+    elif _are_saves_satisfiable(history, epoch, withdrawn):
+        yield f"epoch {epoch.number} refutes {sorted(refuted)}, but the saves are satisfiable"
+    for owner in () if epoch.is_first_solve else refuted:
+        if is_satisfiable((in_force | {owner: refuted[owner]}).values()):
+            yield f"epoch {epoch.number} refutes {owner}, whose revision fits those in force"
+
+
+def _restrict_in_force(history: History, epoch: Epoch, operator: str, withdrawn: set[int]) -> JsonObject:
+    revision, state = epoch.in_force[operator], next(history.iterate_states(operator, epoch), None)
+    later = [
+        each.document
+        for time, each in history.saves[operator]
+        if time <= epoch.time and each.number > revision.number
+    ]
+    return restrict_document(revision.document, withdrawn, state.channels if state else None, later)
+
+
+def _are_saves_satisfiable(history: History, epoch: Epoch, withdrawn: set[int]) -> bool:
     """Return whether each combination of saves that the leader may take for the latest is satisfiable."""
     covered = epoch.in_force | epoch.refuted
     options = [sorted(_list_latest(history, epoch, name), key=covered[name].__ne__) for name in covered]
-    candidates = islice(product(*options), _MAX_COMBINATION_COUNT)
-    return all(is_satisfiable(each.document for each in revisions) for revisions in candidates)
+    return all(
+        is_satisfiable(restrict_document(each.document, withdrawn) for each in revisions)
+        for revisions in islice(product(*options), _MAX_COMBINATION_COUNT)
+    )
 
 
 def _list_latest(history: History, epoch: Epoch, operator: str) -> list[SavedRevision]:
@@ -41,8 +66,3 @@ def _list_latest(history: History, epoch: Epoch, operator: str) -> list[SavedRev
     is_known = reads and not history.was_disk_lost(operator, 0.0, epoch.time)
     number = reads[-1].acknowledged_revision if is_known else 0
     return [each for time, each in history.saves[operator] if time < epoch.time and each.number >= number]
-
-
-def _is_satisfiable_with(epoch: Epoch, owners: tuple[str, ...]) -> bool:
-    revisions = epoch.in_force | {owner: epoch.refuted[owner] for owner in owners}
-    return is_satisfiable(revision.document for revision in revisions.values())
