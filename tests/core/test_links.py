@@ -2,11 +2,10 @@
 
 from msgspec.structs import replace
 
-from chanmesh.core.agent.link.recovery import compute_fingerprint, derive_recovery_key
+from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
 from chanmesh.core.agent.link.state import LinkEnd, compute_digest, derive_literal_key
 from chanmesh.model.rules import Allowed, Forbidden, Offset, Separation
 from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import HeldEnd
 
 CELLS, MIRRORED_CELLS = ("x", "b/y"), ("y", "a/x")
 CONSTRAINTS = (
@@ -29,17 +28,15 @@ TAG = bytes(range(32, 48))
 
 
 def test_link_digest_is_frozen():
-    assert compute_digest(*ENDS, TAG, (None, None)).hex() == "2a268d7b79c86a5ce815a971bac81502"
-    assert (
-        compute_digest(*ENDS, TAG, (HeldEnd(FIRST, {"x": 2}, TAG), None)).hex()
-        == "4b9821d8e84ff3beefb782a3d6b37999"
-    )
+    assert compute_digest(*ENDS, TAG).hex() == "b899cc7cff2c966d4cf5018583945168"
 
 
 def test_fingerprint_is_frozen_and_independent_of_nonces_and_order():
-    fingerprint = compute_fingerprint(TAG, [("b", FIRST), ("a", SECOND)])
-    assert fingerprint.to_bytes(16).hex() == "06c653169f2f9057dfb4beccff2bfbce"
-    assert compute_fingerprint(TAG, [("a", SECOND), ("b", replace(FIRST, nonce=TAG))]) == fingerprint
+    total = hash_declarations(TAG, [("b", FIRST), ("a", SECOND)])
+    assert hash_declarations(TAG, [("a", SECOND), ("b", replace(FIRST, nonce=TAG))]) == total
+    fingerprint = compute_fingerprint(TAG, total, "yx", {"x": 1, "y": 4, "private": 9})
+    assert fingerprint == compute_fingerprint(TAG, total, "xy", {"y": 4, "x": 1})
+    assert fingerprint.hex() == "3523303fe400d2f4ee4c0c87454d1959"
 
 
 def test_derived_keys_are_frozen():

@@ -25,10 +25,13 @@ def test_restored_registry_keeps_the_constraints_of_an_offline_operator():
     cooperative.replace_registry(cooperative.cluster.registry | {registry_rows.RESTORED_KEY: b""})
     cooperative.run_for(15)
     cooperative.patch_document("cedar", {"constraints": {"k": create_separation("x", "birch/x")}})
-    assert cooperative.wait_for_commit("cedar", 5)
-    assert cooperative.read_latest("birch").assignment == {"x": 20}
+    assert not cooperative.wait_for_commit("cedar", 5)
+    assert cooperative.agents["cedar"].agent.get_status().waiting_for == ("alder",)
+    result = cooperative.read_latest("birch")
+    assert (result.status, result.assignment, result.unverified) == ("incomplete", {"x": 8}, ("alder",))
     assert cooperative.get_leader_status().offline == ("alder",)
     cooperative.check_promises()
+    assert cooperative.read_latest("birch").assignment == {"x": 20}
     assert cooperative.read_statuses() == {"solved"}
 
 
@@ -66,7 +69,7 @@ def test_old_disk_that_reuses_a_revision_number_saves_the_replacement_again():
     cooperative.check_promises()
 
 
-def test_rejoining_agent_names_the_revision_that_the_epoch_covers():
+def test_store_that_missed_only_link_updates_keeps_its_channels_without_its_neighbour():
     cooperative = create_pair()
     for _ in range(14):
         cooperative.patch_document("a", {})
@@ -78,7 +81,7 @@ def test_rejoining_agent_names_the_revision_that_the_epoch_covers():
     cooperative.hold_messages("b", "a")
     cooperative.start_agent("a")
     result = cooperative.read_latest("a")
-    assert (result.status, result.revision, result.in_force.assignment) == ("pending", 15, {"x": 1})
+    assert (result.revision, result.assignment, result.unverified) == (15, {"x": 1}, ("b",))
 
 
 def test_reported_epoch_is_still_served_after_a_power_loss():
@@ -116,6 +119,8 @@ def test_hub_rejoins_while_neighbours_are_offline_and_honours_their_constraints(
 
 def test_hub_waits_for_the_only_neighbour_that_knows_one_of_its_channels():
     cooperative = create_star()
+    cooperative.set_channels("c", [2])  # The document's `current` no longer tells the hub's channel.
+    assert cooperative.wait_for_commit("c", 5)
     cooperative.stop_agent("c")
     cooperative.stop_agent("h", rows={})
     cooperative.start_agent("h")

@@ -1,17 +1,20 @@
 """Each safeguard of the epoch protocol has a race that passes with it and fails without it."""
 
 from functools import partial
+from unittest.mock import ANY
 
 import pytest
 from msgspec.structs import replace
 
-from chanmesh.core.agent.attempt import overlay, search_pool, vote_builder
+from chanmesh.core.agent.attempt import search_pool, vote_builder
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.vote_builder import VoteBuilder
 from chanmesh.core.agent.audit import exclusions
 from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.core.agent.link import copies
+from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.reporter import StateReporter
 from chanmesh.core.agent.state_machine import Agent
 from chanmesh.core.agent.storage.committed import CommittedState
@@ -20,6 +23,7 @@ from chanmesh.core.leader import Leader, commit, decisions, verdicts
 from chanmesh.core.leader.commit import CommitRule
 from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.proofs import ProofTable
+from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.reservations import ReservationTable
 from chanmesh.core.leader.solves import SolveScheduler
@@ -71,8 +75,12 @@ def release_all(cooperative, *holds):
 
 
 def check_no_rejoin(cooperative):
-    cooperative.check_promises()
-    assert not cooperative.sum_counters().keys() & {"rejoin_count", "new_history_count"}, "a store is behind"
+    try:
+        cooperative.check_promises()
+    finally:
+        assert not cooperative.sum_counters().keys() & {"rejoin_count", "new_history_count"}, (
+            "a store is behind"
+        )
 
 
 # The commit rule
@@ -114,7 +122,7 @@ def needed_vote_is_late(_):
     release_all(cooperative, votes)
 
 
-@register_race("digest", replace_result(vote_builder, "compute_digest", b"equal"), "P1")
+@register_race("digest", replace_result(vote_builder, "compute_link_digest", b"equal"), "P1")
 def both_ends_move_on_outdated_views(monkeypatch):
     cooperative, channels = create_scripted_pair(monkeypatch)
     earlier_votes = cooperative.hold_messages(message_type=Vote)
@@ -275,9 +283,7 @@ def old_disk_lacks_a_truncated_link_update(_):
     check_that_the_hub_cannot_move(cooperative)
 
 
-@register_race(
-    "unknown vote check", replace_result(LogReplayer, "start_rejoin", None), "lacks the vote|P1|P2"
-)
+@register_race("unknown vote check", replace_result(StoreRecovery, "on_gap", None), "lacks the vote|P1|P2")
 def old_disk_lacks_a_vote(_):
     cooperative = create_star()
     backup = dict(cooperative.agents["h"].store.rows)
@@ -299,7 +305,9 @@ def acknowledge_applied_epoch(build_sync, *arguments):
 def hub_loses_power_after_applying_its_log(_):
     cooperative = create_star()
     move_beside_the_offline_hub(cooperative)
-    cooperative.read_latest("h")
+    cooperative.agents["h"].agent.request_read()
+    cooperative.agents["h"].request_step()
+    cooperative.run_for(1)
     cooperative.stop_agent("h")
     check_no_rejoin(cooperative)
 
@@ -494,7 +502,7 @@ def rejoin_with_an_offline_neighbour(patch):
     return cooperative
 
 
-@register_race("fingerprint", replace_result(overlay, "matches_fingerprint", True), "P1")
+@register_race("fingerprint", replace_result(copies, "compute_fingerprint", ANY), "P1")
 def replacement_consents_to_more_than_the_lost_document(_):
     cooperative = rejoin_with_an_offline_neighbour({"cells": {"x": {"shared_with": ["a", "c"]}}})
     cooperative.check_promises()
@@ -527,6 +535,7 @@ def change_would_move_the_end_of_a_lost_link(_):
 )
 def deposed_leader_is_asked_for_a_read_index(_):
     cooperative = create_pair(create_document("c", [1]))
+    cooperative.read_latest("c")  # It truncates the log, a write that would reveal the deposition.
     deposed = cooperative.cluster.leader
     cooperative.cluster.elect_leader()
     for operator in "ab":
@@ -536,7 +545,9 @@ def deposed_leader_is_asked_for_a_read_index(_):
     cooperative.check_promises()
 
 
-@register_race("registry check", replace_result(Leader, "_is_registry_behind", False), "did not recover")
+@register_race(
+    "registry check", replace_result(RegistryRecovery, "is_registry_behind", False), "did not recover"
+)
 @register_race(
     "minimum epoch", wrap_method(RegistryState, "__init__", lambda call, *rest: call(*rest[:-1], 0)), "P2"
 )

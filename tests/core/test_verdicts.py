@@ -10,7 +10,7 @@ from chanmesh.protocol.peer import Frame
 from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 
 
-def save_during_a_partition(cooperative, patches, duration_s=20):
+def save_during_a_partition(cooperative, patches, duration_s=20, is_joint=True):
     """Both attempts time out, so the leader opens a joint one."""
     holds = [cooperative.hold_messages(*pair, Frame) for pair in ("ab", "ba")]
     for operator, patch in patches.items():
@@ -19,7 +19,7 @@ def save_during_a_partition(cooperative, patches, duration_s=20):
     for hold in holds:
         hold.release()
     cooperative.run_for(120)
-    assert cooperative.sum_counters()["joint_attempt_count"]
+    assert bool(cooperative.sum_counters()["joint_attempt_count"]) == is_joint
     cooperative.check_promises()
 
 
@@ -54,7 +54,7 @@ def test_member_that_lost_its_store_keeps_its_channels_beside_a_contradictory_ch
     cooperative = Cooperative(create_document("a", [1], differs_from="b"), create_document("b", [2], "a"))
     cooperative.stop_agent("b", rows={})
     cooperative.start_agent("b")
-    save_during_a_partition(cooperative, {"a": {"cells": {"x": {"channels": [2]}}}, "b": {}})
+    save_during_a_partition(cooperative, {"a": {"cells": {"x": {"channels": [2]}}}, "b": {}}, is_joint=False)
     assert cooperative.list_refuted() == "a"
     assert cooperative.read_latest("b").assignment == {"x": 2}
 

@@ -46,6 +46,14 @@ async def read_result(
     With `revision`, wait for an epoch above `after` that covers it and all that was saved before this call.
     With only `after`, wait for the next result of the feed. At `timeout_s`, a wait returns the latest result.
     """
+    result = await _find_result(runner, epoch, after, revision, timeout_s)
+    await runner.wait_for_durable_epoch(result.epoch)
+    return result
+
+
+async def _find_result(
+    runner: AgentRunner, epoch: int | None, after: int | None, revision: int | None, timeout_s: float | None
+) -> Result:
     if epoch is not None:
         core = runner.get_core()
         if epoch > core.applied_epoch:

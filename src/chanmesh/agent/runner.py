@@ -6,6 +6,7 @@ an error, and a new core starts from the store.
 """
 
 import asyncio
+import contextlib
 import logging
 import random
 import time
@@ -92,7 +93,7 @@ class AgentRunner:
         self._committing_waiters: list[asyncio.Future[None]] = []
         self._progress: tuple[object, ...] = ()
         self._progress_waiters: set[asyncio.Future[None]] = set()
-        self._follower_count = self._failure_count = 0
+        self._follower_count = self._failure_count = self._durable_epoch = 0
         self._resume_at = self._lazy_commit_deadline = 0.0
         self.band_plan = VersionedBandPlan()
         self._error = ChanmeshError(f"the agent of {operator!r} is starting")
@@ -174,6 +175,12 @@ class AgentRunner:
         self._sync_waiters.append(waiter)
         self.request_step()
         await waiter
+
+    async def wait_for_durable_epoch(self, epoch: int) -> None:
+        """Return once the applied `epoch` is on disk. An agent whose disk fails still gives its channels."""
+        if epoch > self._durable_epoch and not self._failure_count:
+            with contextlib.suppress(StorageError, TimeoutError):
+                await asyncio.wait_for(self.wait_until_durable(), COMMIT_TIMEOUT_S)
 
     async def wait_for_progress(self) -> None:
         """Return when the core's epoch, read index, revision or session changes, or the core is replaced."""
@@ -359,7 +366,7 @@ class AgentRunner:
                 raise commit_error
             _resolve_waiters(waiters)
             if self.core is not None:
-                self._failure_count = 0
+                self._failure_count, self._durable_epoch = 0, self.core.applied_epoch
                 self._send_messages([], output.synced_control_messages)
                 self._publish_progress(self.core)
         except Exception as error:
@@ -404,6 +411,7 @@ class AgentRunner:
             has_failed_write=isinstance(self._error, StorageError),
         )
         self.core.set_band_plan(self.band_plan.plan, self.band_plan.version)
+        self._durable_epoch = self.core.applied_epoch
         if self._follower_count:
             self.core.set_following(True)
         if self._is_control_connected:

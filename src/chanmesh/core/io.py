@@ -2,7 +2,8 @@
 
 A driver feeds events, calls `step` once for all of them, and carries out the output. It does not call
 `step` again until that output's durable write has finished. If a write fails, the driver discards the
-object and builds a new one from the store, exactly as after a crash.
+object and builds a new one from the store, exactly as after a crash. A driver gives a client the result of
+an epoch only once the writes that applied it are durable, because the registry can be lost too.
 
 An overloaded driver has two hints, which affect only timing: `step(now, has_backlog=True)` while it holds
 more peer messages, and the constructor's `request_vote`, the only call from an agent into its driver.

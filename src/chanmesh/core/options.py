@@ -59,7 +59,7 @@ class LeaderOptions:
     is_held: bool = False
     """A new registry waits for `request_solve`, and then judges all members' documents in one attempt."""
     reconnect_timeout_s: float = 4.0
-    """How long a new leader counts a member as online before it has heard from it."""
+    """How long a new leader counts a member as online before it has heard from it, and commits nothing."""
     stall_timeout_s: float = 10.0
     """An attempt without a vote or progress report for this long is retried."""
     global_stall_timeout_s: float = 40.0
@@ -72,13 +72,12 @@ class LeaderOptions:
     max_reservation_s: float = 4.0
     nightly_quiet_s: float = 3.0
     """A nightly run ends once no further member has answered for this long."""
-    rebuild_timeout_s: float = 60.0
     follower_interval_s: float = 0.1
     """The least time between two pushes of epochs that do not concern their receiver."""
     max_step_update_count: int = 2_000
     """Later steps send the rest, so that agents start on theirs while the leader builds the others."""
     max_log_bytes: int = 8 << 20
-    """For each member, so that its log fits in one frame. A member that misses a deleted entry rejoins."""
+    """For each member, so that its log fits in one frame. A member that misses an entry recovers."""
     history_length: int = 200
     """Epoch summaries kept for the status page."""
 

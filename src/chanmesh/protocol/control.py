@@ -23,6 +23,8 @@ class Presence(StrEnum):
 
     ONLINE = "online"
     OFFLINE = "offline"
+    RECOVERING = "recovering"
+    """In force, but it has lost that state. Like an offline member, it keeps its channels."""
     JOINING = "joining"
     """Connected, with no revision in force."""
     ABSENT = "absent"
@@ -34,7 +36,17 @@ class Presence(StrEnum):
 
     def disconnect(self) -> "Presence":
         """Return the presence of the same operator if it cannot be reached."""
-        return Presence.OFFLINE if self in (Presence.ONLINE, Presence.OFFLINE) else Presence.ABSENT
+        return {Presence.ONLINE: Presence.OFFLINE, Presence.JOINING: Presence.ABSENT}.get(self, self)
+
+
+class Standing(IntEnum):
+    """Whether a member's store and the registry agree on what that member has in force."""
+
+    CURRENT = 0
+    UNREPORTED = 1
+    """One of them has missed epochs, and they have not compared their states since."""
+    LOST = 2
+    """The store lacks the state in force."""
 
 
 class ChangeState(StrEnum):
@@ -80,6 +92,16 @@ class ProofReport(Struct, frozen=True, array_like=True, gc=False):
     audit: AuditResult | None
 
 
+class StateSummary(Struct, frozen=True, array_like=True, gc=False):
+    """What the registry stores about a member's state. It is all that a lost registry has to copy."""
+
+    in_force: Revision
+    fingerprint: Digest
+    """A keyed hash of its ends of all links, for the member itself after a lost disk."""
+    neighbours: tuple[OperatorName, ...] | None
+    """The operators that it shares a cell with. None in a vote that leaves them unchanged."""
+
+
 class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """The agent's state. It opens the session, and the leader answers each with an `Update`."""
 
@@ -93,14 +115,12 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """The leader may truncate this member's log up to here."""
     state_epoch: Counter = 0
     """The last epoch that changed this operator's revision in force or its values."""
-    in_force: Counter = 0
     saved: Revision = NO_REVISION
     state: ChangeState = ChangeState.COMMITTED
     waiting_for: WaitingFor = ()
     is_available: bool = True
     """False while the agent cannot write, or waits for a lost document."""
-    is_rejoining: bool = False
-    """The agent has lost its links."""
+    standing: Standing = Standing.CURRENT
     is_following: bool = False
     """The leader pushes new epochs to this agent."""
     attempts: tuple[AttemptId, ...] = ()
@@ -116,18 +136,20 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """A channel in force is outside that plan."""
     stored_votes: tuple[Identifier, ...] = ()
     """While it opens a session: the ids of the votes on the sender's disk."""
+    summary: StateSummary | None = None
+    """With `UNREPORTED`, or if the leader has asked for it."""
+    link_digests: dict[OperatorName, Digest] = {}
+    """For each unverified link. Empty if the other end is unknown."""
 
 
 class SkipReason(IntEnum):
-    """Why a vote may leave a link unverified, if the leader has to check or announce that."""
+    """Why a vote may leave a link unverified, if the leader has to check that."""
 
     NONE = 0
     ABSENT = 1
     """The other end has no revision in force."""
-    KEPT = 2
-    """The rejoining voter keeps the channels that the offline other end holds."""
-    REMEMBERED = 3
-    """Like `ABSENT`, but the voter honours the other end as it was before the registry was lost."""
+    UNVERIFIED = 2
+    """The own end of an unverified link changes, and the other end has no state to compare it with."""
 
 
 class LinkVote(Struct, frozen=True, array_like=True, gc=False):
@@ -156,12 +178,11 @@ class Vote(Struct, frozen=True, array_like=True, tag=1, gc=False):
     revision: Revision
     is_locking: bool
     """It changes the sender's revision in force or its values."""
-    is_rejoining: bool
     links: dict[OperatorName, LinkVote]
     digest_sum: Digest = b""
     """In a global attempt: the cancelling digests of the unlisted links, which need their other end."""
-    fingerprint: Digest = b""
-    """With `is_locking`: a keyed hash of the revision's declarations, for the sender after a lost disk."""
+    summary: StateSummary | None = None
+    """With `is_locking`."""
 
 
 class Progress(Struct, frozen=True, array_like=True, tag=2, gc=False):
@@ -215,13 +236,23 @@ class LogEntry(Struct, array_like=True, gc=False):
     votes: dict[bytes, tuple[str, ...]] = {}
     """Vote id to the listed neighbours whose votes committed with it."""
     link_updates: dict[str, bytes] = {}
-    """Neighbour to its sealed new end. Empty: the neighbour rejoined and kept its channels."""
+    """Neighbour to its sealed new end."""
     exclusions: dict[str, bytes | None] = {}
     """Neighbour to its sealed refuted declaration. Empty: no key, or too large. None: no longer refuted."""
     refuted: Revision | None = None
     """The member's refuted revision from now on, which is `NO_REVISION` when the refutation ends."""
     is_migrated: bool = False
     """A registry of format 1 held the link updates."""
+    answers_report: bool = False
+    """The leader has compared the member's summary with its record. The member's results resume here."""
+    possible_links: dict[str, bool] = {}
+    """The neighbours that may hold a link, each with whether the member's end of it may have a cell."""
+    verified_links: dict[str, bytes] = {}
+    """Neighbour to the digest that both ends have sent. Empty: neither knows of a link, so none exists."""
+
+
+ALL_MEMBERS = ""
+"""In a reset, it announces that the registry was behind, so that every member has to report its state."""
 
 
 UNSEALED_WITHOUT_CONSTRAINTS = b"\0"
@@ -263,7 +294,7 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     verdicts: tuple[tuple[int, int], ...] = ()
     """Changes of the `VerdictTimeline`."""
     resets: tuple[tuple[int, str], ...] = ()
-    """(epoch, operator) for operators that left, or rejoined without their links."""
+    """(epoch, operator) for the operators that were taken out of force, and whose links are dropped."""
     is_held: bool = False
     """A member without a revision in force waits for a global attempt."""
     held_votes: tuple[int, ...] = ()
@@ -275,11 +306,14 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     nightly_number: int = 0
     """The nightly run that awaits this member's recheck, or 0."""
     fingerprint: bytes = b""
-    """That of the vote which put `in_force` into force."""
+    """From the summary of the state in force. Empty if an earlier release stored none."""
     detached: tuple[str, ...] = ()
     """The members without which the global attempt in `attempts` goes on."""
     kept_vote: bytes = b""
     """The id of this member's vote from an earlier session, which that attempt may still commit."""
+    standing: Standing = Standing.CURRENT
+    is_diverged: bool = False
+    """This registry did not decide `previous_epoch`, so the log does not continue the agent's state."""
 
 
 AgentMessage = Sync | Vote | Progress | Abort | Rechecked

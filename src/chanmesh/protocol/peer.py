@@ -6,7 +6,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh.model.rules import Constraint
-from chanmesh.protocol.declaration import Declaration, NamedConstraints
+from chanmesh.protocol.declaration import Declaration
 from chanmesh.search.messages import Nogood, SearchItem
 from chanmesh.search.wire_types import Channel, Codebook, Counter, NogoodId, OperatorNames
 
@@ -26,13 +26,11 @@ class AttemptKind(IntEnum):
     """The first solve of a test cluster: every member's saved revision."""
     COLD = 3
     """Every member's revision in force, without its committed channels."""
-    REBUILD = 4
-    """After a lost registry: the revision and channels that every member last had in force."""
 
 
 class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     cluster_id: Counter
-    """The random identity of the registry's history."""
+    """The random identity of the registry."""
     number: Counter
     """Random."""
     kind: AttemptKind
@@ -51,21 +49,6 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
         return self.cluster_id.to_bytes(8) + self.number.to_bytes(8)
 
 
-class HeldEnd(Struct, frozen=True, array_like=True, gc=False):
-    """The committed end of an agent that has lost it, as its neighbour holds it."""
-
-    declaration: Declaration
-    values: dict[str, Channel]
-    recovery_key: Digest
-
-
-class HeldConsent(Struct, frozen=True, array_like=True, gc=False):
-    """What an agent had accepted, as its neighbour held it until the reset in `epoch` dropped their link."""
-
-    epoch: Annotated[int, Meta(ge=1)]
-    accepted: NamedConstraints
-
-
 class LinkHandshake(Struct, frozen=True, array_like=True, gc=False):
     """How the sender's end of the link differs from the committed one. It replaces any earlier handshake."""
 
@@ -76,9 +59,6 @@ class LinkHandshake(Struct, frozen=True, array_like=True, gc=False):
     needs_reply: bool = False
     recovery_key: Digest = b""
     """With `is_full`: the key of the sender's fingerprint, which the receiver keeps for it."""
-    needs_held_end: bool = False
-    held_end: HeldEnd | None = None
-    held_consent: HeldConsent | None = None
 
 
 class Frame(Struct, array_like=True, tag=0, gc=False):
@@ -140,5 +120,22 @@ class NonceMessage(Struct, frozen=True, array_like=True, tag=3, gc=False):
     nonce: Digest | None = None
 
 
+class CopyRequest(Struct, frozen=True, array_like=True, tag=4, gc=False):
+    """Asks for the sender's own end of the link, which it has lost, as of `epoch` or later."""
+
+    epoch: Counter
+
+
+class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
+    """The receiver's end of the link, as the sender holds it after applying `epoch`."""
+
+    epoch: Counter
+    declaration: Declaration | None = None
+    """None if the sender does not know that end."""
+    values: tuple[Channel, ...] = ()
+    recovery_key: Digest = b""
+
+
+CopyMessage = CopyRequest | CopyReply
 AuditMessage = TraceRequest | TraceReply | NonceMessage
-PeerMessage = Frame | AuditMessage
+PeerMessage = Frame | AuditMessage | CopyMessage

@@ -20,8 +20,8 @@ from chanmesh.protocol.peer import AttemptKind
 
 _RETRY_BACKOFF = Backoff(0.1, 10.0)
 _BLOCKED_BACKOFF = Backoff(2.0, 60.0)
-_BASE_TRY_COUNT = 2
-_BASE_TIMEOUT_S = 60.0
+_REPAIR_DELAY_S = 1.0
+"""Lets the leader compare the link's digests first, which needs no attempt."""
 _PRESENCE_DELAY_S = 0.2
 """Lets the other participants hear that a peer is back, before a retry needs them to know."""
 
@@ -61,7 +61,6 @@ class ChangeScheduler:
         self._is_proved = False
         self._abort_count = self._retry_count = self._block_count = self._repair_count = 0
         self._retry_at = self._repair_at = -inf
-        self._forgotten_at = inf
         self._repair: AttemptState | None = None
 
     def _apply_event(self, event: Event) -> None:
@@ -90,15 +89,13 @@ class ChangeScheduler:
             lifters = {name for notice in owned for name in notice.waiting_for} - {context.operator}
             self._block_change(tuple(sorted(lifters)), inf)
         elif self._is_proved:
-            self._retry_at = self._repair_at = -inf
+            self._retry_at = -inf
             self._apply_event(Event.RETRY)
         self._is_proved = bool(owned) or committed.header.refuted == saved
 
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
         if attempt is self._repair and closure.outcome is Outcome.SOLVED:
             self._repair_count, self._repair_at = 0, -inf
-        if attempt is self._repair and closure.outcome is Outcome.REFUTED:
-            self._repair_at = inf
         if attempt is self._repair or not self._is_own(attempt) or not self._is_latest(attempt):
             return
         if closure.outcome is Outcome.CANCELLED:
@@ -116,25 +113,19 @@ class ChangeScheduler:
 
     def on_reachability_changed(self, peer: str, now: float) -> None:
         peers = self._context.peers
-        if peer not in peers.unreachable or peers.is_absent(peer):
+        if peer not in peers.unreachable or peers.is_absent(peer) or peers.is_stateless(peer):
             if peer in self.waiting_for or peer in self._context.committed.header.in_force.deferred:
                 self.request_retry(now + _PRESENCE_DELAY_S)
             if peer in self._context.committed.unverified:
-                self._repair_at = min(self._repair_at, now + _PRESENCE_DELAY_S)
+                self.delay_repair(now)
 
     def request_retry(self, retry_at: float) -> None:
         """Retry the saved revision by `retry_at`, unless a proof against it still holds."""
         if not self._is_proved:
             self._retry_at = min(self._retry_at, retry_at)
 
-    def delay_start(self, start_at: float) -> None:
-        self._retry_at = max(self._retry_at, start_at)
-
-    def may_be_refuted(self, now: float) -> bool:
-        """Return False while a refutation would hide channels on the air, which a lost registry lacks."""
-        return (
-            self._forgotten_at == inf or self._repair_at == inf or now >= self._forgotten_at + _BASE_TIMEOUT_S
-        )
+    def delay_repair(self, now: float) -> None:
+        self._repair_at = now + _REPAIR_DELAY_S
 
     def _is_own(self, attempt: AttemptState) -> bool:
         return attempt.id.kind is AttemptKind.CHANGE and attempt.id.initiators == (self._context.operator,)
@@ -144,9 +135,6 @@ class ChangeScheduler:
 
     def schedule_attempts(self, now: float) -> float:
         """Start and withdraw the own attempts. Return when to call again."""
-        header = self._context.committed.header
-        is_forgotten = not header.state_epoch and 0 < header.in_force.number < self._revision.number
-        self._forgotten_at = min(self._forgotten_at, now) if is_forgotten else inf
         return min(self._schedule_repair(now), self._schedule_change(now))
 
     def _schedule_change(self, now: float) -> float:
@@ -157,8 +145,6 @@ class ChangeScheduler:
         if self.state is not _QUEUED:
             return self._retry_at if self.state is _BLOCKED else inf
         start_at = max(self._retry_at, own[-1].started_at + options.overtake_delay_s if own else -inf)
-        if self._is_restoring_base():
-            return inf
         if now < start_at:
             return start_at
         committed, revision = self._context.committed, self._attempts.select_saved()
@@ -191,7 +177,7 @@ class ChangeScheduler:
         return sorted(remaining, key=lambda attempt: attempt.started_at)
 
     def _schedule_repair(self, now: float) -> float:
-        """Start an attempt at the revision in force, which only verifies links."""
+        """Start an attempt at the revision in force, which only verifies links or regains a lost state."""
         committed = self._context.committed
         if self._repair is not None and self._repair.id.number not in self._attempts.open:
             self._repair = None
@@ -201,24 +187,16 @@ class ChangeScheduler:
             return self._repair_at
         retry_count = min(self._repair_count, MAX_RETRY_COUNT)
         self._repair = self._attempts.start_attempt(
-            AttemptKind.CHANGE, committed.base_revision, retry_count, now
+            AttemptKind.CHANGE, committed.held_revision, retry_count, now
         )
         self._repair_count += 1
         self._repair_at = now + _BLOCKED_BACKOFF.get_delay_s(self._repair_count)
         return inf
 
-    def _is_restoring_base(self) -> bool:
-        """Return whether the channels on the air still get their first tries at an epoch, before a change."""
-        is_lost = not self._context.committed.is_in_force and self._needs_repair()
-        return (
-            is_lost
-            and self._repair_at < inf
-            and self._repair_count - (self._repair is not None) < _BASE_TRY_COUNT
-        )
-
     def _needs_repair(self) -> bool:
         committed, peers = self._context.committed, self._context.peers
         if not committed.is_in_force:
-            # The channels on the air must be protected whatever becomes of a later revision.
-            return 0 < committed.base_revision.number < self._revision.number
+            return bool(committed.held_revision.number) and self._revision.is_newer_than(
+                committed.held_revision
+            )
         return any(peer in peers.presence and peer not in peers.unreachable for peer in committed.unverified)

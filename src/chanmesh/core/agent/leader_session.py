@@ -55,6 +55,12 @@ class LeaderSession:
             self._version,
         )
 
+    def is_continuation(self, update: Update, applied_epoch: int) -> bool:
+        """A new session must begin at `applied_epoch`, or its leader has not checked that it decided that."""
+        if update.session_id == self._session_id or not update.previous_epoch:
+            return update.previous_epoch <= applied_epoch
+        return update.previous_epoch == applied_epoch
+
     def reject_update(self, update: Update) -> None:
         """A delayed sync, of this start or an earlier one, may have replaced this session at the leader."""
         if update.session_id > self._session_id:

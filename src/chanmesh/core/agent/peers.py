@@ -79,3 +79,7 @@ class PeerDirectory:
     def is_absent(self, peer: str) -> bool:
         """Return whether `peer` has no revision in force."""
         return self.presence.get(peer) in (Presence.ABSENT, Presence.JOINING)
+
+    def is_stateless(self, peer: str) -> bool:
+        """Return whether `peer` has reported that it holds no state, so that waiting for it gains nothing."""
+        return self.presence.get(peer) in (Presence.RECOVERING, Presence.JOINING)

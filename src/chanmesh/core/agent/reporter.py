@@ -7,6 +7,7 @@ from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.io import AgentOutput
 from chanmesh.protocol.control import ChangeState, Sync, Update
 
@@ -19,12 +20,14 @@ class StateReporter:
         attempts: AttemptTable,
         auditor: Auditor,
         change: ChangeScheduler,
+        recovery: StoreRecovery,
     ) -> None:
         self._context = context
         self._session = session
         self._attempts = attempts
         self._auditor = auditor
         self._change = change
+        self._recovery = recovery
         self._durable_epoch = context.committed.header.applied_epoch
         self._log_ack_at = inf
         self._reported: object = None
@@ -36,7 +39,7 @@ class StateReporter:
 
     def on_update(self, update: Update, now: float) -> None:
         self._reported_attempts.difference_update(closure.attempt for closure in update.closures)
-        if any(entry.link_updates or entry.exclusions for entry in update.entries):
+        if any(entry.link_updates or entry.exclusions or entry.verified_links for entry in update.entries):
             self._log_ack_at = min(self._log_ack_at, now + self._context.options.log_ack_delay_s)
 
     def detect_changes(self, is_available: bool) -> None:
@@ -45,9 +48,10 @@ class StateReporter:
         reports = auditor.list_reports() if auditor.proofs else ()
         is_blocked = self._change.state is ChangeState.BLOCKED
         state = (
-            (header.is_rejoining, context.revisions.saved, is_available),
             context.committed.restrictions.plan_version,
             self._was_outside_band_plan and header.state_epoch,
+            (header.standing, context.revisions.saved, is_available),
+            header.state_epoch if context.committed.link_digests else None,
             (
                 is_blocked,
                 self._change.waiting_for,
@@ -80,18 +84,20 @@ class StateReporter:
             messages = (
                 output.synced_control_messages if transaction.delays_report else output.control_messages
             )
-            messages.append(self._build_sync(now, is_available))
+            messages.append(self._build_sync(is_available))
         if attempts:
             messages = output.synced_control_messages if transaction.needs_sync else output.control_messages
             messages += session.collect_reports(attempts.values(), header.applied_epoch)
         if transaction.needs_sync:
             self._durable_epoch = header.applied_epoch  # The next step begins after the sync.
         is_pending = self._change.state is not ChangeState.COMMITTED
-        is_waiting = attempts or is_pending or context.committed.candidates or self._auditor.proofs
+        is_waiting = (
+            attempts or is_pending or header.standing or context.committed.candidates or self._auditor.proofs
+        )
         is_global = is_held or (len(attempts) == 1 and next(iter(attempts.values())).id.is_global)
         return min(self._log_ack_at, session.schedule_retry(now, bool(is_waiting), is_global))
 
-    def _build_sync(self, now: float, is_available: bool) -> Sync:
+    def _build_sync(self, is_available: bool) -> Sync:
         context, attempts, session = self._context, self._attempts, self._session
         header = context.committed.header
         votes = {
@@ -111,19 +117,20 @@ class StateReporter:
             header.applied_epoch,
             self._durable_epoch,
             header.state_epoch,
-            context.committed.base_revision.number,
             context.revisions.saved,
             self._change.state,
             self._change.waiting_for,
             is_available,
-            header.is_rejoining,
+            header.standing,
             session.is_following,
             attempts.list_ids(),
             attempts.vote_count,
             tuple(votes.values()),
             self._auditor.list_reports() if self._auditor.proofs else (),
-            self._exclusions if not is_published and self._change.may_be_refuted(now) else None,
+            self._exclusions if not is_published else None,
             context.committed.restrictions.plan_version,
             self._was_outside_band_plan,
             () if session.is_answered else tuple(context.committed.candidates),
+            summary=self._recovery.build_summary(),
+            link_digests=context.committed.link_digests.copy(),
         )

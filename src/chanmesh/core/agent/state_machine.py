@@ -18,37 +18,39 @@ from chanmesh.core.agent.audit.auditor import Auditor, load_proofs
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.core.agent.link.copies import build_copy
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.agent.peers import PeerDirectory
+from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.reporter import StateReporter
 from chanmesh.core.agent.status import OperatorView
 from chanmesh.core.agent.storage.attempt_rows import AttemptRows
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
 from chanmesh.core.agent.storage.history import History
-from chanmesh.core.agent.storage.lost_consent import ConsentRecovery
 from chanmesh.core.agent.storage.migration import migrate_store
 from chanmesh.core.agent.storage.replay import LogReplayer
 from chanmesh.core.agent.storage.revisions import RevisionLog
-from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.agent.what_if import WhatIfTable
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
-from chanmesh.errors import ConflictError, UndecidedError
+from chanmesh.errors import ConflictError, PeerProtocolError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.restrictions import find_held_locks
 from chanmesh.model.result import AgentState, AgentStatus, InForce, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
-from chanmesh.protocol.control import LeaderMessage, Presence, Rechecked, Update
-from chanmesh.protocol.peer import AttemptId, Frame, PeerMessage
+from chanmesh.protocol.control import LeaderMessage, Presence, Rechecked, Standing, Update
+from chanmesh.protocol.peer import AttemptId, AuditMessage, CopyMessage, CopyRequest, Frame, PeerMessage
 
 MAX_WAITING_MESSAGE_COUNT = 50_000
 """Peer messages held until this agent can take part in attempts. Their senders retransmit the excess."""
 WRITE_PROBE_DELAY_S = 2.0
+MAX_READ_DELAY_S = 3.0
+"""After a report, reads wait this long for the links, most of which are verified within a second."""
 
 
 class Agent:
@@ -94,28 +96,27 @@ class Agent:
         )
         proofs = load_proofs(context)
         transaction.store = store
-        self._replayer = LogReplayer(
-            operator, committed, revisions, history, context.disclosure, wall_clock, counters
-        )
+        self._recovery = recovery = StoreRecovery(context, history)
+        self._replayer = LogReplayer(context, history, recovery)
         self._attempts = attempts = AttemptTable(context, proofs)
         self._auditor = Auditor(context, attempts, proofs)
         self._change = ChangeScheduler(context, attempts)
         self._what_ifs = WhatIfTable(context, attempts)
         self._session = LeaderSession(int.from_bytes(random_bytes(7)), options)
-        self._reporter = StateReporter(context, self._session, attempts, self._auditor, self._change)
+        self._reporter = StateReporter(
+            context, self._session, attempts, self._auditor, self._change, recovery
+        )
         self._view = OperatorView(context, history, attempts, self._auditor, self._change)
-        self._consent_recovery = ConsentRecovery(transaction)
-        self._is_restored = store.get(RESTORED_KEY) is not None
-        self._is_registry_behind = self._is_held = self._has_unchecked_replacement = False
-        self._keeps_consent = False
-        """The argument of the last replacement of the document."""
+        self._is_held = False
+        self._read_deadline = -inf
         self._is_writable = not has_failed_write
         self._write_probe_at: float | None = None
         self._resume_at = inf
         self._nightly_number = 0
         self._announced: tuple[AttemptId, ...] = ()
         self._updates: list[Update] = []
-        self._messages: list[tuple[str, PeerMessage]] = []
+        self._messages: list[tuple[str, Frame | AuditMessage]] = []
+        self._copy_messages: dict[tuple[str, type], CopyMessage] = {}
         self._presence_changes: dict[str, Presence | None] = {}
         """None stands for a reconnection."""
         context.peers.watch_peers(committed.get_index(revisions.saved).declarations)
@@ -133,7 +134,9 @@ class Agent:
         self._updates.append(message)
 
     def receive_peer(self, sender: str, message: PeerMessage) -> None:
-        if sender != self.operator and len(self._messages) < MAX_WAITING_MESSAGE_COUNT:
+        if isinstance(message, CopyMessage):
+            self._copy_messages[sender, type(message)] = message
+        elif sender != self.operator and len(self._messages) < MAX_WAITING_MESSAGE_COUNT:
             self._messages.append((sender, message))
 
     def set_presence(self, peer: str, presence: Presence) -> None:
@@ -192,7 +195,7 @@ class Agent:
 
     @property
     def is_ready(self) -> bool:
-        return self._session.is_answered and not self._is_registry_behind
+        return self._session.is_answered and self._is_reported
 
     @property
     def is_in_attempt(self) -> bool:
@@ -218,37 +221,19 @@ class Agent:
 
         With `keeps_consent`, a replacement of a lost revision in force regains that revision's `accepted`.
         """
-        committed, lost_revision = self._committed, self._committed.header.lost_revision
-        if self._is_restored:
-            raise UndecidedError(
-                f"the store of {self.operator!r} was restored and has not reached a coordinator yet, "
-                "so it may lack revisions and the next revision number is unknown; nothing was saved"
-            )
-        if lost_revision and not is_replacement:
-            raise ConflictError(self._view.describe_loss())
-        number = max(self.saved_revision, lost_revision) + 1
+        committed, number = (
+            self._committed,
+            self._recovery.take_revision_number(is_replacement, keeps_consent),
+        )
         old_locks = find_held_locks(self.document, committed.header.values)
         self._revisions.save(document, number, idempotency)
         committed.apply_restrictions()
         if find_held_locks(document, committed.header.values).keys() - old_locks.keys():
             self._attempts.leave_superseded_attempts()
-        if is_replacement:
-            self._keeps_consent = keeps_consent
-            if not keeps_consent:
-                self._consent_recovery.end_recovery()
-        if lost_revision:
-            self._accept_replacement()
-        if is_replacement and not self._attempts.incarnation:
-            self._has_unchecked_replacement = True
-        if not committed.is_in_force:
-            self._context.peers.watch_peers(committed.get_index(self._revisions.saved).declarations)
+        if not self._committed.is_in_force:
+            self._context.peers.watch_peers(self.declarations.declarations)
         self._change.update_state(self._auditor.list_owned_notices())
         return number
-
-    def _accept_replacement(self) -> None:
-        self._replayer.accept_replacement(self.saved_revision)
-        if self._keeps_consent and self._revisions.find_document(self._committed.header.recorded) is None:
-            self._consent_recovery.start_recovery()
 
     def set_metadata(self, key: str, data: bytes) -> None:
         self.metadata[key] = data
@@ -269,8 +254,10 @@ class Agent:
     def get_result(self, epoch: int | None = None) -> Result:
         if epoch is not None:
             return self._view.get_past_result(epoch)
-        if self._is_registry_behind:
-            raise UndecidedError(f"the registry is behind epoch {self.applied_epoch} and is recovering")
+        if self._committed.header.lost_revision:
+            raise UndecidedError(self._recovery.describe_loss())
+        if not self._is_reported:
+            raise UndecidedError("the store or the registry has missed epochs, and they are being compared")
         return self._view.get_latest_result()
 
     def find_next_result(self, after_epoch: int) -> Result | None:
@@ -299,7 +286,7 @@ class Agent:
 
     def get_status(self) -> AgentStatus:
         state: AgentState | None = None
-        if self._committed.header.lost_revision or self._is_registry_behind:
+        if self._committed.header.lost_revision or not self._is_reported:
             state = "recovering"
         elif not self._is_writable:
             state = "unavailable"
@@ -313,6 +300,10 @@ class Agent:
     def _is_available(self) -> bool:
         return self._is_writable and not self._committed.header.lost_revision
 
+    @property
+    def _is_reported(self) -> bool:
+        return self._committed.header.standing is not Standing.UNREPORTED
+
     def step(self, now: float, has_backlog: bool = False) -> AgentOutput:
         """`has_backlog` says that the driver has more peer messages, which it passes to the next steps."""
         output, context = AgentOutput(), self._context
@@ -320,18 +311,22 @@ class Agent:
         if self._updates:
             self._apply_updates(now, output)
         self._apply_reachability(now)
+        copy_at = self._exchange_copies(now, output) if self._attempts.incarnation else inf
         if (changes := self._committed.take_changes()) is not None:
             self._rebase_attempts(*changes, now)
-        is_synchronized = self._attempts.incarnation and not self._is_registry_behind
         if not self._is_available:
             self._messages = []
             self._attempts.leave_all_attempts()
-        elif is_synchronized:
+        elif self._attempts.incarnation and self._is_reported and copy_at == inf:
             wake_at = self._step_attempts(now, output, has_backlog)
+        if now < self._read_deadline and self._committed.is_in_force and self._committed.link_digests:
+            wake_at = min(wake_at, self._read_deadline)
+        elif self._is_reported:
+            self.completed_read = self._session.answered_sequence
         self._delete_unused_rows()
         self._reporter.detect_changes(self._is_available)
         wake_at = min(wake_at, self._reporter.send_reports(now, self._is_available, self._is_held, output))
-        wake_at = min(wake_at, context.peers.expires_at)
+        wake_at = min(wake_at, copy_at, context.peers.expires_at)
         output.wake_at = wake_at if wake_at < inf else None
         output.watched = context.peers.take_new_watched()
         context.transaction.move_to(output)
@@ -355,32 +350,27 @@ class Agent:
         for update in updates:
             if not session.is_newest(update):
                 session.reject_update(update)
-            elif self._replayer.is_registry_behind(update):
-                # The leader sees the same in this agent's next sync, and starts a new history.
-                self._context.counters["registry_behind_count"] += 1
-                self._is_registry_behind = True
-                session.request_catch_up()
-            elif update.previous_epoch > self.applied_epoch:
+            elif not session.is_continuation(update, self.applied_epoch):
                 session.request_catch_up()
             else:
                 self._apply_update(update, now, output)
 
     def _apply_update(self, update: Update, now: float, output: AgentOutput) -> None:
         attempts, committed = self._attempts, self._committed
-        state_epoch = committed.header.state_epoch
-        self._replayer.apply_update(update)
-        if state_epoch and state_epoch != committed.header.state_epoch:
-            # Otherwise a crash after a lost registry would bring back channels that the operator has left.
-            self._context.transaction.require_sync()
+        applied_epoch, was_reported = self.applied_epoch, self._is_reported
+        is_base_lost = self._replayer.apply_update(update)
         for vote_id in self._session.accept_update(update):
             committed.remove_candidate(vote_id)
         if not attempts.incarnation:
-            self._finish_start(update, now)
-        self.completed_read, self._is_registry_behind = update.sequence, False
+            attempts.incarnation = update.session_id
+            self._resume_at = now + self._context.options.presence_timeout_s
+        if not self._is_reported and (self.applied_epoch > applied_epoch or not self._recovery.has_reported):
+            self._session.request_sync()
+        if not was_reported:
+            self._read_deadline = now + MAX_READ_DELAY_S
+            self._change.delay_repair(now)
         self._is_held, self._announced = update.is_held, update.attempts
         self._reporter.on_update(update, now)
-        if committed.is_in_force:
-            self._consent_recovery.on_in_force(committed.header.state_epoch)
         if update.nightly_number:
             self._answer_nightly_run(update.nightly_number, now, output)
         for closure in (*update.closures, *attempts.list_committed()):
@@ -388,34 +378,20 @@ class Agent:
                 proof = self._auditor.proofs.get(closure.attempt)
                 self._change.on_attempt_closed(state, closure, now)
                 self._what_ifs.on_attempt_closed(state, closure, proof.core if proof else None)
-        is_base_lost = self._replayer.take_base_loss()
         if is_base_lost:
-            self._session.request_sync()
             attempts.leave_all_attempts()
         for attempt in update.attempts:
             if attempt.is_global and (abort := attempts.follow_global_attempt(attempt, update, now)):
                 output.control_messages.append(abort)
         self._auditor.apply_notices(() if is_base_lost else update.proofs)
-        is_settled = self._is_available and committed.header.in_force == self._revisions.saved
+        is_settled = (
+            self._is_available
+            and committed.is_in_force
+            and committed.header.in_force == self._revisions.saved
+        )
         if is_settled and committed.restrictions.find_withdrawn(committed.header.values):
             self.save_document(self.document, is_replacement=False)  # It may keep no withdrawn channel.
         self._change.update_state(self._auditor.list_owned_notices())
-
-    def _finish_start(self, update: Update, now: float) -> None:
-        context, lost_revision = self._context, self._committed.header.lost_revision
-        self._attempts.incarnation = update.session_id
-        self._resume_at = now + context.options.presence_timeout_s
-        if self._is_restored:
-            self._is_restored = False
-            context.transaction.delete(RESTORED_KEY)
-        # The operator replaced the document before this agent could know that revisions are lost.
-        if lost_revision >= self.saved_revision and self._has_unchecked_replacement:
-            self.save_document(self.document, keeps_consent=self._keeps_consent)
-        elif lost_revision and self._has_unchecked_replacement:
-            self._accept_replacement()
-        if lost_revision and self._keeps_consent:
-            # Neighbours look for the reset when this agent returns, so they must first see it as offline.
-            self._change.delay_start(self._resume_at)
 
     def _answer_nightly_run(self, number: int, now: float, output: AgentOutput) -> None:
         if number != self._nightly_number:
@@ -423,13 +399,17 @@ class Agent:
             self._change.request_retry(now)
             if self._committed.is_in_force and not self._committed.passes_recheck():
                 self._context.counters["recheck_failure_count"] += 1
-                self._replayer.start_rejoin(self.applied_epoch + 1)
+                self._recovery.on_gap(self.applied_epoch + 1, is_state_lost=True)
+                self._attempts.leave_all_attempts()
         output.control_messages.append(Rechecked(number))
 
     def _apply_reachability(self, now: float) -> None:
         peers, changed = self._context.peers, list[str]()
         if peers.expires_at < inf:
-            heard = [*peers.list_expired(now), *(sender for sender, _ in self._messages)]
+            heard = [
+                *peers.list_expired(now),
+                *(sender for sender, _ in (*self._messages, *self._copy_messages)),
+            ]
             changed += filter(peers.mark_responsive, heard)
         if self._presence_changes:
             changes, self._presence_changes = self._presence_changes, {}
@@ -442,8 +422,6 @@ class Agent:
             link = self._committed.links.get(peer) if self._committed.is_in_force else None
             if link is not None and peers.is_absent(peer):
                 self._session.request_catch_up()  # An epoch may have removed it.
-            elif link is not None and link.peer.declaration.accepted and peer not in peers.unreachable:
-                self._session.request_sync()  # It may have rejoined without the consent that the link holds.
             self._change.on_reachability_changed(peer, now)
             self._auditor.sealer.on_peer_changed(peer)
             for state in self._attempts.open.values():
@@ -471,31 +449,35 @@ class Agent:
         self._announced = ()
         messages, self._messages = self._messages, []
         for sender, message in messages:
-            if not isinstance(message, Frame):
-                auditor.receive_message(sender, message, now)
-            elif self._session.is_answered or not (message.handshake and message.handshake.needs_held_end):
-                # Without a session, a held end could have consent that its operator has withdrawn since.
+            if isinstance(message, Frame):
                 attempts.deliver_frame(sender, message, now)
+            else:
+                auditor.receive_message(sender, message, now)
         wake_at = inf if self._is_held else self._change.schedule_attempts(now)
         if self._what_ifs.what_ifs:
             self._what_ifs.start_attempts(now)
         wake_at = min(wake_at, attempts.step(now, output, has_backlog))
-        if self._restore_consent():
-            wake_at = now
         return min(wake_at, auditor.step(now, output))
 
-    def _restore_consent(self) -> bool:
-        """Save the lost consent that neighbours have returned. Return whether there was any."""
-        document = self.document
-        for state in self._attempts.open.values():
-            if handshakes := state.take_consent_handshakes():
-                document = self._consent_recovery.restore_consent(document, handshakes)
-        if document is self.document:
-            return False
-        if self._committed.header.is_rejoining:
+    def _exchange_copies(self, now: float, output: AgentOutput) -> float:
+        """Return when to step again while copies of lost ends are awaited, and otherwise `inf`."""
+        messages, self._copy_messages = self._copy_messages, {}
+        for (sender, _), message in messages.items() if self._is_reported else ():
+            try:
+                if not isinstance(message, CopyRequest):
+                    self._recovery.copier.receive_copy(sender, message)
+                elif message.epoch > self.applied_epoch:
+                    self._session.request_catch_up()
+                else:
+                    output.peer_messages.append((sender, build_copy(self._context, sender)))
+            except PeerProtocolError:
+                self._context.counters["bad_message_count"] += 1
+        wake_at = self._recovery.step(now, output)
+        if wake_at == inf and self._is_available and (document := self._recovery.find_restored_document()):
             self._attempts.leave_all_attempts()  # Their votes would unbind the constraints.
-        self.save_document(document, is_replacement=False)
-        return True
+            self.save_document(document, is_replacement=False)
+            return now
+        return wake_at
 
     def _delete_unused_rows(self) -> None:
         context, attempts = self._context, self._attempts

@@ -7,7 +7,7 @@ from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import find_unbound
 from chanmesh.core.agent.storage.history import History
-from chanmesh.errors import EpochUnavailableError, UndecidedError
+from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.document import split_reference
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest, InForce, Result
@@ -23,7 +23,9 @@ _STATE_NAMES: dict[ChangeState, AgentState] = {
 
 
 def _format_presence(presence: Presence | None) -> str:
-    return "unknown" if presence is None else "online" if presence.is_connected else presence.value
+    if presence is None or presence is Presence.RECOVERING:
+        return "offline" if presence else "unknown"
+    return "online" if presence.is_connected else presence.value
 
 
 class OperatorView:
@@ -45,7 +47,7 @@ class OperatorView:
 
     def get_in_force(self) -> InForce | None:
         header = self._context.committed.header
-        return InForce(header.in_force.number, header.values) if header.in_force.number else None
+        return InForce(header.in_force.number, header.values) if self._context.committed.is_in_force else None
 
     def get_past_result(self, epoch: int) -> Result:
         if epoch > (applied := self._context.committed.header.applied_epoch):
@@ -56,8 +58,6 @@ class OperatorView:
 
     def get_latest_result(self) -> Result:
         header, saved = self._context.committed.header, self._context.revisions.saved
-        if header.lost_revision:
-            raise UndecidedError(self.describe_loss())
         result = self._history.find_result(header.applied_epoch)
         if result is not None and result.revision >= saved.number:
             return result
@@ -68,14 +68,8 @@ class OperatorView:
             "pending",
             saved_revision=saved.number,
             in_force=self.get_in_force(),
+            unverified=self._context.committed.list_unverified(),
             refuted_count=self._history.get_refuted_count(header.applied_epoch),
-        )
-
-    def describe_loss(self) -> str:
-        context = self._context
-        return (
-            f"the store of {context.operator!r} lacks revision {context.committed.header.lost_revision}, "
-            "which the registry names: restore a newer backup, or replace the whole document"
         )
 
     def get_explanation(self) -> Explanation:

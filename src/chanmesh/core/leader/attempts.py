@@ -18,12 +18,11 @@ MAX_CLOSURE_COUNT = 200_000
 MAX_STALL_TIMEOUT_S = 180.0
 MAX_LISTED_NAME_COUNT = 100
 _SEARCHING_INTERVAL_S = 12.0
-_KIND_NAMES: dict[AttemptKind, Literal["change", "what-if", "cold", "recovery"]] = {
+_KIND_NAMES: dict[AttemptKind, Literal["change", "what-if", "cold"]] = {
     AttemptKind.CHANGE: "change",
     AttemptKind.WHAT_IF: "what-if",
     AttemptKind.FIRST: "cold",
     AttemptKind.COLD: "cold",
-    AttemptKind.REBUILD: "recovery",
 }
 
 

@@ -7,13 +7,14 @@ A set of votes therefore keeps the solution valid if:
 
 1. no epoch has written one of those since the voter's `applied_epoch` (`is_stale`);
 2. where both ends write a link, they verified the same state (`is_balanced`);
-3. where one end writes it, that end verified it against the other's committed end, or the other is absent.
+3. where one end writes it, that end verified it against the other's committed end, or the other has no state.
 """
 
 from collections.abc import Collection, Iterator, Mapping
 
+from chanmesh.core.leader.recovery import may_skip_link
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.protocol.control import SkipReason, Vote
+from chanmesh.protocol.control import Vote
 
 STATE_KEY = ""
 """Stands for an operator's own state, beside the neighbours' names that stand for its links."""
@@ -74,7 +75,7 @@ class CommitRule:
         if vote.is_locking and vote.revision != record.in_force and is_outdated:
             return False
         return all(
-            registry.is_in_force(peer) == (link.skip_reason is SkipReason.KEPT)
+            may_skip_link(registry, peer, link.skip_reason)
             for peer, link in vote.links.items()
             if link.skip_reason
         )
@@ -87,11 +88,11 @@ class CommitRule:
             for peer, link in vote.links.items():
                 if peer in votes and operator in votes[peer].links:
                     joint.append(peer)
-                elif (link.sealed or link.skip_reason is SkipReason.KEPT) and registry.is_in_force(peer):
-                    registry.open_entry(peer).link_updates[operator] = link.sealed or b""
+                elif link.sealed and registry.is_in_force(peer):
+                    registry.open_entry(peer).link_updates[operator] = link.sealed
             registry.open_entry(operator).votes[vote.vote_id] = tuple(joint)
-            if vote.is_locking:
-                registry.set_in_force(operator, vote)
+            if vote.is_locking and vote.summary is not None:
+                registry.set_in_force(operator, epoch, vote.summary)
         for operator, keys in iterate_writes(votes):
             if keys is None:
                 self._floors[operator] = epoch

@@ -11,10 +11,11 @@ from chanmesh.core.leader.commit import CommitRule
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.reservations import ReservationTable
+from chanmesh.core.leader.rows import ProofRecord
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import LeaderOptions
-from chanmesh.protocol.control import Abort, Closure, Outcome, Progress, ProofReport, SkipReason, Sync, Vote
+from chanmesh.protocol.control import Abort, Closure, Outcome, Progress, ProofReport, Sync, Vote
 from chanmesh.protocol.peer import FIRST_AUDIT_ROUND, AttemptId, AttemptKind
 
 
@@ -43,6 +44,8 @@ class AttemptDecider:
         self._undecided: dict[OpenAttempt, None] = {}
         """The attempts that may be ready to commit."""
         self._closed: list[tuple[OpenAttempt, Outcome]] = []
+        self.ownerless_proofs: list[ProofRecord] = []
+        """Audited proofs against no saved revision, until the leader has looked at them."""
 
     def handle_sync(self, operator: str, sync: Sync, is_new_session: bool, now: float) -> None:
         attempts = self._attempts
@@ -73,6 +76,9 @@ class AttemptDecider:
             elif not is_withdrawn(message, session.sync):
                 self._attempts.add_vote(attempt, operator, message, session.sync, now)
                 self._undecided[attempt] = None
+                if self._registry.header.base_epoch:
+                    # The directory calls a name that it has never heard of absent, but it may be unreported.
+                    self._sessions.republish(name for name, link in message.links.items() if link.skip_reason)
         elif isinstance(message, Progress):
             # An agent outside the proof searches on, and must not keep an audit open that cannot finish.
             if message.is_auditing or not self._audits.has_reports(attempt.id.number):
@@ -119,6 +125,8 @@ class AttemptDecider:
         if is_proved and attempt.id.kind is AttemptKind.FIRST:
             epoch = self._registry.open_epoch()
             epoch.kind, epoch.duration_s = "cold", now - attempt.opened_at
+        if not is_proved and finished.failed_at is None:
+            self.ownerless_proofs.append(self._proofs.build_proof(attempt.id, finished.participants, 0))
         name = "proof" if is_proved else "failed_audit" if finished.failed_at else "outdated_proof"
         self._counters[f"{name}_count"] += 1
         self.close_attempt(attempt, Outcome.REFUTED if is_proved else Outcome.ABORTED)
@@ -152,7 +160,9 @@ class AttemptDecider:
                 self.close_attempt(attempt, Outcome.ABORTED)
 
     def commit_attempts(self, now: float) -> float:
-        """Commit every ready attempt, oldest first. Return when a reservation that delays one ends."""
+        """Commit every ready attempt, oldest first. Return when the delay of another one ends."""
+        if now < (deadline := self._sessions.commit_delay_deadline or now):
+            return deadline
         undecided, self._undecided = self._undecided, {}
         wake_at, global_id = inf, self._registry.header.global_attempt
         if global_id is not None and global_id.number in self._attempts.open:
@@ -160,9 +170,6 @@ class AttemptDecider:
         for attempt in sorted(undecided, key=lambda each: each.opened_at):
             votes = attempt.find_closed_set()
             if not votes or not self._rule.is_balanced(votes) or not self._is_current(attempt, votes, now):
-                continue
-            if ignored := [peer for name, vote in votes.items() for peer in self._list_ignored(name, vote)]:
-                self.close_attempt(attempt, Outcome.ABORTED, tuple(dict.fromkeys(ignored)))
                 continue
             if attempt.id.kind is AttemptKind.WHAT_IF:
                 others = [vote for name, vote in votes.items() if name not in attempt.id.initiators]
@@ -211,21 +218,6 @@ class AttemptDecider:
             for operator, vote in votes.items()
         )
 
-    def _list_ignored(self, operator: str, vote: Vote) -> list[str]:
-        """Return the connected members that `vote` skips, although they use the channels of a lost history.
-
-        A voter that only restores such channels itself is exempt.
-        """
-        sessions, refuted = self._sessions.sessions, self._registry.refuted
-        if operator not in sessions or vote.revision.number == sessions[operator].sync.in_force:
-            return []
-        skipped = (peer for peer, link in vote.links.items() if link.skip_reason is SkipReason.ABSENT)
-        return [
-            peer
-            for peer in skipped
-            if peer in sessions and sessions[peer].sync.in_force and peer not in refuted
-        ]
-
     def _commit_attempt(self, attempt: OpenAttempt, votes: Mapping[str, Vote], now: float) -> None:
         locking = [operator for operator, vote in votes.items() if vote.is_locking]
         for operator in locking:
@@ -237,7 +229,7 @@ class AttemptDecider:
                 self._proofs.update_roles(operator)
         epoch = self._registry.open_epoch()
         if attempt.id.is_global:
-            epoch.kind = "recovery" if attempt.id.kind is AttemptKind.REBUILD else "cold"
+            epoch.kind = "cold"
             epoch.unanswered = tuple(sorted(self._registry.records.keys() - votes.keys()))
         epoch.initiator_count += len(attempt.id.initiators or votes)
         epoch.voter_count += len(votes)

@@ -1,15 +1,18 @@
-"""Converts a registry of format 1 (releases 0.1.0 and 0.2.0) to format 2."""
+"""Converts a registry of format 1 (releases 0.1.0 and 0.2.0) or 2 (release 0.3.0) to the present one."""
 
 from collections.abc import Mapping
 from typing import Any
 
 from msgspec import Struct
 from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
 
 from chanmesh.core.leader.rows import FORMAT_VERSION, HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
 from chanmesh.core.timeline import UNSATISFIABLE, VerdictTimeline
 from chanmesh.errors import ChanmeshError
-from chanmesh.protocol.control import NO_REVISION, LogEntry, Revision
+from chanmesh.protocol.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision, Standing
+
+_REBUILD_KIND = 4
 
 
 class _OldHeader(Struct, array_like=True):
@@ -49,12 +52,36 @@ def migrate_registry(stored: Mapping[str, bytes]) -> tuple[dict[str, bytes | Non
     """
     if HEADER_KEY not in stored:
         return {}, ()
-    if isinstance(fields := decode(stored[HEADER_KEY]), dict):
-        if (version := fields["format_version"]) > FORMAT_VERSION:
-            raise ChanmeshError(
-                f"the registry has format {version}; this release reads up to {FORMAT_VERSION}"
-            )
+    version = fields["format_version"] if isinstance(fields := decode(stored[HEADER_KEY]), dict) else 1
+    if version > FORMAT_VERSION:
+        raise ChanmeshError(f"the registry has format {version}; this release reads up to {FORMAT_VERSION}")
+    if version == FORMAT_VERSION:
         return {}, ()
+    writes, removed = _convert_format_1(stored) if version == 1 else ({}, ())
+    rows = {key: row for key, row in {**stored, **writes}.items() if row is not None}
+    return writes | _convert_format_2(rows), removed
+
+
+def _convert_format_2(stored: Mapping[str, bytes]) -> dict[str, bytes | None]:
+    """The members that a rebuild had not put in force report their states instead."""
+    header = decode(stored[HEADER_KEY]) | {"format_version": FORMAT_VERSION, "global_attempt": None}
+    header["hold"] = "first" if header["hold"] == "first" else None
+    writes: dict[str, bytes | None] = {HEADER_KEY: encode(header)}
+    records = {key[7:]: decode(row, type=MemberRecord) for key, row in stored.items() if key[:7] == "member/"}
+    for name, record in records.items():
+        if header["base_epoch"] and not record.state_epoch:
+            writes[f"member/{name}"] = encode(replace(record, standing=Standing.UNREPORTED))
+    for key, row in stored.items():
+        if key.startswith("reset/"):
+            # A rejoin dropped some links and kept others. Whoever has not applied it compares all of its own.
+            is_rejoin = {name: name in records and records[name].state_epoch > 0 for name in decode(row)}
+            writes[key] = encode([ALL_MEMBERS if each else name for name, each in is_rejoin.items()])
+        elif key.startswith("proof/") and decode(row)[0][2] == _REBUILD_KIND:
+            writes[key] = None
+    return writes
+
+
+def _convert_format_1(stored: Mapping[str, bytes]) -> tuple[dict[str, bytes | None], tuple[str, ...]]:
     old = decode(stored[HEADER_KEY], type=_OldHeader)
     header = RegistryHeader(FORMAT_VERSION, old.cluster_id, old.term, old.base_epoch, old.epoch)
     header.is_cold_due, header.is_nightly_due = old.pending_solve == "cold", old.pending_solve == "nightly"

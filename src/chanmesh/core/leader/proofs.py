@@ -63,10 +63,14 @@ class ProofTable:
     def is_first_solve_refuted(self) -> bool:
         return any(proof.attempt.kind is AttemptKind.FIRST for proof in self.proofs.values())
 
+    def build_proof(self, attempt: AttemptId, participants: Iterable[str], depth: int) -> ProofRecord:
+        return ProofRecord(
+            attempt, depth, {name: self._get_role(name, attempt.number) for name in participants}
+        )
+
     def add_proof(self, attempt: AttemptId, participants: Iterable[str], depth: int) -> bool:
         """Return False if the proof is about no saved revision any more."""
-        members = {operator: self._get_role(operator, attempt.number) for operator in participants}
-        proof = ProofRecord(attempt, depth, members)
+        proof = self.build_proof(attempt, participants, depth)
         if verdicts.is_void(proof):
             return False
         if attempt.number in self.proofs:
@@ -126,8 +130,6 @@ class ProofTable:
             exclusions = self._find_exclusions(operator) or {}
             if registry.refuted.get(operator) != revision:
                 registry.set_refuted(operator, revision, exclusions)
-                if (sync := self._sessions.find_sync(operator)) is not None and not sync.in_force:
-                    registry.drop_remembered_links(operator)
             elif exclusions:
                 self._publish_resealed(operator, exclusions)
         for number, proof in self.proofs.items():
@@ -161,12 +163,7 @@ class ProofTable:
             for name, (_, revision) in proof.members.items()
             if announced.get(name) == revision or self._find_exclusions(name) is not None
         }
-        failing, rejoining = verdicts.find_failing_alone(proofs), set(self._sessions.list_unavailable())
-        for proof in proofs:
-            # Members that lost their links can take part only together, so none of them can fail alone.
-            if rejoining.issuperset(owners := verdicts.list_members(proof, ProofRole.OWNER)):
-                failing.update(owners)
-        return verdicts.find_refuted(proofs, failing & publishable)
+        return verdicts.find_refuted(proofs, verdicts.find_failing_alone(proofs) & publishable)
 
     def _find_exclusions(self, owner: str) -> dict[str, bytes] | None:
         """They are a difference from the revision that `owner` believes to be in force."""

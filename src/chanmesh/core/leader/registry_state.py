@@ -18,7 +18,7 @@ from chanmesh.core.leader.rows import FORMAT_VERSION, HEADER_KEY, MemberRecord, 
 from chanmesh.core.leader.status import EpochKind, EpochSummary, Verdict
 from chanmesh.core.options import LeaderOptions
 from chanmesh.core.timeline import UNKNOWN, VerdictTimeline
-from chanmesh.protocol.control import NO_REVISION, LogEntry, Revision, Vote
+from chanmesh.protocol.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision, Standing, StateSummary
 
 NO_RECORD = MemberRecord()
 _EMPTY_LOG = MemberLog()
@@ -47,7 +47,6 @@ class RegistryState:
         options: LeaderOptions,
         minimum_epoch: int,
     ) -> None:
-        self._random_bytes = random_bytes
         self._options = options
         self._minimum_epoch = minimum_epoch
         self._is_new = HEADER_KEY not in stored
@@ -56,6 +55,9 @@ class RegistryState:
         self.records: dict[str, MemberRecord] = {}
         self._logs: defaultdict[str, MemberLog] = defaultdict(MemberLog)
         self._resets: list[tuple[int, str]] = []
+        self._reset_epochs: dict[str, int] = {}
+        self._neighbours: dict[str, bytes] = {}
+        """The encoded names, which take a tenth of the memory and are read only in a recovery."""
         self._exclusions: dict[str, dict[str, bytes]] = {}
         self._summaries: dict[bool, list[EpochSummary]] = {False: [], True: []}
         """By whether the epoch is a nightly run or a cold solve."""
@@ -64,7 +66,7 @@ class RegistryState:
         self.timeline = VerdictTimeline(decode(stored.get("verdicts", b"\x90"), type=list[tuple[int, int]]))
         self._skipped = decode(stored.get("skipped", b"\x90"), type=list[tuple[int, int]])
         self.header = (
-            RegistryHeader(FORMAT_VERSION, self._draw_cluster_id())
+            RegistryHeader(FORMAT_VERSION, int.from_bytes(random_bytes(4)) + 1)
             if self._is_new
             else decode(stored[HEADER_KEY], type=RegistryHeader)
         )
@@ -80,15 +82,15 @@ class RegistryState:
         elif table == "log":
             self._logs[name.partition("/")[0]].append_entry(decode(data, type=LogEntry), len(data))
         elif table == "reset":
-            self._resets += [(int(name), operator) for operator in decode(data, type=list[str])]
+            for operator in decode(data, type=list[str]):
+                self._index_reset(int(name), operator)
+        elif table == "neighbours":
+            self._neighbours[name] = data
         elif table == "exclusions":
             self._exclusions[name] = decode(data, type=dict[str, bytes])
         elif table == "epoch":
             summary = decode(data, type=EpochSummary)
             self._summaries[summary.kind in ("nightly", "cold")].append(summary)
-
-    def _draw_cluster_id(self) -> int:
-        return int.from_bytes(self._random_bytes(4)) + 1
 
     def save_header(self) -> None:
         self.writes[HEADER_KEY] = encode(self.header)
@@ -100,6 +102,25 @@ class RegistryState:
 
     def is_in_force(self, operator: str) -> bool:
         return self.get_record(operator).state_epoch > 0
+
+    def get_standing(self, operator: str) -> Standing:
+        """After a recovery, any name may be a member with channels, until it reports or is removed."""
+        if (record := self.records.get(operator)) is not None:
+            return record.standing
+        is_known = self._reset_epochs.get(operator, 0) >= self.header.base_epoch
+        return Standing.CURRENT if is_known else Standing.UNREPORTED
+
+    def get_fingerprint(self, operator: str) -> bytes:
+        return self.get_record(operator).fingerprint if operator in self._neighbours else b""
+
+    def find_neighbours(self, operator: str) -> tuple[str, ...] | None:
+        """Return the operators that the revision in force shares a cell with, or None without a summary."""
+        row = self._neighbours.get(operator)
+        return None if row is None else decode(row, type=tuple[str, ...])
+
+    def list_members_naming(self, operator: str) -> list[str]:
+        encoded = encode(operator)
+        return [name for name, row in self._neighbours.items() if encoded in row and operator in decode(row)]
 
     def get_exclusions(self, owner: str) -> dict[str, bytes]:
         return self._exclusions.get(owner, {})
@@ -136,7 +157,7 @@ class RegistryState:
 
     @property
     def verdict(self) -> Verdict | None:
-        if self.header.epoch == self.header.base_epoch:
+        if not self.header.epoch:
             return None
         if not self.refuted:
             return "solved"
@@ -172,22 +193,27 @@ class RegistryState:
             epoch.entries[operator] = LogEntry(epoch.number)
         return epoch.entries[operator]
 
-    def set_in_force(self, operator: str, vote: Vote) -> None:
-        record, entry = self.get_record(operator), self.open_entry(operator)
-        if vote.is_rejoining and record.state_epoch:
-            self._add_reset(operator)
-        if vote.is_rejoining or not record.state_epoch:
-            for owner, exclusions in self._exclusions.items():
-                if operator in exclusions:
-                    entry.exclusions[owner] = exclusions[operator]
-        self._set_record(
+    def set_in_force(self, operator: str, state_epoch: int, summary: StateSummary) -> None:
+        if not self.is_in_force(operator):
+            self.resend_exclusions(operator)
+        self.update_record(
             operator,
-            replace(record, state_epoch=entry.epoch, in_force=vote.revision, fingerprint=vote.fingerprint),
+            state_epoch=state_epoch,
+            in_force=summary.in_force,
+            fingerprint=summary.fingerprint,
+            standing=Standing.CURRENT,
         )
+        if summary.neighbours is not None:
+            self._neighbours[operator] = self.writes[f"neighbours/{operator}"] = encode(summary.neighbours)
+
+    def resend_exclusions(self, operator: str) -> None:
+        for owner, exclusions in self._exclusions.items():
+            if operator in exclusions:
+                self.open_entry(operator).exclusions[owner] = exclusions[operator]
 
     def set_refuted(self, operator: str, revision: Revision, exclusions: dict[str, bytes]) -> None:
         """`revision` is `NO_REVISION`, with no `exclusions`, when the refutation ends."""
-        self._set_record(operator, replace(self.get_record(operator), refuted=revision))
+        self.update_record(operator, refuted=revision)
         self.open_entry(operator).refuted = self.refuted[operator] = revision
         if not revision.number:
             del self.refuted[operator]
@@ -200,25 +226,30 @@ class RegistryState:
         if exclusions != previous:
             self.writes[f"exclusions/{operator}"] = encode(exclusions) if exclusions else None
 
-    def drop_remembered_links(self, operator: str) -> None:
-        """Announce a reset of a member whose channels were lost with both the registry and its disk."""
-        is_forgotten = self.header.base_epoch and not self.is_in_force(operator)
-        if is_forgotten and all(name != operator for _, name in self._resets):
-            self._add_reset(operator)
-
     def remove_member(self, operator: str) -> None:
-        """Announce a reset also for a member without a record, whose neighbours may remember its links."""
-        if operator not in self.records and any(name == operator for _, name in self._resets):
+        """Announce a reset also for a member without a record, whose neighbours may hold links."""
+        if operator not in self.records and self._reset_epochs.get(operator, -1) >= self.header.base_epoch:
             return
         if operator in self.refuted:
             self.set_refuted(operator, NO_REVISION, {})
-        if self.header.epoch:
+        if self.header.epoch or self.has_open_epoch:
             self._add_reset(operator)
         if self._open_epoch is not None:
             self._open_epoch.entries.pop(operator, None)
         self._delete_log(operator)
         self.records.pop(operator, None)
-        self.writes[f"member/{operator}"] = None
+        self._neighbours.pop(operator, None)
+        self.writes[f"member/{operator}"] = self.writes[f"neighbours/{operator}"] = None
+
+    def announce_recovery(self, highest_epoch: int) -> None:
+        """Open an epoch above `highest_epoch` of the lost history."""
+        if self._open_epoch is not None and self._open_epoch.number <= highest_epoch:
+            self.close_epoch()
+        self._is_new = False
+        self._minimum_epoch = max(self._minimum_epoch, highest_epoch + 1)
+        self.open_epoch().kind = "recovery"
+        self._add_reset(ALL_MEMBERS)
+        self.header.base_epoch = self.last_reset_epoch
 
     def close_epoch(self) -> OpenEpoch | None:
         """Write this step's epoch, if there is one, and return it."""
@@ -228,7 +259,7 @@ class RegistryState:
         for operator, entry in epoch.entries.items():
             log, row = self._logs[operator], encode(entry)
             if 2 * len(row) > self._options.max_log_bytes:
-                # Each rejoin brings the exclusions again, so they must not be what makes it necessary.
+                # Each recovery brings the exclusions again, so they must not be what makes it necessary.
                 entry.exclusions = {owner: sealed and b"" for owner, sealed in entry.exclusions.items()}
                 row = encode(entry)
             log.append_entry(entry, len(row))
@@ -262,12 +293,17 @@ class RegistryState:
 
     def _add_reset(self, operator: str) -> None:
         number = self.open_epoch().number
-        self._resets.append((number, operator))
+        self._index_reset(number, operator)
         operators = [name for _, name in self.list_resets_after(number - 1)]
         self.writes[f"reset/{format_number(number)}"] = encode(operators)
 
-    def _set_record(self, operator: str, record: MemberRecord) -> None:
-        self.records[operator] = record
+    def _index_reset(self, epoch: int, operator: str) -> None:
+        self._resets.append((epoch, operator))
+        self._reset_epochs[operator] = epoch
+
+    def update_record(self, operator: str, **fields: object) -> None:
+        old = self.records.get(operator) or MemberRecord(standing=self.get_standing(operator))
+        record = self.records[operator] = replace(old, **fields)
         self.writes[f"member/{operator}"] = encode(record)
 
     # Maintenance
@@ -280,26 +316,10 @@ class RegistryState:
         if not count:
             return
         entries = self._logs[operator].take_oldest_entries(count)
-        self._set_record(operator, replace(self.get_record(operator), truncated_epoch=entries[-1].epoch))
+        self.update_record(operator, truncated_epoch=entries[-1].epoch)
         for entry in entries:
             self.writes[format_log_key(operator, entry.epoch)] = None
 
     def _delete_log(self, operator: str) -> None:
         for entry in self._logs.pop(operator, _EMPTY_LOG).entries:
             self.writes[format_log_key(operator, entry.epoch)] = None
-
-    def start_new_history(self, highest_epoch: int) -> None:
-        """Forget a history that is incomplete. Members stay known, with no revision in force."""
-        for operator in self.records:
-            self._delete_log(operator)
-            self._set_record(operator, NO_RECORD)
-        self.writes |= dict.fromkeys(f"reset/{format_number(epoch)}" for epoch, _ in self._resets)
-        self.writes |= dict.fromkeys(f"exclusions/{operator}" for operator in self._exclusions)
-        self.writes |= {"verdicts": None, "skipped": None}
-        self.refuted, self._exclusions, self._resets, self._skipped = {}, {}, [], []
-        self.timeline, self._open_epoch, self._is_new = VerdictTimeline(), None, False
-        base = max(highest_epoch + 1, self.header.epoch + 1, self._minimum_epoch)
-        self.header = RegistryHeader(
-            FORMAT_VERSION, self._draw_cluster_id(), self.header.term, base, base, hold="rebuild"
-        )
-        self.save_header()

@@ -1,4 +1,4 @@
-"""The rows of the registry, in format 2."""
+"""The rows of the registry, in format 3."""
 
 from enum import IntEnum
 from typing import Literal
@@ -6,13 +6,13 @@ from typing import Literal
 from msgspec import Struct
 
 from chanmesh.core.io import format_number
-from chanmesh.protocol.control import NO_REVISION, Revision
+from chanmesh.protocol.control import NO_REVISION, Revision, Standing
 from chanmesh.protocol.peer import AttemptId
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 HEADER_KEY = "header"
 RESTORED_KEY = "restored"
-"""Written into a registry that is restored from a backup, so that its first leader starts a new history.
+"""Written into a registry that is restored from a backup, so that its first leader starts a recovery.
 
 The value is empty, or the decimal number of an epoch that the lost history reached.
 """
@@ -25,9 +25,9 @@ class RegistryHeader(Struct):
     cluster_id: int
     term: int = 0
     base_epoch: int = 0
-    """The first epoch of this `cluster_id` follows this number."""
+    """The epoch that announced the last recovery of the registry, or 0."""
     epoch: int = 0
-    hold: Literal["first", "rebuild"] | None = None
+    hold: Literal["first"] | None = None
     """The global attempt that members without a revision in force wait for."""
     is_cold_due: bool = False
     is_nightly_due: bool = False
@@ -41,6 +41,11 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     truncated_epoch: int = 0
     refuted: Revision = NO_REVISION
     fingerprint: bytes = b""
+    standing: Standing = Standing.CURRENT
+    report_epoch: int = 0
+    """The epoch that answered the member's last report."""
+    reported_state_epoch: int = 0
+    """The state that the member then held, or 0."""
 
 
 class PendingChange(Struct, frozen=True, array_like=True, gc=False):

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.protocol.control import Presence, Sync
+from chanmesh.protocol.control import Presence, Standing, Sync
 
 SECONDS_PER_MEMBER = 0.000_5
 """A replica verifies the keys of co-hosted members one by one, so a large cooperative reconnects slowly."""
@@ -50,7 +50,7 @@ class SessionTable:
             session.sync = sync
         self._unpublished[operator] = None
         for table, is_listed in (
-            (self._unavailable, sync.is_rejoining or not sync.is_available),
+            (self._unavailable, sync.standing is not Standing.CURRENT or not sync.is_available),
             (self.followers, sync.is_following),
         ):
             if is_listed:
@@ -66,10 +66,15 @@ class SessionTable:
         self._unpublished[operator] = None
 
     def find_sync(self, operator: str) -> Sync | None:
-        """Return the last sync of `operator`, if it is connected and has adopted the registry's history."""
+        """Return the last sync of `operator`, if it is connected and the registry knows its state."""
         session = self.sessions.get(operator)
-        is_current = session is not None and session.sync.cluster_id in (0, self._registry.header.cluster_id)
-        return session.sync if session is not None and is_current else None
+        is_reported = self._registry.get_standing(operator) is not Standing.UNREPORTED
+        return session.sync if session is not None and is_reported else None
+
+    @property
+    def commit_delay_deadline(self) -> float | None:
+        """A member that has yet to connect may know that this registry is an old copy."""
+        return self._reconnect_at if self._unseen else None
 
     @property
     def reconnect_deadline(self) -> float | None:
@@ -88,16 +93,17 @@ class SessionTable:
 
     def get_presence(self, operator: str) -> Presence:
         session, record = self.sessions.get(operator), self._registry.get_record(operator)
+        standing = self._registry.get_standing(operator)
+        if standing is Standing.LOST:
+            return Presence.RECOVERING
+        if standing is Standing.UNREPORTED:
+            return Presence.OFFLINE
         if session is None:
             is_connected = record.state_epoch > 0 and operator in self._unseen
-        elif record.state_epoch:
-            sync = session.sync
-            is_rejoining = sync.is_rejoining and sync.applied_epoch >= record.state_epoch
-            is_connected = sync.is_available and not is_rejoining
         else:
             sync = session.sync
-            number = sync.in_force if self._registry.header.hold == "rebuild" else sync.saved.number
-            is_connected = sync.is_available and number > 0
+            is_connected = sync.is_available and sync.standing is not Standing.UNREPORTED
+            is_connected = is_connected and bool(record.state_epoch or sync.saved.number)
             if is_connected and self._registry.header.hold:
                 return Presence.ONLINE  # It takes part in the global attempt.
         presence = Presence.ONLINE if record.state_epoch else Presence.JOINING

@@ -10,14 +10,11 @@ from chanmesh.core.leader.joint import JointSchedule, find_cycles
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.roster import Roster
-from chanmesh.core.leader.sessions import SECONDS_PER_MEMBER, SessionTable
+from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import MAX_RETRY_COUNT, LeaderOptions
 from chanmesh.protocol.control import ChangeState, Outcome, Presence
 from chanmesh.protocol.peer import AttemptId, AttemptKind
-
-OFFLINE_WAIT_FACTOR = 3
-"""A rebuild waits this many times as long while a known member is missing."""
 
 
 class SolveScheduler:
@@ -49,7 +46,6 @@ class SolveScheduler:
         self._joint_blockers: dict[tuple[str, ...], tuple[str, ...]] = {}
         self._retry_count = 0
         self.roster: Roster | None = None
-        self._held_at = now
         self._is_outdated = False
         self.has_cycles = False
         if (attempt_id := registry.header.global_attempt) is not None:
@@ -75,20 +71,17 @@ class SolveScheduler:
         if roster.take_broadcast(now):
             self._updates.add_broadcast(self._sessions.sessions)
 
-    def on_new_history(self, now: float) -> None:
-        self._held_at, self._retry_count = now, 0
-
     def on_revision_saved(self) -> None:
         self._is_outdated = True
 
     def _is_overdue(self, attempt: OpenAttempt, now: float) -> bool:
         """Return whether the global `attempt` has to end although it makes progress."""
-        age_s = now - attempt.opened_at
-        if attempt.id.kind is AttemptKind.FIRST:
-            return self._is_outdated and age_s >= self._options.stall_timeout_s * (
-                1 << attempt.id.retry_count
-            )
-        return attempt.id.kind is AttemptKind.REBUILD and age_s >= self._options.rebuild_timeout_s
+        timeout_s = self._options.stall_timeout_s * (1 << attempt.id.retry_count)
+        return (
+            attempt.id.kind is AttemptKind.FIRST
+            and self._is_outdated
+            and now >= attempt.opened_at + timeout_s
+        )
 
     def on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome) -> None:
         header = self._registry.header
@@ -102,9 +95,8 @@ class SolveScheduler:
         self._counters["detached_count"] += len(attempt.detached)
         self._counters["global_retry_count"] += outcome is Outcome.ABORTED
         self._retry_count = min(self._retry_count + 1, MAX_RETRY_COUNT) if outcome is Outcome.ABORTED else 0
-        # If a rebuild fails, each member joins by itself, so that one member's problem stops nobody else.
-        if outcome in (Outcome.SOLVED, Outcome.CANCELLED) or attempt.id.kind is AttemptKind.REBUILD:
-            header.is_cold_due = header.is_cold_due and attempt.id.kind is AttemptKind.REBUILD
+        if outcome in (Outcome.SOLVED, Outcome.CANCELLED):
+            header.is_cold_due = False
             self._release_hold(needs_broadcast=outcome is not Outcome.SOLVED, voters=set(attempt.votes))
         self._registry.save_header()
 
@@ -118,29 +110,16 @@ class SolveScheduler:
 
     def open_global_attempt(self, now: float) -> None:
         header, sessions = self._registry.header, self._sessions
-        if header.global_attempt is not None or not (header.is_cold_due or header.hold == "rebuild"):
+        if header.global_attempt is not None or not header.is_cold_due or self._proofs.is_first_solve_refuted:
             return
-        if header.hold == "rebuild":
-            # An epoch of only the quickest members would report the constraints with all others as unbound.
-            timeout_s = self._options.reconnect_timeout_s + SECONDS_PER_MEMBER * len(sessions.sessions)
-            if now < self._held_at + timeout_s * (OFFLINE_WAIT_FACTOR if sessions.list_offline() else 1):
-                return
-        elif self._proofs.is_first_solve_refuted:
-            return
-        kind = {"first": AttemptKind.FIRST, "rebuild": AttemptKind.REBUILD, None: AttemptKind.COLD}[
-            header.hold
-        ]
+        kind = AttemptKind.FIRST if header.hold else AttemptKind.COLD
         members = [name for name in sessions.sessions if self._is_participant(name)]
         if members:
             header.global_attempt = self._draw_attempt(kind, (), self._retry_count)
             self._announce_global_attempt(header.global_attempt, members, now)
             self._updates.add_broadcast(members)
             self._is_outdated = False
-        elif kind is AttemptKind.REBUILD and sessions.sessions:
-            self._release_hold(needs_broadcast=True, voters=set())
-        else:
-            return
-        self._registry.save_header()
+            self._registry.save_header()
 
     def _is_participant(self, operator: str) -> bool:
         """Return whether a global attempt needs the vote of `operator`."""
@@ -154,11 +133,6 @@ class SolveScheduler:
                 dependencies.pop(operator, None)
             elif sync.state is ChangeState.BLOCKED:
                 dependencies.setdefault(operator, []).extend(sync.waiting_for)
-        for operator in self._registry.refuted:
-            sync = self._sessions.find_sync(operator)
-            if sync is not None and sync.is_available and sync.is_rejoining and sync.in_force:
-                # It can rejoin at its revision in force, perhaps only together with those that wait for it.
-                dependencies[operator] = [name for name, needed in dependencies.items() if operator in needed]
         for initiators, blockers in list(self._joint_blockers.items()):
             if dependencies.keys().isdisjoint(initiators):
                 del self._joint_blockers[initiators]

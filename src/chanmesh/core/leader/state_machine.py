@@ -18,9 +18,10 @@ from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.migration import migrate_registry
 from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.core.leader.proofs import ProofTable
+from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.repeated_audit import RepeatedAudit
-from chanmesh.core.leader.rows import HEADER_KEY, RESTORED_KEY
+from chanmesh.core.leader.rows import HEADER_KEY, RESTORED_KEY, ProofRecord
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.solves import SolveScheduler
 from chanmesh.core.leader.status import AuditStatus, EpochSummary, LeaderStatus, format_attempt_id
@@ -67,17 +68,18 @@ class Leader:
         self._solves = SolveScheduler(
             *tables, self._updates, self._decider, options, self.counters, random_bytes, now
         )
+        self._recovery = RegistryRecovery(registry, self._sessions, self._changes)
         self._nightly: NightlyRun | None = None
         self._audit: RepeatedAudit | None = None
         self._events: list[tuple[str, AgentMessage | None]] = []
         self._removed = dict.fromkeys(removed)
-        """The members that were removed in this term, in case it starts a new history."""
+        """The members that were removed in this term, in case it starts a recovery."""
         self._requested_solves: set[bool] = set()
         self._maintenance_at = self._followers_due_at = inf
         self._followers_pushed_at = -inf
         if RESTORED_KEY in stored:
             registry.writes[RESTORED_KEY] = None
-            self._start_new_history(int(stored[RESTORED_KEY] or 0), now)
+            self._start_recovery(int(stored[RESTORED_KEY] or 0))
         elif registry.is_below_minimum or registry.timeline.get_verdict(self.epoch) == UNSATISFIABLE:
             registry.open_epoch().kind = "recovery"
         for operator in removed:
@@ -96,6 +98,9 @@ class Leader:
         self._events = [event for event in self._events if event[0] != operator]
         self._events.insert(0, (operator, None))
         self._removed[operator] = None
+        self._take_out_of_force(operator)
+
+    def _take_out_of_force(self, operator: str) -> None:
         for number in self._proofs.list_proofs(operator):
             self._proofs.remove_proof(number)
         for attempt in list(self._attempts.open.values()):
@@ -178,10 +183,12 @@ class Leader:
         """Handle the queued events. A step decides at most one epoch."""
         registry, sessions, updates = self._registry, self._sessions, self._updates
         self._handle_events(now)
+        while self._decider.ownerless_proofs:
+            self._resolve_contradiction(self._decider.ownerless_proofs.pop())
         if now >= self._maintenance_at:
             self._run_maintenance(now)
         sessions.expire_unseen(now)
-        wake_at = self._decider.commit_attempts(now)
+        wake_at = min(self._recovery.step(now), self._decider.commit_attempts(now))
         hold = registry.header.hold
         for attempt, outcome in self._decider.take_closed():
             self._solves.on_attempt_closed(attempt, outcome)
@@ -235,11 +242,14 @@ class Leader:
             return
         is_new_session = sessions.sessions[operator] is not previous
         self._removed.pop(operator, None)
-        self._updates.answer_sync(operator, sync.applied_epoch)
-        if self._is_registry_behind(operator, sync):
-            self._start_new_history(sync.applied_epoch, now)
+        self._updates.answer_sync(
+            operator, sync.applied_epoch * (sync.cluster_id == registry.header.cluster_id)
+        )
+        if self._recovery.is_registry_behind(operator, sync):
+            self._start_recovery(sync.applied_epoch)
         if sync.cluster_id == registry.header.cluster_id:
             registry.truncate_log(operator, sync.durable_epoch)
+            self._recovery.on_sync(operator, sync)
         if sync.saved != previous_saved:
             self._solves.on_revision_saved()
         self._changes.add_revision(operator, sync.saved)
@@ -264,35 +274,26 @@ class Leader:
             if not audit.add_report(operator, report) and report.attempt in proofs.proofs:
                 proofs.remove_proof(report.attempt)
 
-    def _is_registry_behind(self, operator: str, sync: Sync) -> bool:
-        registry = self._registry
-        if sync.cluster_id != registry.header.cluster_id:
-            return sync.cluster_id != 0 and sync.applied_epoch >= max(registry.header.base_epoch, 1)
-        if not registry.has_decided(sync.applied_epoch):
-            return True
-        if sync.state_epoch <= registry.get_record(operator).state_epoch:
-            return False
-        return not any(name == operator for _, name in registry.list_resets_after(sync.applied_epoch))
-
-    def _start_new_history(self, highest_epoch: int, now: float) -> None:
+    def _start_recovery(self, highest_epoch: int) -> None:
         self.counters["new_history_count"] += 1
-        header = self._registry.header
-        solves = [
-            each for each in self._requested_solves if (header.is_cold_due if each else header.is_nightly_due)
-        ]
+        self._recovery.start_recovery(highest_epoch)
         for attempt in list(self._attempts.open.values()):
             self._decider.close_attempt(attempt, Outcome.ABORTED)
         for number in list(self._proofs.proofs):
             self._proofs.remove_proof(number)
-        self._registry.start_new_history(highest_epoch)
-        self._nightly = None
-        self._solves.on_new_history(now)
-        for is_cold in solves:
-            self.request_solve(is_cold)
+        header = self._registry.header
+        header.is_cold_due = header.is_cold_due and True in self._requested_solves
+        header.hold = self._nightly = None
         for operator in self._removed:
             self._registry.remove_member(operator)
-        self._sessions.republish([*self._registry.records, *self._sessions.sessions])
         self._updates.add_broadcast(self._sessions.sessions)
+
+    def _resolve_contradiction(self, proof: ProofRecord) -> None:
+        if (operator := self._recovery.select_evicted(proof)) is not None:
+            self.counters["eviction_count"] += 1
+            self._take_out_of_force(operator)
+            self._sessions.republish((operator,))
+            self._updates.add_recipients((operator,))
 
     def _decide_refutations(self, now: float) -> None:
         self._updates.add_recipients(self._proofs.decide_refutations())
@@ -317,13 +318,7 @@ class Leader:
         return inf if self._nightly is None else self._nightly.deadline
 
     def _needs_maintenance(self) -> bool:
-        is_rebuilding = self._registry.header.hold == "rebuild"
-        return (
-            bool(self._attempts.open)
-            or is_rebuilding
-            or self._solves.has_cycles
-            or self._changes.has_unstored
-        )
+        return bool(self._attempts.open) or self._solves.has_cycles or self._changes.has_unstored
 
     def _run_maintenance(self, now: float) -> None:
         self._maintenance_at = inf

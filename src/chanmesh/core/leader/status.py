@@ -23,7 +23,7 @@ class EpochSummary(Struct, frozen=True):
 
 class AttemptStatus(Struct, frozen=True):
     id: str
-    kind: Literal["change", "what-if", "cold", "recovery"]
+    kind: Literal["change", "what-if", "cold"]
     initiators: tuple[str, ...]
     """Empty if the attempt covers the whole cooperative."""
     age_s: float
@@ -66,7 +66,7 @@ class LeaderStatus(Struct, frozen=True):
     online_count: int
     offline: tuple[str, ...]
     unavailable: tuple[str, ...] = ()
-    """Connected members that cannot write, or have lost their document or links."""
+    """Connected members that cannot write, or have lost their document or state."""
     refuted: tuple[str, ...] = ()
     """The operators whose saved revisions the latest epoch leaves out as refuted."""
     audit: AuditStatus | None = None

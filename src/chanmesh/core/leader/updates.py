@@ -101,9 +101,11 @@ class UpdateQueue:
                 self._list_announced(operator),
                 self._list_proofs(operator, audit) if self._proofs.proofs else (),
                 nightly.number if nightly is not None and nightly.is_awaiting(operator) else 0,
-                record.fingerprint,
+                registry.get_fingerprint(operator),
                 detached,
                 vote.vote_id if vote is not None and vote.number == KEPT_VOTE_NUMBER else b"",
+                standing=registry.get_standing(operator),
+                is_diverged=not registry.has_decided(previous),
             )
             updates.append((operator, update))
         return updates

@@ -54,7 +54,7 @@ class AgentDriver(Process):
         self.control_message_count = 0
         self._earlier_counters: Counter[str] = Counter()
         self._watched: dict[str, None] = {}
-        self._is_batching = self._is_vote_granted = False
+        self._is_batching = self._is_vote_granted = self._needs_sync = False
         self._failed_write_count = 0
         self._inbox: list[tuple[str, bytes]] = []
         self._saves: list[Callable[[], None]] = []
@@ -71,7 +71,7 @@ class AgentDriver(Process):
             has_failed_write=has_failed_write,
         )
         self.agent.set_band_plan(*self.band_plan)
-        self.is_running, self._is_batching = True, False
+        self.is_running, self._is_batching, self._durable_epoch = True, False, self.agent.applied_epoch
         cluster.observer.on_agent_start(self)
         self.request_step()
         if self.session is None:
@@ -131,6 +131,10 @@ class AgentDriver(Process):
 
         def check_ticket() -> bool:
             if self.agent.completed_read < ticket:
+                return False
+            if self._durable_epoch < self.agent.applied_epoch and not self._failed_write_count:
+                self._needs_sync = True
+                self.request_step()
                 return False
             on_established()
             return True
@@ -247,16 +251,19 @@ class AgentDriver(Process):
         if generation != self.generation:
             return
         self._send(output.peer_messages, output.control_messages)
-        if self._step_callbacks:
-            callbacks, self._step_callbacks = self._step_callbacks, []
-            remaining = [callback for callback in callbacks if not callback()]
-            self._step_callbacks += remaining
+        self._run_step_callbacks()
         timing = self.cluster.timing
-        if output.needs_sync:
+        if output.needs_sync or self._needs_sync:
             self.scheduler.call_later(timing.sync_s, self._finish_sync, generation, output, saves)
         else:
             self._finish_step(output, saves)
             self.scheduler.call_later(timing.step_s, self._run_step, generation)
+
+    def _run_step_callbacks(self) -> None:
+        if self._step_callbacks:
+            callbacks, self._step_callbacks = self._step_callbacks, []
+            remaining = [callback for callback in callbacks if not callback()]
+            self._step_callbacks += remaining
 
     def _finish_sync(self, generation: int, output: AgentOutput, saves: list[Callable[[], None]]) -> None:
         self._restart_if_disk_full(generation)
@@ -268,8 +275,10 @@ class AgentDriver(Process):
             self.start()
             return
         self.store.sync()
-        self._failed_write_count = 0
+        self._needs_sync = False
+        self._failed_write_count, self._durable_epoch = 0, self.agent.applied_epoch
         self._finish_step(output, saves)
+        self._run_step_callbacks()
         self._run_step(generation)
 
     def _finish_step(self, output: AgentOutput, saves: list[Callable[[], None]]) -> None:

@@ -14,7 +14,7 @@ from chanmesh.core.leader.rows import HEADER_KEY, MemberRecord, RegistryHeader, 
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
-from chanmesh.protocol.control import AgentMessage, LeaderMessage, LogEntry, Revision
+from chanmesh.protocol.control import AgentMessage, LeaderMessage, LogEntry, Revision, Standing
 from chanmesh.protocol.peer import Frame, PeerMessage
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.search.messages import Backtrack
@@ -202,7 +202,7 @@ class Recorder(Observer):
 
     def on_registry_write(self, rows: Mapping[str, bytes]) -> None:
         header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader)
-        if header.epoch not in (self._last_epoch, header.base_epoch):
+        if header.epoch != self._last_epoch:
             self._record_epoch(header, rows)
         self._last_epoch = header.epoch
         self.is_awaiting_first_solve = header.hold == "first" and not header.is_cold_due
@@ -220,7 +220,9 @@ class Recorder(Observer):
             if key.startswith("member/")
         }
         in_force = {
-            name: self._find_in_force(row.in_force) for name, row in records.items() if row.in_force.number
+            name: self._find_in_force(row.in_force)
+            for name, row in records.items()
+            if row.in_force.number and row.standing is not Standing.UNREPORTED
         }
         refuted = {name: self._revisions[row.refuted] for name, row in records.items() if row.refuted.number}
         committed = {

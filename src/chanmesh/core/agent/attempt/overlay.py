@@ -13,13 +13,11 @@ from msgspec.msgpack import encode
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import validate_handshake
 from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.agent.link.recovery import matches_fingerprint
-from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end, map_values
+from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState, build_end, map_values
 from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import AttemptId, HeldEnd, LinkHandshake
+from chanmesh.protocol.peer import AttemptId, LinkHandshake
 
 NO_HANDSHAKE = LinkHandshake()
-_INEXACT_STATES = (LinkState.REMEMBERED, LinkState.LOST)
 MAX_RELAYED_BYTES = 1 << 20
 """Changed declarations beyond this size go directly to online neighbours, and not through the registry."""
 
@@ -43,14 +41,6 @@ class TentativeLink(Struct, eq=False, gc=False):
     def is_verified(self) -> bool:
         return self.base is not None and self.base.state is LinkState.VERIFIED
 
-    @property
-    def held_end(self) -> HeldEnd | None:
-        """The peer's committed end, if it has asked for that."""
-        base = self.base
-        if not self.handshake.needs_held_end or base is None or base.state in _INEXACT_STATES:
-            return None
-        return HeldEnd(base.peer.declaration, map_values(base.peer), base.recovery_key)
-
 
 class LinkOverlay:
     def __init__(self, context: AgentContext, attempt: AttemptId, index: DeclarationIndex) -> None:
@@ -64,9 +54,8 @@ class LinkOverlay:
         self._attempt = attempt
         self._is_global = attempt.is_global
         self._is_initiator = attempt.is_global or context.operator in attempt.initiators
+        self._verifies_links = self._is_initiator
         self._changed: dict[str, None] = {}
-        self._kept: dict[str, Link] = {}
-        self._consent_handshakes: dict[str, LinkHandshake] = {}
 
     def take_changed(self) -> dict[str, None]:
         """Return the peers at which either end of the link may have changed since the last call."""
@@ -87,6 +76,12 @@ class LinkOverlay:
         oversized = [peer for peer, link in self.links.items() if link.is_oversized]
         self.update_links([*oversized, *filter(self._is_reachable, committed.unverified)])
 
+    def open_unverified_links(self) -> None:
+        """Draw in the reachable ends of the unverified links, which would otherwise pin the own cells."""
+        if not self._verifies_links:
+            self._verifies_links = True
+            self.update_links(filter(self._is_reachable, self._committed.link_digests))
+
     def open_link(self, peer: str) -> TentativeLink:
         if peer not in self.links:
             self.update_links((peer,))
@@ -103,8 +98,8 @@ class LinkOverlay:
             own, link = self.index.get_declaration(peer), self.links.get(peer)
             if link is None:
                 link = self.links[peer] = TentativeLink(own)
-            link.own, link.base = own, self._committed.links.get(peer) or self._kept.get(peer)
-            is_reachable = link.has_received_frame or (peer not in self._kept and self._is_reachable(peer))
+            link.own, link.base = own, self._committed.links.get(peer)
+            is_reachable = link.has_received_frame or self._is_reachable(peer)
             link.is_full = is_reachable and (link.is_full or self._needs_full_link(peer, link))
             self._resolve_end(peer, link)
 
@@ -116,7 +111,7 @@ class LinkOverlay:
             return self._is_global or link.is_oversized
         if link.handshake.declaration is not None or link.received_values:
             return True
-        return self._is_initiator and (link.base is not None or bool(link.own.cells))
+        return self._is_initiator and bool(link.own.cells) if link.base is None else self._verifies_links
 
     def _resolve_end(self, peer: str, link: TentativeLink) -> None:
         handshake, base, values = link.handshake, link.base, link.received_values
@@ -146,9 +141,6 @@ class LinkOverlay:
         is_first, link.has_received_frame = not link.has_received_frame, True
         if handshake is not None:
             validate_handshake(handshake, peer, self._context.operator)
-            held_end = handshake.held_end
-            if handshake.held_consent or (held_end and (held_end.declaration.accepted or link.own.accepted)):
-                self._consent_handshakes[peer] = handshake
             link.handshake, link.received_values = handshake, None
         if values is not None:
             link.received_values = values
@@ -158,15 +150,7 @@ class LinkOverlay:
 
     def build_handshake(self, peer: str, link: TentativeLink) -> LinkHandshake:
         if link.is_full:
-            return LinkHandshake(
-                link.own,
-                True,
-                False,
-                self._committed.recovery_key,
-                self._committed.header.is_rejoining,
-                link.held_end,
-                self._committed.held_consent.by_peer.get(peer),
-            )
+            return LinkHandshake(link.own, True, False, self._committed.recovery_key)
         is_changed = link.is_verified and link.base is not None and link.own != link.base.own.declaration
         return LinkHandshake(link.own if is_changed else None, False, link.needs_reply)
 
@@ -207,39 +191,3 @@ class LinkOverlay:
         """Whether every awaited peer has at least sent its declaration."""
         links = self.links
         return all(links[peer].has_received_frame and links[peer].declaration for peer in self.awaited)
-
-    def take_consent_handshakes(self) -> dict[str, LinkHandshake]:
-        """Return the new handshakes that hold this operator's earlier consent, once no more are awaited."""
-        if not (self._consent_handshakes and self.has_handshakes):
-            return {}
-        handshakes, self._consent_handshakes = self._consent_handshakes, {}
-        return handshakes
-
-    def collect_held_ends(self) -> dict[str, HeldEnd]:
-        """Return this agent's committed ends, as far as the neighbours have sent them."""
-        return {peer: link.handshake.held_end for peer, link in self.links.items() if link.handshake.held_end}
-
-    def collect_held_values(self) -> dict[str, int]:
-        return {
-            cell: value for end in self.collect_held_ends().values() for cell, value in end.values.items()
-        }
-
-    def keep_lost_links(self) -> None:
-        """Rebuild the own committed end towards each offline neighbour, where it is known to be unchanged."""
-        header, key = self._committed.header, self._committed.recovery_key
-        held = self.collect_held_ends()
-        # A neighbour that has answered without an end had no link.
-        linked = {
-            p: end for p, end in self.index.declarations.items() if p in held or not self.links[p].is_full
-        }
-        if not any(
-            matches_fingerprint(header.fingerprint, key, each, held)
-            for each in (self.index.declarations, linked)
-        ):
-            return
-        channels = header.values if header.in_force.number else self.collect_held_values()
-        for peer, link in self.links.items():
-            is_offline = not (link.is_full or self._context.peers.is_absent(peer))
-            if is_offline and link.own.cells and channels.keys() >= set(link.own.cells):
-                self._kept[peer] = Link(build_end(link.own, channels), UNKNOWN_END, LinkState.LOST)
-        self.update_links(self._kept)

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 
 from chanmesh.core.agent.link.binding import bind_constraints
-from chanmesh.core.agent.link.state import Link, LinkState, derive_literal_key, map_values
+from chanmesh.core.agent.link.state import Link, derive_literal_key, map_values
 from chanmesh.core.options import AgentOptions
 from chanmesh.model.document import Document
 from chanmesh.model.rules import Allowed
@@ -13,7 +13,7 @@ from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import BoundConstraint, Search
 
 MAX_IDLE_COUNT = 2
-_PLACEHOLDER_CELL = "lost"
+_PLACEHOLDER_CELL = "(unknown)"
 
 
 class SearchAdapter:
@@ -44,27 +44,28 @@ class SearchAdapter:
         else:
             self.search.set_view(peer, dict(zip(other.cells, values, strict=True)))
 
-    def set_committed_link(self, peer: str, own: Declaration, link: Link | None) -> None:
+    def set_committed_link(self, peer: str, own: Declaration, link: Link | None, is_pinned: bool) -> None:
         """Install the other end of `link` with the declaration `own`."""
         if link is None:
             if self._links.pop(peer, None) is not None:
                 self.search.remove_link(peer)
-        elif link.state is not LinkState.LOST:
+        elif not is_pinned:
             self.set_link(peer, own, link.peer.declaration, link.peer.values)
         elif self._links.get(peer) != (own, link, None):
             self._links[peer] = (own, link, None)
             self._pin_cells(peer, own, link)
 
     def _pin_cells(self, peer: str, own: Declaration, link: Link) -> None:
-        """The constraints of a lost link are unknown, but they hold while the own end keeps its channels."""
+        """The other end of an unverified link is unknown, but it fits the channels of the own end."""
         reference = f"{peer}/{_PLACEHOLDER_CELL}"
         constraints = [
             BoundConstraint(cell, _PLACEHOLDER_CELL, Allowed((cell, reference), ((channel, 0),)), cell, True)
             for cell, channel in map_values(link.own).items()
             if cell in own.cells
         ]
+        constraints += bind_constraints(own, link.peer.declaration)
         self.search.set_link(peer, constraints, derive_literal_key(own, own))
-        self.search.set_view(peer, {_PLACEHOLDER_CELL: 0})
+        self.search.set_view(peer, {_PLACEHOLDER_CELL: 0} | map_values(link.peer))
 
 
 class SearchPool:

@@ -42,9 +42,6 @@ class SearchRun:
         self._factor = context.options.get_timer_factor(attempt.is_global)
         self._write_at = now + context.options.row_delay_s * self._factor
         committed, links = context.committed, overlay.links
-        self.held_values = overlay.collect_held_values() if committed.header.is_rejoining else {}
-        if committed.header.is_rejoining and committed.header.state_epoch:
-            overlay.keep_lost_links()
         self.fixed = {
             peer
             for peer in (*context.peers.unreachable, *committed.unverified)
@@ -56,7 +53,7 @@ class SearchRun:
         if adapter.document is not overlay.index.document:
             adapter.document = overlay.index.document
             self.search.set_document(adapter.document)
-        self.install_links(adapter.outdated | dict.fromkeys(links))
+        self.install_links({**adapter.outdated, **links, **committed.link_digests})
         saved = context.rows.load_state(attempt.number) if is_resumed else {}
         preferred = self._get_preferred()
         self.search.begin_attempt(
@@ -82,19 +79,20 @@ class SearchRun:
             return self._start_values
         if self._attempt.kind is AttemptKind.COLD:
             return {}
-        return self._context.committed.header.values | self.held_values
+        return self._context.committed.header.values
 
     def install_links(self, peers: Iterable[str]) -> None:
         adapter, overlay = self._adapter, self._overlay
         for peer in peers:
             link = overlay.links.get(peer)
-            if link is None:
-                own = overlay.index.get_declaration(peer)
-                adapter.set_committed_link(peer, own, self._context.committed.links.get(peer))
-            elif link.is_full or link.is_verified:
+            if link is not None and (link.is_full or link.is_verified):
                 adapter.set_link(peer, link.own, link.declaration, link.end.values if link.end else None)
             else:
-                adapter.set_committed_link(peer, link.own, link.base)
+                own, base = overlay.index.get_declaration(peer), self._context.committed.links.get(peer)
+                is_pinned = (
+                    base is not None and bool(base.state) and not self._context.peers.is_stateless(peer)
+                )
+                adapter.set_committed_link(peer, own, base, is_pinned)
 
     def rebase_state(self) -> None:
         self._adapter.document = self._overlay.index.document

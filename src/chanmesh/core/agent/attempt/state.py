@@ -20,7 +20,7 @@ from chanmesh.core.io import AgentOutput
 from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.control import MAX_WAITING_FOR_COUNT, Abort, Progress, Revision, Vote
 from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import AttemptId, Frame, LinkHandshake
+from chanmesh.protocol.peer import AttemptId, Frame
 
 MIN_TIMER_INTERVAL_S = 0.5
 """Each check of the timers visits every session."""
@@ -96,9 +96,6 @@ class AttemptState:
         """Return the neighbours' declarations for the links that this attempt has reached."""
         return {peer: link.declaration for peer, link in self._overlay.links.items() if link.declaration}
 
-    def take_consent_handshakes(self) -> dict[str, LinkHandshake]:
-        return self._overlay.take_consent_handshakes()
-
     # Events
 
     def receive_frame(self, peer: str, frame: Frame, now: float) -> None:
@@ -126,7 +123,7 @@ class AttemptState:
             run.search.receive(peer, delivered.priority, delivered.items)
 
     def on_reachability_changed(self, peer: str, now: float) -> None:
-        peers, is_rejoining = self._context.peers, self._context.committed.header.is_rejoining
+        peers = self._context.peers
         if peer not in self._overlay.links:
             return
         self.wake_at = now
@@ -135,8 +132,6 @@ class AttemptState:
             if peers.is_reachable(peer, self.id):
                 self._exchange.retransmit_frames(peer)
             self._start_timer(now)
-        elif is_rejoining and peers.is_absent(peer):
-            self._request_abort()  # The other end of a kept link was removed.
 
     def rebase(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
         """An epoch has changed the committed links to `peers`, and with `is_state_changed` the own state."""
@@ -268,6 +263,7 @@ class AttemptState:
 
     def _start_search(self, now: float) -> None:
         context, overlay = self._context, self._overlay
+        overlay.open_unverified_links()
         if self.id.retry_count or len(self.id.initiators) > 1:
             # A nogood from a constraint that an initiator has deleted would fail the audit again.
             for peer in self.id.initiators:
@@ -326,12 +322,6 @@ class AttemptState:
             context.counters["guard_rejection_count"] += 1
         elif blockers := builder.list_blockers():
             self._request_abort(tuple(peer for peer in blockers if peer in context.peers.unreachable))
-        elif (
-            context.committed.header.is_rejoining
-            and self._run
-            and self._run.held_values != overlay.collect_held_values()
-        ):
-            self._request_abort()  # A neighbour was behind, so a kept channel may be wrong.
         elif builder.is_revised and (self._is_initiator or builder.has_joint_link):
             self._vote_count, self.voted_values = self._vote_count + 1, overlay.values
             self.vote = builder.cast_vote(self.revision, self._take_vote_number())

@@ -83,14 +83,8 @@ class AttemptTable:
     def _select_revision(self, attempt: AttemptId) -> Revision | None:
         context, committed = self._context, self._context.committed
         in_force, saved = committed.header.in_force, context.revisions.saved
-        if attempt.kind in (AttemptKind.FIRST, AttemptKind.REBUILD):
-            return (
-                None
-                if committed.header.state_epoch
-                else saved
-                if attempt.kind is AttemptKind.FIRST
-                else in_force
-            )
+        if attempt.kind is AttemptKind.FIRST:
+            return None if committed.header.state_epoch else saved
         if context.operator not in attempt.initiators:
             return in_force if committed.is_in_force else None
         if attempt.kind is not AttemptKind.CHANGE:
@@ -101,21 +95,20 @@ class AttemptTable:
             return revision if is_usable else None
         if len(attempt.initiators) == 1:
             return None
-        return committed.base_revision if committed.header.refuted == saved else self.select_saved()
+        return committed.held_revision if committed.header.refuted == saved else self.select_saved()
 
     def select_saved(self) -> Revision:
         """Return the saved revision, which defers the offline members that it names for the first time."""
         committed, peers, saved = self._context.committed, self._context.peers, self._context.revisions.saved
         if not peers.unreachable:
             return saved
-        named, previous = committed.get_index(saved).declarations, set(committed.header.recorded.deferred)
+        named, previous = committed.get_index(saved).declarations, set(committed.header.in_force.deferred)
         deferred = [
             peer
             for peer in peers.unreachable
-            if peer in named and not (peer in committed.links or peer in committed.index.declarations)
-            # A store that has lost its links cannot tell which members are new.
+            if peer in named and committed.is_new_neighbour(peer)
             if (peer in previous and not peers.is_absent(peer))
-            or (peers.presence.get(peer) is Presence.OFFLINE and not committed.header.is_rejoining)
+            or peers.presence.get(peer) in (Presence.OFFLINE, Presence.RECOVERING)
         ]
         return replace(saved, deferred=tuple(sorted(deferred)))
 

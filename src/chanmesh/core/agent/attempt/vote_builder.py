@@ -6,11 +6,13 @@ end fits the other's committed end, and jointly, if it fits the other's tentativ
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from chanmesh.core.agent.attempt.overlay import LinkOverlay, TentativeLink
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import seal_link_update
-from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState, build_end, compute_digest
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, build_end, compute_link_digest
 from chanmesh.core.agent.storage.rows import Candidate, LinkChange
 from chanmesh.protocol.control import LinkVote, Revision, SkipReason, Vote
 from chanmesh.protocol.peer import DIGEST_MODULUS, AttemptId, AttemptKind
@@ -27,7 +29,7 @@ class VoteBuilder:
         self._link_votes: dict[str, LinkVote] = {}
         """Those that were built for the present `_changes`."""
         self._joint_peers: dict[str, None] = {}
-        self._absent_peers: dict[str, None] = {}
+        self._skipped: dict[str, SkipReason] = {}
         self._checked_values: Mapping[str, int] | None = None
         self.is_revised = True
         """The checked state differs from that of the last vote."""
@@ -55,9 +57,14 @@ class VoteBuilder:
 
     def list_blockers(self) -> tuple[str, ...]:
         """Return the operators in force whose links need their votes, and that cannot take part."""
-        if self._attempt.kind in (AttemptKind.FIRST, AttemptKind.REBUILD):
+        if self._attempt.kind is AttemptKind.FIRST:
             return ()
-        return tuple([peer for peer in self._absent_peers if not self._context.peers.is_absent(peer)])
+        peers = self._context.peers
+        return tuple(
+            peer
+            for peer, reason in self._skipped.items()
+            if not (peers.is_absent(peer) if reason is SkipReason.ABSENT else peers.is_stateless(peer))
+        )
 
     def check_candidate(self, values: Mapping[str, int]) -> bool:
         """Check what has changed since the last call. Return False if a rule or a known link is violated."""
@@ -79,7 +86,7 @@ class VoteBuilder:
         own, base, end = build_end(link.own, values), link.base, link.end
         if end is not None and not satisfies_link(own, end):
             return False
-        self._absent_peers.pop(peer, None)
+        self._skipped.pop(peer, None)
         self._joint_peers.pop(peer, None)
         change = None
         if link.is_full:
@@ -96,8 +103,7 @@ class VoteBuilder:
                 if end == base.peer
                 else LinkChange(own, end, not satisfies_link(own, base.peer))
             )
-        handshake = link.handshake
-        if change != self._changes.pop(peer, None) or handshake.needs_held_end or handshake.held_end:
+        if change != self._changes.pop(peer, None):
             self._link_votes.pop(peer, None)
             self.is_revised = True
         if change is not None:
@@ -107,30 +113,24 @@ class VoteBuilder:
         return True
 
     def _skip_link(self, peer: str, own: LinkEnd, base: Link | None) -> LinkChange | None:
-        """Return the change of a link that cannot be verified, and note if that needs `peer` to be absent."""
+        """Return the change of a link that cannot be verified, and note what that requires of `peer`."""
         committed = self._context.committed
         if base is None:
             was_named = committed.is_in_force and peer in committed.index.declarations
-            needs_absence, is_changed = not was_named, was_named or bool(own.declaration.cells)
-        elif base.state is LinkState.LOST and committed.header.is_rejoining:
-            return LinkChange(own, is_kept=True)
-        else:
-            needs_absence = base.state is not LinkState.LOST_BY_PEER
-            is_changed = own != base.own or not committed.is_in_force
-        is_lost = base is not None and base.state is LinkState.LOST
-        if is_changed and needs_absence and (own.declaration.cells or is_lost):
-            self._absent_peers[peer] = None
-        return LinkChange(own) if is_changed else None
+            if own.declaration.cells and not was_named:
+                self._skipped[peer] = SkipReason.ABSENT
+            return LinkChange(own) if was_named or own.declaration.cells else None
+        # Neither the nonce, which a new disk replaces, nor a refusal affects what binds.
+        kept = replace(base.own.declaration, nonce=own.declaration.nonce, declined=own.declaration.declined)
+        if base.own == UNKNOWN_END or own != LinkEnd(kept, base.own.values):
+            self._skipped[peer] = SkipReason.UNVERIFIED
+        return None if own == base.own else LinkChange(own)
 
     def _build_link_vote(self, peer: str, change: LinkChange) -> LinkVote:
         link, operator = self._overlay.links[peer], self._context.operator
         digest, sealed = b"", None
         if change.peer is not None:
-            held = (link.held_end, link.handshake.held_end)
-            if operator < peer:
-                digest = compute_digest(change.own, change.peer, self._tag, held)
-            else:
-                digest = compute_digest(change.peer, change.own, self._tag, held[::-1])
+            digest = compute_link_digest(operator, peer, change.own, change.peer, self._tag)
         if not change.needs_peer and link.is_verified and link.base is not None:
             is_what_if = self._attempt.kind is AttemptKind.WHAT_IF
             sealed = (
@@ -140,11 +140,7 @@ class VoteBuilder:
                     link.base, change.own, operator, self._context.committed.recovery_key, self._tag
                 )
             )
-        if change.is_kept:
-            return LinkVote(skip_reason=SkipReason.KEPT)
-        if peer in self._absent_peers:
-            return LinkVote(skip_reason=SkipReason.ABSENT if link.base is None else SkipReason.REMEMBERED)
-        return LinkVote(digest, sealed)
+        return LinkVote(digest, sealed, self._skipped.get(peer, SkipReason.NONE))
 
     def cast_vote(self, revision: Revision, number: int) -> Vote:
         """Store the checked candidate and return its vote, which waits for the write to be durable."""
@@ -165,24 +161,10 @@ class VoteBuilder:
         )
         vote_id = context.random_bytes(16)
         if self._attempt.kind is not AttemptKind.WHAT_IF:
-            held_values = self._overlay.collect_held_values() if header.is_rejoining else None
-            candidate = Candidate(
-                revision, dict(values) if is_locking else None, dict(self._changes), held_values
-            )
+            candidate = Candidate(revision, dict(values) if is_locking else None, dict(self._changes))
             context.committed.add_candidate(vote_id, candidate)
-        fingerprint = context.committed.get_fingerprint(self._overlay.index) if is_locking else b""
+        arguments = (revision, self._overlay.index, values, not context.committed.is_in_force)
+        summary = context.committed.build_summary(*arguments) if is_locking else None
         context.counters["vote_count"] += 1
         digest = (digest_sum % DIGEST_MODULUS).to_bytes(16) if digest_sum else b""
-        return Vote(
-            0,
-            0,
-            self._attempt,
-            number,
-            vote_id,
-            revision,
-            is_locking,
-            header.is_rejoining,
-            links,
-            digest,
-            fingerprint,
-        )
+        return Vote(0, 0, self._attempt, number, vote_id, revision, is_locking, links, digest, summary)

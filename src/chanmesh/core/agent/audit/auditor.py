@@ -25,7 +25,7 @@ from chanmesh.protocol.peer import (
 )
 
 REPORT_INTERVAL_S = 0.1
-_CHANGE_KINDS = (AttemptKind.CHANGE, AttemptKind.COLD, AttemptKind.REBUILD)
+_CHANGE_KINDS = (AttemptKind.CHANGE, AttemptKind.COLD)
 
 
 class StoredProof(Struct, array_like=True):
@@ -125,7 +125,7 @@ class Auditor:
         context, number = self._context, proof.attempt.number
         trace = self._traces.get(number)
         if trace is None or trace.round < round_number:
-            saved, in_force = context.revisions.saved, context.committed.base_revision
+            saved, in_force = context.revisions.saved, context.committed.held_revision
             index = context.committed.get_index(saved if self._is_contained(number, saved) else in_force)
             declarations = context.committed.collect_verified_declarations() | proof.core.declarations
             trace = self._traces[number] = Trace(context, proof.attempt, round_number, index, declarations)
@@ -163,7 +163,7 @@ class Auditor:
     def list_reports(self) -> tuple[ProofReport, ...]:
         committed, candidates = self._context.committed, self._context.committed.candidates.values()
         pending = (*(each.revision for each in candidates), *self._attempts.list_revisions())
-        revisions = dict.fromkeys((committed.base_revision, *pending, self._context.revisions.saved))
+        revisions = dict.fromkeys((committed.held_revision, *pending, self._context.revisions.saved))
         return tuple(
             ProofReport(
                 number,
@@ -180,7 +180,7 @@ class Auditor:
 
     def _is_owner(self, number: int) -> bool:
         committed = self._context.committed
-        is_in_force = committed.header.state_epoch and self._is_contained(number, committed.base_revision)
+        is_in_force = committed.header.state_epoch and self._is_contained(number, committed.held_revision)
         return not is_in_force and self._is_contained(number, self._context.revisions.saved)
 
     def _is_contained(self, number: int, revision: Revision) -> bool:

@@ -51,14 +51,6 @@ def validate_handshake(handshake: LinkHandshake, sender: str, receiver: str) -> 
         validate_declaration(handshake.declaration, receiver)
     elif handshake.is_full:
         raise PeerProtocolError(f"{sender!r} sent a full handshake without a declaration")
-    if (held := handshake.held_end) is not None:
-        validate_declaration(held.declaration, sender)
-        if held.values.keys() != set(held.declaration.cells):
-            raise PeerProtocolError(
-                f"the end that {sender!r} holds has values for other cells than it shares"
-            )
-    if handshake.held_consent is not None:
-        _validate_constraints(handshake.held_consent.accepted, None, sender)
 
 
 def _resolve_terms(

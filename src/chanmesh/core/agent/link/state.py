@@ -19,15 +19,11 @@ UNKNOWN_END = LinkEnd(Declaration(bytes(16), (), ()), ())
 
 
 class LinkState(IntEnum):
-    """A link that is not verified is verified again as soon as both its ends are online."""
-
     VERIFIED = 0
     """Both ends hold the same link once they have applied the same epoch."""
-    REMEMBERED = 1
-    """The registry was lost. The other end is the last that this agent knew, and is still honoured."""
-    LOST = 2
-    """This agent lost the link with its disk. It keeps its own end, and does not know the other."""
-    LOST_BY_PEER = 3
+    UNVERIFIED = 1
+    """The other end is the last one that this agent knew, or `UNKNOWN_END`. Its owner may rely on the own
+    end, which therefore changes only with that operator's vote, unless that operator has lost its state."""
 
 
 class Link(Struct, frozen=True, array_like=True, gc=False):
@@ -61,12 +57,16 @@ def derive_literal_key(first: Declaration, second: Declaration) -> bytes:
     return derive_key(first, second, b"literal")
 
 
-def compute_digest(first: LinkEnd, second: LinkEnd, attempt_tag: bytes, held_values: object = None) -> bytes:
+def compute_digest(first: LinkEnd, second: LinkEnd, attempt_tag: bytes) -> bytes:
     """Return a keyed hash of a link. `first` is the end whose operator's name sorts first.
 
     The encoding is frozen, because neighbours may run different releases: a new field of a declaration or a
     constraint must be omitted at its default. `tests/core/test_links.py` holds the expected digests.
     """
     key = first.declaration.nonce + second.declaration.nonce
-    content = encode((attempt_tag, first, second, held_values))
+    content = encode((attempt_tag, first, second))
     return blake2b(content, key=key, digest_size=16, person=b"digest").digest()
+
+
+def compute_link_digest(operator: str, peer: str, own: LinkEnd, other: LinkEnd, tag: bytes) -> bytes:
+    return compute_digest(own, other, tag) if operator < peer else compute_digest(other, own, tag)

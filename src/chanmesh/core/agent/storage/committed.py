@@ -1,4 +1,4 @@
-"""An agent's share of the last solution. Only `LogReplayer` changes it, apart from adding candidates.
+"""An agent's share of the last solution. Only the log and recovery change it, apart from adding candidates.
 
 Two operators in force without a link have no binding constraint: at most one of their documents names the
 other, because naming an operator in force for the first time needs that operator's vote.
@@ -10,20 +10,18 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.link.binding import bind_constraints, find_unbound
 from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
-from chanmesh.core.agent.link.recovery import compute_fingerprint, derive_recovery_key
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT
-from chanmesh.core.agent.link.state import Link, LinkState, build_end
-from chanmesh.core.agent.storage.lost_consent import HeldConsentRows
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkState, build_end, compute_link_digest
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header
 from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.restrictions import Restrictions
 from chanmesh.model.terms import get_terms
-from chanmesh.protocol.control import Revision
+from chanmesh.protocol.control import NO_REVISION, Revision, Standing, StateSummary
 from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import DIGEST_MODULUS
 
 
 class CommittedState:
@@ -42,14 +40,17 @@ class CommittedState:
             peer: row[0] for peer, row in transaction.load_all("exclusion/", tuple[Declaration | None])
         }
         """The declarations of neighbours' refuted revisions. None if this agent could not read one."""
-        self.held_consent = HeldConsentRows(transaction)
         self.recovery_key = derive_recovery_key(self.header.secret)
-        self._fingerprint: tuple[Mapping[str, Declaration], int] = ({}, 0)
         self.restrictions = Restrictions()
+        self.fingerprint: bytes | None = None
+        """The registry's, once the leader has answered."""
+        self._hashed: tuple[Mapping[str, Declaration], int] = ({}, 0)
         self._indexes: dict[Revision, DeclarationIndex] = {}
-        self.index = self.get_index(self.header.in_force)
+        self.index = self.get_index(self.held_revision)
         self.unverified: dict[str, None] = {}
         """The peers whose link is missing, is not verified, or differs from the document in force."""
+        self.link_digests: dict[str, bytes] = {}
+        """For each unverified link. Empty if an end is unknown."""
         self._unbound: dict[str, list[str]] = {}
         self._changed_peers: dict[str, None] = {}
         self._is_state_changed = False
@@ -57,15 +58,22 @@ class CommittedState:
 
     @property
     def is_in_force(self) -> bool:
-        """Whether the registry's latest epoch holds this agent's revision, values and links."""
-        return self.header.state_epoch > 0 and not self.header.is_rejoining
+        """Whether this member has a state in force, and this store holds it."""
+        return self.header.state_epoch > 0 and self.header.standing is Standing.CURRENT
 
     @property
-    def base_revision(self) -> Revision:
-        """The revision whose channels are on the air, or `NO_REVISION` if this store lacks its document."""
-        recorded = self.header.recorded
-        return (
-            recorded if recorded.number and self._revisions.find_document(recorded) else self.header.in_force
+    def held_revision(self) -> Revision:
+        """The revision in force, or `NO_REVISION` if its document is lost."""
+        in_force = self.header.in_force
+        return NO_REVISION if self._revisions.find_document(in_force) is None else in_force
+
+    def is_new_neighbour(self, peer: str) -> bool:
+        """Return whether the state in force is known to share no cell with `peer`, and needs a new link."""
+        if (link := self.links.get(peer)) is not None:
+            return bool(link.state) and link.own != UNKNOWN_END and not link.own.declaration.cells
+        # Without a fingerprint, the registry could not list the neighbours of a lost state.
+        return peer not in self.index.declarations and (
+            bool(self.fingerprint) or self.header.standing is not Standing.LOST
         )
 
     def get_index(self, revision: Revision) -> DeclarationIndex:
@@ -80,20 +88,27 @@ class CommittedState:
             index = self._indexes[revision] = DeclarationIndex(document, self.header.secret, base)
         return index
 
-    def get_fingerprint(self, index: DeclarationIndex) -> bytes:
-        """Return the fingerprint of `index`, at the cost of its difference from the last one."""
-        (old, total), new = self._fingerprint, index.declarations
+    def build_summary(
+        self, revision: Revision, index: DeclarationIndex, values: Mapping[str, int], is_whole: bool
+    ) -> StateSummary:
+        """Unless `is_whole`, it omits unchanged neighbours. Only changed declarations are hashed."""
+        (old, total), new, key = self._hashed, index.declarations, self.recovery_key
         changed = find_changed_names(old, new)
         for sign, declarations in ((-1, old), (1, new)):
-            entries = [(peer, declarations[peer]) for peer in changed if peer in declarations]
-            total += sign * compute_fingerprint(self.recovery_key, entries)
-        self._fingerprint = (new, total % DIGEST_MODULUS)
-        return self._fingerprint[1].to_bytes(16)
+            total += sign * hash_declarations(
+                key, [(n, declarations[n]) for n in changed if n in declarations]
+            )
+        self._hashed, named = (new, total), self.index.declarations
+        is_whole = is_whole or any(
+            (peer in named) != (peer in new) for peer in find_changed_names(named, new)
+        )
+        fingerprint = compute_fingerprint(key, total, index.peers_by_cell, values)
+        return StateSummary(revision, fingerprint, tuple(sorted(new)) if is_whole else None)
 
     def prune_revisions(self, retained: set[int]) -> None:
         """Delete the older documents, except those that a candidate or a number in `retained` refers to."""
         numbers = retained.union(candidate.revision.number for candidate in self.candidates.values())
-        self._revisions.prune(self.header.in_force.number, {*numbers, self.header.recorded.number})
+        self._revisions.prune(self.header.in_force.number, numbers)
         self._indexes = {key: row for key, row in self._indexes.items() if self._revisions.find_document(key)}
         self.restrictions.retain_revisions({key.number for key in self._indexes})
 
@@ -106,27 +121,21 @@ class CommittedState:
 
     def list_unbound(self) -> tuple[str, ...]:
         unbound = [name for names in self._unbound.values() for name in names]
-        if deferred := self.header.in_force.deferred:
+        if deferred := self.held_revision.deferred:
             whole = self.get_index(replace(self.header.in_force, deferred=()))
             unbound += [name for peer in deferred for name, _ in whole.get_declaration(peer).constraints]
         return tuple(sorted(unbound))
 
-    def list_lost_links(self) -> tuple[str, ...]:
-        """Return the neighbours whose consent to this operator's constraints was lost with the link."""
-        lost = [
-            peer
-            for peer in self.unverified
-            if peer in self.links and self.links[peer].state is LinkState.LOST
-        ]
-        return tuple(sorted(peer for peer in lost if self.links[peer].own.declaration.constraints))
+    def list_unverified(self) -> tuple[str, ...]:
+        return tuple(sorted({*self.link_digests, *self.header.in_force.deferred}))
 
     def list_excluded(self) -> tuple[str, ...]:
         """Return the constraints that would bind if the neighbours' refuted revisions were in force."""
         excluded = []
         for peer, refuted in self.exclusions.items():
-            own, link = self.index.get_declaration(peer), self._find_link_in_force(peer)
+            own, link = self.index.get_declaration(peer), self.links.get(peer)
             is_unknown = refuted == UNKNOWN_CONSENT and bool(own.constraints)
-            if refuted is None or is_unknown or (link is not None and link.state is LinkState.LOST):
+            if refuted is None or is_unknown or (link is not None and link.peer == UNKNOWN_END):
                 excluded += [f"{peer}/*"] if own.cells else []
                 continue
             bound = bind_constraints(own, link.peer.declaration) if link else ()
@@ -170,7 +179,7 @@ class CommittedState:
 
     def set_state(self, revision: Revision, values: dict[str, int]) -> None:
         self.header.in_force, self.header.values, self._is_state_changed = revision, values, True
-        previous, self.index = self.index, self.get_index(revision)
+        previous, self.index = self.index, self.get_index(self.held_revision)
         for peer in self.index.find_changed_peers(previous):
             if peer not in self.links or self.links[peer].own.declaration is not self.index.declarations.get(
                 peer
@@ -179,8 +188,13 @@ class CommittedState:
 
     def apply_restrictions(self, has_new_plan: bool = False) -> None:
         """Have open attempts rebase, which withdraws their votes, if the restrictions have changed."""
-        if has_new_plan or self.get_index(self.header.in_force) is not self.index:
+        if has_new_plan or self.get_index(self.held_revision) is not self.index:
             self.set_state(self.header.in_force, self.header.values)
+
+    def set_preferred_values(self, values: dict[str, int]) -> None:
+        if not values.items() <= self.header.values.items():
+            self.set_state(self.header.in_force, self.header.values | values)
+            self.save_header()
 
     def apply_candidate(self, candidate: Candidate, links: dict[str, Link | None]) -> None:
         """Replace `links`, and the own state if `candidate` has values."""
@@ -204,16 +218,11 @@ class CommittedState:
         self._transaction.delete(f"exclusion/{peer}")
 
     def _store_link(self, peer: str, link: Link | None) -> None:
-        if link is not None and not link.is_empty:
+        if link is not None and (link.state or not link.is_empty):
             self.links[peer] = link
             self._transaction.put(f"link/{peer}", link)
-            self.held_consent.remove_consent(peer)
         elif self.links.pop(peer, None) is not None:
             self._transaction.delete(f"link/{peer}")
-
-    def _find_link_in_force(self, peer: str) -> Link | None:
-        link = self.links.get(peer)
-        return None if link is None or link.state is LinkState.REMEMBERED else link
 
     def _index_all_links(self) -> None:
         for peer in self.index.declarations | self.links:
@@ -223,11 +232,16 @@ class CommittedState:
         self._changed_peers[peer] = None
         self.unverified.pop(peer, None)
         self._unbound.pop(peer, None)
+        self.link_digests.pop(peer, None)
         own, link = self.index.get_declaration(peer), self.links.get(peer)
         if own.cells if link is None else link.state or link.own.declaration != own:
             self.unverified[peer] = None
-        link = self._find_link_in_force(peer)
-        if link is not None and link.state is LinkState.LOST:
-            return
+        if link is not None and link.state:
+            self.link_digests[peer] = b""
+            if UNKNOWN_END in (link.own, link.peer):
+                return
+            self.link_digests[peer] = compute_link_digest(
+                self.index.document.operator, peer, link.own, link.peer, b""
+            )
         if own.constraints and (unbound := find_unbound(own, link.peer.declaration if link else None)):
             self._unbound[peer] = [name for name, _ in unbound]

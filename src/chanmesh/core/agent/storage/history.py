@@ -83,7 +83,13 @@ class History:
         if entry.refuted_revision:
             in_force = None if entry.values is None else InForce(entry.revision, entry.values)
             return Result(
-                self._operator, epoch, revision, "unsatisfiable", in_force=in_force, refuted_count=verdict
+                self._operator,
+                epoch,
+                revision,
+                "unsatisfiable",
+                in_force=in_force,
+                unverified=entry.unverified,
+                refuted_count=verdict,
             )
         if entry.values is None:
             return None

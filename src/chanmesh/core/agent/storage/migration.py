@@ -1,10 +1,11 @@
-"""Converts a store of format 1 (releases 0.1.0 and 0.2.0) to format 2."""
+"""Converts a store of format 1 (releases 0.1.0 and 0.2.0) or 2 (release 0.3.0) to the present one."""
 
 from collections.abc import Iterable, Mapping
 from typing import Any
 
 from msgspec import Struct
 from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
 
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState
@@ -14,9 +15,14 @@ from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import StoreReader
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.document import Document
-from chanmesh.protocol.control import NO_REVISION, Revision
+from chanmesh.protocol.control import NO_REVISION, Revision, Standing
 
-_DROPPED_PREFIXES = ("attempt/", "joined/")
+_REBUILD_KIND = 4
+
+
+class _RecoveryFields(Struct):
+    is_rejoining: bool = False
+    recorded: Revision = NO_REVISION
 
 
 class _OldHeader(Struct, array_like=True):
@@ -48,52 +54,71 @@ class _OldCandidate(Struct, array_like=True):
 
 
 class _ConvertedStore:
-    """Shows the converted rows before they are written."""
+    """Shows the converted rows before they are written. None stands for a deleted row."""
 
-    def __init__(self, store: StoreReader, rows: Mapping[str, bytes]) -> None:
+    def __init__(self, store: StoreReader, rows: Mapping[str, bytes | None]) -> None:
         self._store = store
         self._rows = rows
 
     def get(self, key: str) -> bytes | None:
-        return self._rows.get(key) or self._store.get(key)
+        return self._rows[key] if key in self._rows else self._store.get(key)
 
     def scan(self, prefix: str) -> Iterable[tuple[str, bytes]]:
-        rows = () if prefix.startswith(_DROPPED_PREFIXES) else self._store.scan(prefix)
-        return [(key, self._rows.get(key, data)) for key, data in rows]
+        return [(key, row) for key, data in self._store.scan(prefix) if (row := self._rows.get(key, data))]
 
 
 def migrate_store(transaction: Transaction) -> StoreReader:
     """Add any conversion to `transaction`, and return a reader of the store as it will then be.
 
-    The rows of an open attempt or a refutation are dropped: the search starts again. Votes are kept, because
-    an epoch that this agent has yet to apply may have committed one.
+    The rows of an open attempt are dropped, so its search starts again. Votes are kept, because an epoch that
+    this agent has yet to apply may have committed one.
     """
     store = transaction.store
     if (data := store.get(HEADER_KEY)) is None:
         return store
-    if isinstance(fields := decode(data), dict):
-        if (version := fields["format_version"]) > FORMAT_VERSION:
-            raise ChanmeshError(f"the store has format {version}; this release reads up to {FORMAT_VERSION}")
+    version = fields["format_version"] if isinstance(fields := decode(data), dict) else 1
+    if version > FORMAT_VERSION:
+        raise ChanmeshError(f"the store has format {version}; this release reads up to {FORMAT_VERSION}")
+    if version == FORMAT_VERSION:
         return store
-    header = _convert_header(decode(data, type=_OldHeader))
-    state = LinkState.VERIFIED if header.state_epoch else LinkState.REMEMBERED
-    links = {peer: Link(old.own, old.peer, state) for peer, old in transaction.load_all("link/", _OldLink)}
-    rows = {HEADER_KEY: encode(header)} | {f"link/{peer}": encode(link) for peer, link in links.items()}
-    for name, candidate in transaction.load_all("vote/", _OldCandidate):
-        rows[f"vote/{name}"] = encode(_convert_candidate(candidate))
-    for name, document in transaction.load_all("document/", Document):
-        peers = DeclarationIndex(document, header.secret).declarations
-        ends = {peer: links[peer].peer.declaration if peer in links else None for peer in peers}
-        rows[f"document/{name}"] = encode(add_implied_consent(document, ends))
-    for prefix in _DROPPED_PREFIXES:
-        transaction.delete_prefix(prefix)
+    rows = _convert_format_1(transaction, data) if version == 1 else _convert_format_2(transaction, data)
+    proved = {key.removeprefix("proof/") for key, _ in store.scan("proof/")}
+    for prefix in ("attempt/", "joined/", "consent/"):
+        rows |= {key: None for key, _ in store.scan(prefix) if key.split("/")[1] not in proved}
     for key, row in rows.items():
         transaction.put_bytes(key, row)
     return _ConvertedStore(store, rows)
 
 
-def _convert_header(old: _OldHeader) -> Header:
-    return Header(
+def _convert_header(header: Header, is_rejoining: bool, recorded: Revision) -> bytes:
+    """A recovery that was running starts again. `recorded` is the revision that the registry had in force."""
+    if is_rejoining or bool(header.in_force.number) != bool(header.state_epoch):
+        header.standing = Standing.UNREPORTED
+        header.state_epoch = (header.state_epoch or header.applied_epoch) if header.in_force.number else 0
+        header.in_force = header.in_force if header.state_epoch else recorded
+    return encode(replace(header, format_version=FORMAT_VERSION))
+
+
+def _convert_format_2(transaction: Transaction, data: bytes) -> dict[str, bytes | None]:
+    old = decode(data, type=_RecoveryFields)
+    rows: dict[str, bytes | None] = {
+        HEADER_KEY: _convert_header(decode(data, type=Header), old.is_rejoining, old.recorded)
+    }
+    for peer, (own, other, state, key) in transaction.load_all("link/", tuple[LinkEnd, LinkEnd, int, bytes]):
+        if state:
+            rows[f"link/{peer}"] = encode(Link(own, other, LinkState.UNVERIFIED, key))
+    for name, (revision, values, links, _) in transaction.load_all("vote/", tuple[Any, Any, Any, Any]):
+        changes = {peer: change and [*change[:3], change[4]] for peer, change in links.items()}
+        rows[f"vote/{name}"] = encode((revision, values, changes))
+    for name, (attempt, *_) in transaction.load_all("proof/", list[Any]):
+        if attempt[2] == _REBUILD_KIND:
+            rows[f"proof/{name}"] = rows[f"joined/{name}"] = None
+    return rows
+
+
+def _convert_format_1(transaction: Transaction, data: bytes) -> dict[str, bytes | None]:
+    old = decode(data, type=_OldHeader)
+    header = Header(
         FORMAT_VERSION,
         old.secret,
         old.cluster_id,
@@ -102,12 +127,20 @@ def _convert_header(old: _OldHeader) -> Header:
         in_force=old.solved,
         values=old.values,
         refuted=NO_REVISION if old.covered == old.solved else old.covered,
-        recorded=old.solved,
-        is_rejoining=old.is_rejoining,
         lost_revision=old.lost_revision,
         replacement=old.replacement,
         has_implied_consent=True,
     )
+    rows: dict[str, bytes | None] = {HEADER_KEY: _convert_header(header, old.is_rejoining, old.solved)}
+    links = {peer: Link(each.own, each.peer) for peer, each in transaction.load_all("link/", _OldLink)}
+    rows |= {f"link/{peer}": encode(link) for peer, link in links.items()}
+    for name, candidate in transaction.load_all("vote/", _OldCandidate):
+        rows[f"vote/{name}"] = encode(_convert_candidate(candidate))
+    for name, document in transaction.load_all("document/", Document):
+        peers = DeclarationIndex(document, header.secret).declarations
+        ends = {peer: links[peer].peer.declaration if peer in links else None for peer in peers}
+        rows[f"document/{name}"] = encode(add_implied_consent(document, ends))
+    return rows
 
 
 def _convert_candidate(old: _OldCandidate) -> Candidate:

@@ -1,11 +1,11 @@
-"""The rows of an agent's committed state, in format 2."""
+"""The rows of an agent's committed state, in format 3."""
 
 from msgspec import Struct
 
 from chanmesh.core.agent.link.state import LinkEnd
-from chanmesh.protocol.control import NO_REVISION, Revision
+from chanmesh.protocol.control import NO_REVISION, Revision, Standing
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 HEADER_KEY = "header"
 RESTORED_KEY = "restored"
 """Written into a store that is restored from a backup. Its agent saves nothing until it has caught up."""
@@ -21,27 +21,26 @@ class Header(Struct, gc=False, omit_defaults=True):
     state_epoch: int = 0
     """The last epoch that changed the revision in force or its values, or 0 if the registry has none."""
     in_force: Revision = NO_REVISION
-    """The revision that `values` belong to. It outlasts a lost registry, and lost links."""
+    """As in the registry. Its document may be lost."""
     values: dict[str, int] = {}
-    """Without `in_force`, they are only a preference."""
+    """Unless the store holds the state in force, they are only a preference."""
     refuted: Revision = NO_REVISION
-    fingerprint: bytes = b""
-    """While rejoining: that of the revision in force."""
-    recorded: Revision = NO_REVISION
-    """The revision that the registry has in force, whose values this store may have lost."""
-    is_rejoining: bool = False
-    """The store is behind the registry's log, and has dropped its links."""
+    standing: Standing = Standing.CURRENT
     lost_revision: int = 0
     """The highest revision that the registry names and this store lacks, until it is replaced."""
     replacement: int = 0
     """The revision with which the operator replaced lost ones."""
+    has_unchecked_replacement: bool = False
+    """The document was replaced before the agent had reached a leader."""
+    restored_consent: tuple[str, ...] | None = None
+    """The neighbours whose lost `accepted` entries the replacement has regained. None if it has its own."""
     has_implied_consent: bool = False
     """The store had format 1, and unapplied link updates may hold constraints bound by implication."""
 
     @property
     def covered_number(self) -> int:
         """The newest revision that the registry has a verdict on."""
-        return max(self.recorded.number, self.refuted.number)
+        return max(self.in_force.number, self.refuted.number)
 
 
 class LinkChange(Struct, frozen=True, array_like=True, gc=False):
@@ -49,8 +48,6 @@ class LinkChange(Struct, frozen=True, array_like=True, gc=False):
     peer: LinkEnd | None = None
     """The other end, if its vote commits with this one."""
     needs_peer: bool = False
-    is_kept: bool = False
-    """It becomes a lost link."""
     recovery_key: bytes = b""
 
 
@@ -62,5 +59,3 @@ class Candidate(Struct, frozen=True, array_like=True, gc=False):
     """None if the vote changes only links."""
     links: dict[str, LinkChange | None]
     """None drops the link."""
-    held_values: dict[str, int] | None = None
-    """After a lost disk: the previous channels that neighbours held."""

@@ -1,0 +1,207 @@
+"""The agent's side of recovery: comparing its store with the registry, and regaining what the store lacks.
+
+An agent that has missed epochs, or whose registry has, answers nothing until the leader has compared their
+states. All its links are then unverified. If its store holds the state in force, it keeps that. Otherwise the
+state is lost: the agent copies its own ends from its neighbours, and regains a state by an ordinary change.
+`core.leader.recovery` is the other side.
+"""
+
+from enum import Enum, auto
+from math import inf
+
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.copies import LinkCopier
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
+from chanmesh.core.agent.storage.history import Entry, History
+from chanmesh.core.agent.storage.rows import RESTORED_KEY
+from chanmesh.core.io import AgentOutput
+from chanmesh.errors import ConflictError, InputError, UndecidedError
+from chanmesh.model.consent import restore_accepted
+from chanmesh.model.document import Document
+from chanmesh.protocol.control import NO_REVISION, Standing, StateSummary, Update
+
+
+class Event(Enum):
+    GAP = auto()
+    """The store or the registry has missed epochs."""
+    STATE_MATCHES = auto()
+    STATE_DIFFERS = auto()
+    NEW_STATE = auto()
+    """An epoch has committed a vote that locks the state, or has taken this member out of force."""
+
+
+_CURRENT, _UNREPORTED, _LOST = Standing
+TRANSITIONS = {
+    _CURRENT: {Event.GAP: _UNREPORTED},
+    _UNREPORTED: {Event.STATE_MATCHES: _CURRENT, Event.STATE_DIFFERS: _LOST},
+    _LOST: {Event.GAP: _UNREPORTED, Event.NEW_STATE: _CURRENT},
+}
+"""An event that a standing does not list leaves it unchanged."""
+
+
+class StoreRecovery:
+    def __init__(self, context: AgentContext, history: History) -> None:
+        self._context = context
+        self._committed = context.committed
+        self._header = context.committed.header
+        self._history = history
+        self._is_restored = context.transaction.store.get(RESTORED_KEY) is not None
+        self._is_replaced = self._header.has_unchecked_replacement and not self._is_restored
+        """The operator has replaced the document since any other disk can have saved a revision."""
+        self._is_checked = False
+        """This start has compared the saved revisions with those that the registry names."""
+        self.has_reported = False
+        """A report has left since the last gap or start, so that an answer can be to this store."""
+        self.copier = LinkCopier(context)
+
+    def _apply_event(self, event: Event) -> None:
+        header = self._header
+        header.standing = TRANSITIONS[header.standing].get(event, header.standing)
+        self._committed.save_header()
+
+    # The log
+
+    def on_gap(self, epoch: int, is_state_lost: bool = False) -> None:
+        """The store cannot answer for `epoch` and later ones."""
+        committed, header = self._committed, self._header
+        if is_state_lost or header.standing is _LOST:
+            header.state_epoch = 0
+        self._apply_event(Event.GAP)
+        self.has_reported = False
+        self._history.append(Entry(epoch))
+        self._context.transaction.require_sync(delays_report=True)
+        for candidate in committed.candidates.values():  # One of the missed epochs may have committed it.
+            self.add_links({peer: True for peer, each in candidate.links.items() if each and each.peer})
+
+    def on_report_answered(self, update: Update) -> None:
+        committed, header = self._committed, self._header
+        if update.standing is _CURRENT and update.state_epoch not in (0, header.state_epoch):
+            return  # The answer is to a delayed report of another disk.
+        self._apply_event(Event.STATE_MATCHES if update.standing is _CURRENT else Event.STATE_DIFFERS)
+        header.state_epoch, self.copier = update.state_epoch, LinkCopier(self._context)
+        committed.set_state(update.in_force, header.values)
+        for peer, link in list(committed.links.items()):
+            other = link.peer if committed.is_in_force else UNKNOWN_END
+            committed.set_link(
+                peer, Link(self._build_end(peer), other, LinkState.UNVERIFIED, link.recovery_key)
+            )
+        for peer in list(committed.exclusions):
+            committed.remove_exclusion(peer)
+
+    def add_links(self, peers: dict[str, bool]) -> None:
+        """Add an unverified link to each of `peers` that has none. With False, the own end has no cell."""
+        committed = self._committed
+        for peer, may_share in peers.items():
+            if peer not in committed.links:
+                empty = LinkEnd(committed.get_index(NO_REVISION).get_declaration(peer), ())
+                own = self._build_end(peer) if may_share or committed.is_in_force else empty
+                committed.set_link(peer, Link(own, UNKNOWN_END, LinkState.UNVERIFIED))
+
+    def _build_end(self, peer: str) -> LinkEnd:
+        if not self._committed.is_in_force:
+            return UNKNOWN_END
+        return build_end(self._committed.index.get_declaration(peer), self._header.values)
+
+    def on_new_state(self, epoch: int) -> None:
+        self._header.state_epoch, self._header.restored_consent = epoch, None
+        self._apply_event(Event.NEW_STATE)
+
+    def on_update_applied(self, update: Update, first_epoch: int) -> None:
+        """`first_epoch` is the first one that `update` has added."""
+        header = self._header
+        if header.standing is not _UNREPORTED:
+            self._committed.fingerprint = update.fingerprint
+            if (header.standing, header.state_epoch) != (update.standing, update.state_epoch):
+                self._context.counters["rejoin_count"] += 1
+                self.on_gap(first_epoch)
+        self._check_revisions(update)
+
+    def build_summary(self) -> StateSummary | None:
+        """Return the summary for the next sync, if the leader needs one."""
+        committed, header = self._committed, self._header
+        if header.standing is _UNREPORTED and self._is_checked:
+            self.has_reported = True
+        elif not (committed.is_in_force and committed.fingerprint == b""):
+            return None
+        return committed.build_summary(header.in_force, committed.index, header.values, is_whole=True)
+
+    # Lost revisions
+
+    def _check_revisions(self, update: Update) -> None:
+        header, revisions = self._header, self._context.revisions
+        # The identifiers before the revision in force are pruned, and an old registry still names them.
+        named = [
+            n for n in (update.in_force, update.refuted, update.saved) if n.number >= header.in_force.number
+        ]
+        lost = max([each.number for each in named if not revisions.contains(each)], default=0)
+        if lost > header.lost_revision and lost >= header.replacement:
+            self._context.counters["lost_revision_count"] += 1
+            header.lost_revision = lost
+            if self._is_replaced:
+                if lost >= revisions.saved.number:
+                    revisions.save(revisions.saved_document, lost + 1, None)
+                header.lost_revision, header.replacement = 0, revisions.saved.number
+            self._committed.save_header()
+        if self._is_restored or header.has_unchecked_replacement:
+            self._is_restored = header.has_unchecked_replacement = False
+            self._context.transaction.delete(RESTORED_KEY)
+            self._committed.save_header()
+        self._is_checked = True
+
+    def describe_loss(self) -> str:
+        return (
+            f"the store of {self._context.operator!r} lacks revision {self._header.lost_revision}, "
+            "which the registry names: restore a newer backup, or replace the whole document"
+        )
+
+    def take_revision_number(self, is_replacement: bool, keeps_consent: bool) -> int:
+        """Return the number of a revision that is about to be saved, or raise if none may be."""
+        header = self._header
+        if self._is_restored:
+            raise UndecidedError(
+                f"the store of {self._context.operator!r} was restored and has reached no coordinator yet, "
+                "so it may lack revisions and the next revision number is unknown; nothing was saved"
+            )
+        if header.lost_revision and not is_replacement:
+            raise ConflictError(self.describe_loss())
+        number = max(self._context.revisions.saved.number, header.lost_revision) + 1
+        self._is_replaced = self._is_replaced or is_replacement
+        if is_replacement and (
+            header.lost_revision or not (self._is_checked and self._committed.is_in_force)
+        ):
+            header.has_unchecked_replacement = not self._is_checked
+            header.restored_consent = () if keeps_consent else None
+            if header.lost_revision:
+                header.lost_revision, header.replacement = 0, number
+            self._committed.save_header()
+        return number
+
+    # Lost state
+
+    def step(self, now: float, output: AgentOutput) -> float:
+        """Copy the own ends of a lost state. Return when to step again, or `inf` once attempts may run."""
+        committed, header = self._committed, self._header
+        if committed.is_in_force or not committed.links or header.standing is _UNREPORTED:
+            return inf
+        return self.copier.step(now, output)
+
+    def find_restored_document(self) -> Document | None:
+        """Return the saved document with the lost `accepted` entries of the new copies, if they change it.
+
+        Each neighbour's are taken once, so that a later withdrawal lasts.
+        """
+        committed, header = self._committed, self._header
+        if header.restored_consent is None or committed.index.document.cells or not self.copier.copied:
+            return None
+        peers = sorted(self.copier.copied.intersection(committed.links).difference(header.restored_consent))
+        if not peers:
+            return None
+        header.restored_consent += tuple(peers)
+        committed.save_header()
+        saved = self._context.revisions.saved_document
+        try:
+            held = {peer: committed.links[peer].own.declaration.accepted for peer in peers}
+            document = restore_accepted(saved, held)
+        except InputError:
+            return None  # The constraints then wait for consent, and their declarers report that.
+        return None if document is saved else document

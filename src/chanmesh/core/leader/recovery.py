@@ -1,0 +1,181 @@
+"""The registry's side of recovery. Unknown means offline, never absent, and no step here searches.
+
+A registry that is behind keeps its rows, and announces an epoch after which it trusts none of them. Each
+member then reports its state, which the registry copies unless its own record is newer. A member that is
+behind reports in the same way, and stays in force even if its state is lost. Either way the member's links
+are unverified, until both ends have sent the same digest or have voted together. `models/recovery.pml`
+checks the rule.
+"""
+
+from enum import Enum, auto
+from math import inf
+
+from chanmesh.core.leader import verdicts
+from chanmesh.core.leader.changes import ChangeTable
+from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.core.leader.rows import ProofRecord, ProofRole
+from chanmesh.core.leader.sessions import SessionTable
+from chanmesh.core.options import MAX_RETRY_COUNT
+from chanmesh.protocol.control import (
+    ChangeState,
+    SkipReason,
+    Standing,
+    StateSummary,
+    Sync,
+)
+
+BATCH_INTERVAL_S = 0.25
+"""Each batch is an epoch, and changes the result of every hub whose neighbours it holds."""
+
+
+class Event(Enum):
+    REGISTRY_BEHIND = auto()
+    STATE_MATCHES = auto()
+    """The member reports the state of its record, perhaps just copied, or the record has none."""
+    STATE_DIFFERS = auto()
+
+
+_CURRENT, _UNREPORTED, _LOST = Standing
+_REPORTS = {Event.STATE_MATCHES: _CURRENT, Event.STATE_DIFFERS: _LOST}
+TRANSITIONS = {
+    _CURRENT: {**_REPORTS, Event.REGISTRY_BEHIND: _UNREPORTED},
+    _UNREPORTED: _REPORTS,
+    _LOST: {**_REPORTS, Event.REGISTRY_BEHIND: _UNREPORTED},
+}
+"""An event that a standing does not list leaves it unchanged. A committed state is always `CURRENT`."""
+
+
+def may_skip_link(registry: RegistryState, peer: str, reason: SkipReason) -> bool:
+    standing = registry.get_standing(peer)
+    if standing is _LOST:
+        return reason is SkipReason.UNVERIFIED
+    return standing is _CURRENT and not registry.is_in_force(peer)
+
+
+class RegistryRecovery:
+    def __init__(self, registry: RegistryState, sessions: SessionTable, changes: ChangeTable) -> None:
+        self._registry = registry
+        self._sessions = sessions
+        self._changes = changes
+        self._pending: dict[str, None] = {}
+        self._digests: dict[str, tuple[int, dict[str, bytes]]] = {}
+        """Each member's unmatched link digests, with the state epoch that they belong to."""
+        self._batch_at = -inf
+
+    def _apply_event(self, operator: str, event: Event) -> None:
+        standing = self._registry.get_standing(operator)
+        self._registry.update_record(operator, standing=TRANSITIONS[standing].get(event, standing))
+        self._sessions.republish((operator,))
+
+    def is_registry_behind(self, operator: str, sync: Sync) -> bool:
+        """Return whether `sync` shows a lost epoch that the last recovery does not account for."""
+        registry = self._registry
+        if sync.applied_epoch < max(registry.header.base_epoch, 1):
+            return False
+        # If the registry knows both the epoch and the member, another `cluster_id` is the store's error.
+        is_stranger = sync.cluster_id != registry.header.cluster_id and not registry.is_in_force(operator)
+        return is_stranger or not registry.has_decided(sync.applied_epoch)
+
+    def start_recovery(self, highest_epoch: int) -> None:
+        self._registry.announce_recovery(highest_epoch)
+        self._digests = {}
+        self._sessions.republish(self._sessions.sessions)
+        for operator in list(self._registry.records):
+            self._apply_event(operator, Event.REGISTRY_BEHIND)
+
+    def on_sync(self, operator: str, sync: Sync) -> None:
+        if sync.summary is not None or sync.link_digests or operator in self._digests:
+            self._pending[operator] = None
+
+    def step(self, now: float) -> float:
+        """Handle the reports and digests of the pending members. Return when to step again."""
+        if self._pending and now >= self._batch_at:
+            pending, self._pending, self._batch_at = self._pending, {}, now + BATCH_INTERVAL_S
+            for operator in pending:
+                self._digests.pop(operator, None)
+                if (session := self._sessions.sessions.get(operator)) is not None:
+                    self._handle_sync(operator, session.sync)
+        return self._batch_at if self._pending else inf
+
+    def _handle_sync(self, operator: str, sync: Sync) -> None:
+        registry, record = self._registry, self._registry.get_record(operator)
+        if sync.applied_epoch < max(registry.header.base_epoch, record.report_epoch, record.state_epoch):
+            return  # It is about to learn something that outdates this sync.
+        if sync.standing is _UNREPORTED and sync.summary is not None:
+            self._answer_report(operator, sync.state_epoch, sync.summary)
+        elif sync.standing is record.standing is _CURRENT and sync.state_epoch == record.state_epoch > 0:
+            if sync.summary is not None and sync.summary.in_force == record.in_force:
+                registry.set_in_force(operator, record.state_epoch, sync.summary)
+            self._compare_digests(operator, sync)
+
+    def _answer_report(self, operator: str, state_epoch: int, summary: StateSummary) -> None:
+        registry, record = self._registry, self._registry.get_record(operator)
+        was_unreported = registry.get_standing(operator) is _UNREPORTED
+        is_newer = was_unreported and state_epoch > record.state_epoch
+        is_equal = (state_epoch, summary.in_force) == (record.state_epoch, record.in_force)
+        is_held = state_epoch > 0 and (is_newer or is_equal)
+        if is_held:
+            registry.set_in_force(operator, state_epoch, summary)
+            self._changes.on_committed(operator, summary.in_force)
+        is_lost = registry.is_in_force(operator) and not is_held
+        self._apply_event(operator, Event.STATE_DIFFERS if is_lost else Event.STATE_MATCHES)
+        entry = registry.open_entry(operator)
+        registry.update_record(operator, report_epoch=entry.epoch, reported_state_epoch=state_epoch * is_held)
+        registry.resend_exclusions(operator)
+        entry.answers_report, named = True, registry.find_neighbours(operator)
+        if not (is_held and was_unreported):
+            # Only a store with a gap of its own can lack the link of a neighbour that it does not name.
+            may_share = named is None and is_lost
+            entry.possible_links |= dict.fromkeys(registry.list_members_naming(operator), may_share)
+        for peer in named or ():
+            is_reported = registry.get_standing(peer) is not _UNREPORTED
+            if registry.is_in_force(peer) or (is_lost and not is_reported and peer in registry.records):
+                entry.possible_links[peer] = True
+            # A neighbour that reported earlier may have missed the creation of the link.
+            is_compared = operator in self._digests.get(peer, (0, ()))[1]
+            if is_held and was_unreported and is_reported and peer in registry.records and not is_compared:
+                registry.open_entry(peer).possible_links[operator] = True
+
+    def _compare_digests(self, operator: str, sync: Sync) -> None:
+        registry, unmatched = self._registry, {}
+        for peer, digest in sync.link_digests.items():
+            state_epoch, others = self._digests.get(peer) or (0, {})
+            record = registry.get_record(peer)
+            is_current = record.standing is _CURRENT and record.state_epoch == state_epoch
+            if is_current and digest and others.get(operator) == digest:
+                del others[operator]
+                registry.open_entry(operator).verified_links[peer] = digest
+                registry.open_entry(peer).verified_links[operator] = digest
+            elif not digest and may_skip_link(registry, peer, SkipReason.ABSENT):
+                registry.open_entry(operator).verified_links[peer] = b""
+            else:
+                unmatched[peer] = digest
+        if unmatched:
+            self._digests[operator] = (sync.state_epoch, unmatched)
+
+    def select_evicted(self, proof: ProofRecord) -> str | None:
+        """Return the member that has to leave force, if `proof` holds on the revisions in force.
+
+        That needs an unverified link whose ends come from different histories. The older state yields, as it
+        was replaced. But a state that an old registry committed in ignorance yields to one that it had lost.
+        """
+        registry = self._registry
+        syncs = {name: sync for name in proof.members if (sync := self._sessions.find_sync(name))}
+        relaxations = verdicts.list_members(proof, ProofRole.PENDING_RELAXATION)
+        if len(relaxations) + len(verdicts.list_members(proof, ProofRole.NEUTRAL)) < len(proof.members):
+            return None
+        is_pending = any(syncs[n].state in (ChangeState.QUEUED, ChangeState.SEARCHING) for n in relaxations)
+        if is_pending and proof.attempt.retry_count < MAX_RETRY_COUNT:
+            return None
+        epochs = {
+            end: registry.get_record(end).reported_state_epoch
+            for name, sync in syncs.items()
+            for peer in sync.link_digests
+            if peer in syncs
+            for end in (name, peer)
+        }
+        lost_epoch = min((each for each in epochs.values() if not registry.has_decided(each)), default=inf)
+        ignorant = [
+            name for name, epoch in epochs.items() if epoch > lost_epoch and registry.has_decided(epoch)
+        ]
+        return min(ignorant or epochs, key=epochs.__getitem__, default=None)
