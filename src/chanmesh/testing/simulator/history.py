@@ -11,6 +11,7 @@ from chanmesh.model.result import AgentStatus, Result
 from chanmesh.model.what_if import WhatIfBudget, WhatIfResult
 from chanmesh.search.messages import Nogood
 from chanmesh.search.wire_types import Codebook
+from chanmesh.testing.history.documents import remove_neighbours
 
 Cell = tuple[str, str]
 
@@ -205,6 +206,27 @@ class History:
 
     def was_registry_lost(self, since: float, until: float) -> bool:
         return any(since <= time <= until for time in self.registry_losses)
+
+    def list_documents(self, epoch: Epoch) -> dict[str, JsonObject]:
+        """Return the documents in force, without the links that no answer for `epoch` vouches for.
+
+        After a lost registry, the two ends of a link can be of different epochs. Each then has to list the
+        other as unverified.
+        """
+        documents = {name: revision.document for name, revision in epoch.in_force.items()}
+        if not self.was_registry_lost(0.0, epoch.time):
+            return documents
+        vouched = {
+            frozenset((name, peer))
+            for name in documents
+            for answer in self.results.get((name, epoch.number), ())
+            for peer in documents.keys() - set(answer.unverified)
+            if answer.channels is not None
+        }
+        return {
+            name: remove_neighbours(document, [peer for peer in documents if {name, peer} not in vouched])
+            for name, document in documents.items()
+        }
 
     def iterate_states(self, operator: str, last: Epoch) -> Iterator[OperatorState]:
         """Yield the known states of `operator` from epoch `last` backwards, up to its revocation."""

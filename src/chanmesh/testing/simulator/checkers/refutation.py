@@ -17,7 +17,7 @@ _MAX_COMBINATION_COUNT = 2_000
 
 def check_refutations(history: History) -> Iterator[str]:
     for epoch in history.epochs:
-        if not is_satisfiable(revision.document for revision in epoch.in_force.values()):
+        if not is_satisfiable(history.list_documents(epoch).values()):
             yield f"the revisions in force in epoch {epoch.number} are unsatisfiable"
         if epoch.refuted:
             yield from _check_epoch(history, epoch)

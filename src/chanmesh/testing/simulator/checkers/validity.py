@@ -49,7 +49,7 @@ def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
     for (operator, cell), domain, channel in zip(problem.cells, problem.domains, channels, strict=True):
         if channel is not None and channel not in domain:
             yield f"{operator}/{cell} has channel {channel}, which is not in its domain"
-    yield from check_relations(problem, channels)
+    yield from check_relations(build_problem(history.list_documents(epoch).values()), channels)
 
 
 def _check_channels(
