@@ -253,9 +253,9 @@ class FaultInjector:
         cluster.counters[f"{kind}_registry_count"] += 1
         cluster.registry = {} if kind == "empty" else dict(self._random.choice(self._registry_backups))
         self._recorder.log(f"the registry is {kind}")
-        self._recorder.record_registry_loss(cluster.registry)
         if kind != "old":  # A replica notices an empty registry by its own marker of the last epoch.
             cluster.registry[RESTORED_KEY] = b""
+        self._recorder.record_registry_loss(cluster.registry)
 
 
 class LossInjector(FaultInjector):

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from math import inf
 from typing import NamedTuple
 
 from chanmesh.checkers.neighbours import remove_neighbours
@@ -14,6 +15,9 @@ from chanmesh.search.wire_types import Codebook
 from chanmesh.testing.history.documents import remove_neighbours
 
 Cell = tuple[str, str]
+
+MAX_TRANSACTION_S = 0.05
+"""A registry transaction that began before an event commits within this time."""
 
 
 class SavedRevision(NamedTuple):
@@ -107,6 +111,19 @@ class Lock(NamedTuple):
     channel: int
 
 
+@dataclass(slots=True)
+class Rollback:
+    """The registry silently went back to `epoch`. Only a member that applied a later one can tell."""
+
+    time: float
+    epoch: int
+    revealed_at: float = inf
+    """When the leader first heard from such a member."""
+
+    def has_lost(self, epoch: Epoch) -> bool:
+        return epoch.number > self.epoch and epoch.time < self.time
+
+
 class Snapshot(NamedTuple):
     """The latest result of each running agent, with the newest revision that each had saved."""
 
@@ -192,6 +209,7 @@ class History:
     band_plans: list[tuple[float, frozenset[int]]] = field(default_factory=lambda: [(0.0, frozenset())])
     """The time of each publication, with the channels that the plan lacks."""
     registry_losses: list[float] = field(default_factory=list)
+    rollbacks: list[Rollback] = field(default_factory=list)
     revocations: dict[str, list[float]] = field(default_factory=dict)
 
     @property
@@ -206,6 +224,12 @@ class History:
 
     def was_registry_lost(self, since: float, until: float) -> bool:
         return any(since <= time <= until for time in self.registry_losses)
+
+    def is_hidden_from(self, lost: Epoch, epoch: Epoch) -> bool:
+        """Return whether the registry decided `epoch` while nothing could tell it that it had lost `lost`."""
+        return any(
+            each.has_lost(lost) and each.time < epoch.time <= each.revealed_at for each in self.rollbacks
+        )
 
     def list_documents(self, epoch: Epoch) -> dict[str, JsonObject]:
         """Return the documents in force, without the links that no answer for `epoch` vouches for.

@@ -73,8 +73,10 @@ class LeaderDriver(Process):
     def deliver(self, operator: str, payload: bytes) -> None:
         if operator in self.sessions:
             started_at = perf_counter()
-            self.leader.receive(operator, _decode_agent_message(payload))
+            self.leader.receive(operator, message := _decode_agent_message(payload))
             self.cpu_s += perf_counter() - started_at
+            if self.cluster.leader is self:
+                self.cluster.observer.on_leader_receive(message)
             self.request_step()
 
     def _end_session(self, operator: str, session_number: int) -> None:

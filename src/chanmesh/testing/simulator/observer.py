@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from chanmesh.core.io import AgentOutput
+    from chanmesh.protocol.control import AgentMessage
     from chanmesh.testing.simulator.agent_driver import AgentDriver
 
 
@@ -17,6 +18,9 @@ class Observer:
 
     def on_send(self, sender: str, receiver: str, payload: bytes) -> None:
         """`payload` was put on the wire."""
+
+    def on_leader_receive(self, message: "AgentMessage") -> None:
+        """The holder of the lease received `message`."""
 
     def on_revocation(self, operator: str) -> None:
         """The cooperative revoked `operator`. The registry records that later."""

@@ -10,18 +10,28 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import derive_literal_key, map_values
 from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.io import AgentOutput, format_number
-from chanmesh.core.leader.rows import HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
+from chanmesh.core.leader.rows import HEADER_KEY, RESTORED_KEY, MemberRecord, RegistryHeader, format_log_key
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
-from chanmesh.protocol.control import AgentMessage, LeaderMessage, LogEntry, Revision, Standing
+from chanmesh.protocol.control import AgentMessage, LeaderMessage, LogEntry, Revision, Standing, Sync
 from chanmesh.protocol.peer import Frame, PeerMessage
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.search.messages import Backtrack
 from chanmesh.search.spaces.messages import SpaceNogoods, SpaceValues
 from chanmesh.search.wire_types import Codebook
 from chanmesh.testing.simulator.agent_driver import AgentDriver
-from chanmesh.testing.simulator.history import Attempt, Cell, Epoch, History, Read, Refusal, SavedRevision
+from chanmesh.testing.simulator.history import (
+    MAX_TRANSACTION_S,
+    Attempt,
+    Cell,
+    Epoch,
+    History,
+    Read,
+    Refusal,
+    Rollback,
+    SavedRevision,
+)
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.scheduler import Scheduler
@@ -121,6 +131,11 @@ class Recorder(Observer):
         self.history.registry_losses.append(self._scheduler.now)
         header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader) if HEADER_KEY in rows else None
         self._last_epoch = header.epoch if header else 0
+        if rows and RESTORED_KEY not in rows:
+            self.history.rollbacks.append(Rollback(self._scheduler.now, self._last_epoch))
+        else:
+            for rollback in self.history.rollbacks:
+                rollback.revealed_at = min(rollback.revealed_at, self._scheduler.now)
 
     # Events
 
@@ -196,6 +211,16 @@ class Recorder(Observer):
         if self._trace is not None:
             message = decode_message(sender, receiver, payload)
             self.log(f"{sender or 'leader'} -> {receiver or 'leader'}: {message}")
+
+    def on_leader_receive(self, message: AgentMessage) -> None:
+        if not isinstance(message, Sync):
+            return
+        for rollback in self.history.rollbacks:
+            if any(
+                rollback.has_lost(each) and each.number == message.applied_epoch
+                for each in self.history.epochs
+            ):
+                rollback.revealed_at = min(rollback.revealed_at, self._scheduler.now + MAX_TRANSACTION_S)
 
     def on_revocation(self, operator: str) -> None:
         self.history.revocations.setdefault(operator, []).append(self._scheduler.now)

@@ -10,10 +10,14 @@ from math import inf
 from chanmesh.checkers.problem import build_problem
 from chanmesh.checkers.verify import check_relations
 from chanmesh.model.result import Result
-from chanmesh.testing.simulator.history import Epoch, History, OperatorState, Read, SavedRevision
-
-_MAX_TRANSACTION_S = 0.05
-"""A registry transaction that began before a publication of the band plan commits within this time."""
+from chanmesh.testing.simulator.history import (
+    MAX_TRANSACTION_S,
+    Epoch,
+    History,
+    OperatorState,
+    Read,
+    SavedRevision,
+)
 
 
 def check_protection(history: History) -> Iterator[str]:
@@ -43,7 +47,7 @@ def _check_locks(history: History) -> Iterator[str]:
 def _check_band_plans(history: History) -> Iterator[str]:
     for (start, withdrawn), (end, _) in pairwise([*history.band_plans, (inf, frozenset[int]())]):
         for epoch in history.epochs:
-            if withdrawn and start + _MAX_TRANSACTION_S < epoch.time < end:
+            if withdrawn and start + MAX_TRANSACTION_S < epoch.time < end:
                 yield from (
                     f"epoch {epoch.number} moves {cell} onto the withdrawn channel {channel}"
                     for cell, channel in _iterate_moves(history, epoch)
@@ -97,7 +101,7 @@ def _list_uncovered_states(
     if not states or history.was_revoked(operator, states[0].epoch.time, epoch.time):
         return []
     is_covered = states[0].epoch.history_id == epoch.history_id and operator in epoch.in_force
-    return [] if is_covered else states
+    return [] if is_covered or history.is_hidden_from(states[-1].epoch, epoch) else states
 
 
 def _check_neighbours(
