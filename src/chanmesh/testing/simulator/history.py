@@ -58,8 +58,6 @@ class Attempt:
     first_epoch: int
     """The oldest epoch that a participant had applied."""
     last_epoch: int
-    last_time: float = 0.0
-    """The last step of a participant."""
     documents: dict[str, list[JsonObject]] = field(default_factory=dict)
     """Those with which each operator took part. An epoch can replace one while the attempt runs."""
     nogoods: dict[Nogood, None] = field(default_factory=dict)
@@ -68,6 +66,8 @@ class Attempt:
     """By (owner, handle)."""
     linked_channels: dict[Cell, set[int]] = field(default_factory=dict)
     """The channels that the participants' committed links held for their neighbours' cells."""
+    pinned_channels: dict[str, dict[Cell, set[int]]] = field(default_factory=dict)
+    """For each neighbour, the channels of the participants' own ends of their unverified links to it."""
     sent_channels: dict[Cell, set[int]] = field(default_factory=dict)
     """The tentative channels that the participants sent."""
 

@@ -7,7 +7,7 @@ from msgspec import msgpack
 from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.agent.link.state import derive_literal_key, map_values
+from chanmesh.core.agent.link.state import LinkState, derive_literal_key, map_values
 from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.io import AgentOutput, format_number
 from chanmesh.core.leader.rows import HEADER_KEY, RESTORED_KEY, MemberRecord, RegistryHeader, format_log_key
@@ -178,12 +178,15 @@ class Recorder(Observer):
                 self.history.attempts[attempt_id.tag] = attempt
             attempt.first_epoch = min(attempt.first_epoch, epoch)
             attempt.last_epoch = max(attempt.last_epoch, epoch)
-            attempt.last_time = self._scheduler.now
             if self._attempt_documents.get((attempt_id.number, operator)) is not document:
                 self._attempt_documents[attempt_id.number, operator] = document
                 attempt.documents.setdefault(operator, []).append(convert_document(document))
             for peer, link in driver.agent.links.items():
                 _add_channels(attempt.linked_channels, peer, map_values(link.peer))
+                if link.state is not LinkState.VERIFIED:
+                    _add_channels(
+                        attempt.pinned_channels.setdefault(peer, {}), operator, map_values(link.own)
+                    )
         for _, message in output.peer_messages:
             if not isinstance(message, Frame) or not (message.items or message.values):
                 continue

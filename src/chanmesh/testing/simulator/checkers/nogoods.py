@@ -14,7 +14,7 @@ from itertools import combinations, product
 from pysat.solvers import Solver
 
 from chanmesh.checkers.central_sat import Encoder
-from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_domain, is_shared
+from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_domain
 from chanmesh.search.derivation import open_literal
 from chanmesh.search.messages import Nogood, SealedLiteral
 from chanmesh.search.wire_types import BlockClaim, decode_coded_token
@@ -26,7 +26,7 @@ from chanmesh.testing.simulator.checkers.counting_claims import (
 from chanmesh.testing.simulator.history import Attempt, Cell, Epoch, History
 
 _CONTRADICTION = [1, -1]
-"""Stands for a premise with a channel that the conjunction's domain lacks."""
+"""Stands for a premise that no assignment of the conjunction satisfies."""
 
 
 def check_nogoods(history: History) -> Iterator[str]:
@@ -41,13 +41,13 @@ def _list_offline_documents(attempt: Attempt, history: History) -> list[JsonObje
     """A link outlasts a lost registry, so its end can be of a revision that only a lost epoch has."""
     offline = sorted({name for nogood in attempt.nogoods for name in nogood.offline})
     earlier = [epoch for epoch in history.epochs if epoch.number <= attempt.last_epoch]
-    last_epochs = {epoch.history_id: epoch for epoch in earlier if epoch.history_id != earlier[-1].history_id}
-    return [
-        epoch.in_force[name].document
-        for epoch in last_epochs.values()
+    last = {
+        (name, each.history_id): each.in_force[name]
+        for each in earlier
         for name in offline
-        if name in epoch.in_force
-    ]
+        if name in each.in_force
+    }
+    return [revision.document for revision in last.values()]
 
 
 def _build_conjunction(attempt: Attempt, epochs: Sequence[Epoch], history: History) -> Problem:
@@ -110,7 +110,7 @@ def _check_attempt(tag: bytes, attempt: Attempt, epochs: Sequence[Epoch], histor
                         iterate_violations(claim, aliases) if isinstance(claim, BlockClaim) else [[selector]]
                     )
                 )
-                for premise in _iterate_premises(nogood, attempt, variables, epochs, history)
+                for premise in _iterate_premises(nogood, attempt, variables)
             ):
                 yield f"{name} excludes a solution"
                 return
@@ -142,30 +142,24 @@ def _find_variables(
 
 
 def _iterate_premises(
-    nogood: Nogood,
-    attempt: Attempt,
-    variables: Mapping[Cell, Variables],
-    epochs: Sequence[Epoch],
-    history: History,
+    nogood: Nogood, attempt: Attempt, variables: Mapping[Cell, Variables]
 ) -> Iterator[list[int]]:
     """Yield the channels that `nogood` may assume for its offline operators, as variables that are true.
 
     If such an operator took part after all, a sealed literal can name a channel that it sent instead. A
-    participant that lost its link to one assumes that its own end keeps its channels.
+    participant with an unverified link to one assumes that its own end keeps its channels.
     """
     options: dict[Cell, list[int]] = {}
     for channels in (attempt.linked_channels, attempt.sent_channels):
         for cell in variables:
             if cell[0] in nogood.offline and cell in channels:
                 options.setdefault(cell, []).extend(sorted(channels[cell]))
-    for operator, epoch in product(attempt.documents if nogood.offline else (), epochs):
-        state = next(history.iterate_states(operator, epoch), None)
-        if state and history.was_disk_lost(operator, 0.0, attempt.last_time):
-            for name, channel in state.channels.items():
-                if (operator, name) in variables and any(
-                    is_shared(state.revision.document, name, peer) for peer in nogood.offline
-                ):
-                    options.setdefault((operator, name), []).append(channel)
+    for operator in nogood.offline:
+        for cell, pinned in attempt.pinned_channels.get(operator, {}).items():
+            if cell in variables:
+                options.setdefault(cell, []).extend(sorted(pinned))
+    if any(len(attempt.linked_channels.get(cell, ())) > 1 for cell in options if cell[0] in nogood.offline):
+        yield _CONTRADICTION  # An epoch moved the cell meanwhile, and steps may assume either channel.
     literals = ([variables[cell].get(each, 0) for each in dict.fromkeys(options[cell])] for cell in options)
     for premise in product(*literals):
         yield list(premise) if all(premise) else _CONTRADICTION
