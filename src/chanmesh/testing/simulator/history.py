@@ -139,6 +139,12 @@ class Snapshot(NamedTuple):
     withdrawn: frozenset[int]
     """The channels that the band plan lacks."""
 
+    def has_lost_end(self, *ends: str) -> bool:
+        """Return whether one of `ends` had channels and has none now, so that it cannot verify a link."""
+        return any(
+            name in self.states and name in self.results and not self.results[name].channels for name in ends
+        )
+
 
 class Probe(NamedTuple):
     """One action on a settled cooperative, with the results before and after it."""

@@ -102,8 +102,10 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
         if withdrawn := snapshot.withdrawn.intersection((result.assignment or {}).values()):
             yield f"{operator} is {result.status} on the withdrawn channels {sorted(withdrawn)}"
         state = snapshot.states.get(operator)
-        excused = snapshot.lost_documents.union(
-            state.revision.deferred if state and operator in left_out else ()
-        )
-        if online := [name for name in result.unverified if name in snapshot.saved.keys() - excused]:
+        deferred = state.revision.deferred if state and operator in left_out else ()
+        if online := [
+            name
+            for name in result.unverified
+            if name in snapshot.saved and name not in deferred and not snapshot.has_lost_end(operator, name)
+        ]:
             yield f"{operator} has not verified its links to {online}, which are online"

@@ -15,7 +15,8 @@ def check_validity(history: History) -> Iterator[str]:
             yield f"epoch {epoch.number}: {violation}"
     for snapshot in history.settled:
         for operator, result in snapshot.results.items():
-            if any(name.endswith("/*") for name in result.excluded):
+            peers = [name.removesuffix("/*") for name in result.excluded if name.endswith("/*")]
+            if not all(snapshot.has_lost_end(operator, peer) for peer in peers):
                 yield f"{operator} reports excluded {result.excluded}, although all members are online"
 
 
