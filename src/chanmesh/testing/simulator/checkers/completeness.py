@@ -20,11 +20,13 @@ def _check_documents(snapshot: Snapshot, history: History) -> Iterator[str]:
     """Equal revision numbers do not suffice, because a restored store can reuse one."""
     covered = {epoch.number: epoch.in_force | epoch.refuted for epoch in history.epochs}
     for operator, result in snapshot.results.items():
-        if (
-            result.status != "pending"
-            and covered.get(result.epoch, {}).get(operator) != snapshot.saved[operator]
-        ):
+        if result.status == "pending":
+            continue
+        revision = covered.get(result.epoch, {}).get(operator)
+        if revision is None or (revision.whole or revision) != snapshot.saved[operator]:
             yield f"epoch {result.epoch} does not cover the saved document of {operator}"
+        elif not history.registry_losses and (unknown := set(revision.deferred) - snapshot.saved.keys()):
+            yield f"{operator} still defers {sorted(unknown)}, which the registry knows not to be members"
 
 
 def check_coverage(snapshot: Snapshot) -> Iterator[str]:
