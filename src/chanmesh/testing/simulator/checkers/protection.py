@@ -116,9 +116,15 @@ def _check_neighbours(
 
 
 def _find_conflict(state: OperatorState, revision: SavedRevision, result: Result) -> str | None:
+    """A constraint that `result` lists as unbound or excluded is not claimed to hold."""
     problem = build_problem([state.revision.document, revision.document])
     channels = [
         (result.channels or {} if operator == result.operator else state.channels).get(cell)
         for operator, cell in problem.cells
     ]
+    listed = {
+        (name.split("/")[0] if "/" in name else result.operator, f"constraints.{name.split('/')[-1]}")
+        for name in (*result.unbound, *result.excluded)
+    }
+    problem.relations[:] = [each for each in problem.relations if (each.operator, each.entry) not in listed]
     return next(check_relations(problem, channels), None)
