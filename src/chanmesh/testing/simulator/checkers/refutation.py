@@ -60,8 +60,11 @@ def _are_saves_satisfiable(history: History, epoch: Epoch, withdrawn: set[int]) 
 
 def _list_latest(history: History, epoch: Epoch, operator: str) -> list[SavedRevision]:
     """Return the saves of `operator` before `epoch`, from the newest that a read has told the leader of."""
+    hidden = {each.number for each in history.epochs if history.is_hidden_from(each, epoch)}
     reads = [
-        read for read in history.reads if read.result.operator == operator and read.ended_at < epoch.time
+        read
+        for read in history.reads
+        if read.result.operator == operator and read.ended_at < epoch.time and read.result.epoch not in hidden
     ]
     is_known = reads and not history.was_disk_lost(operator, 0.0, epoch.time)
     number = reads[-1].acknowledged_revision if is_known else 0
