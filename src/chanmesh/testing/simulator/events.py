@@ -2,6 +2,7 @@
 
 from random import Random
 
+from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.limits import MAX_CHANNEL
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.testing.simulator.clients import Clients
@@ -100,6 +101,14 @@ class EventPlan:
                     self.request_solve(is_cold=False)
         if self._recorder.is_awaiting_first_solve:
             self.request_solve(is_cold=True)
+
+    def remove_unknown_names(self) -> None:
+        """After a lost registry, an unknown name counts as offline until the cooperative removes it."""
+        documents = (each for documents in self._recorder.history.submitted.values() for each in documents)
+        names = {self._generator.future_operator}.union(*map(list_named_neighbours, documents))
+        for name in sorted(names.difference(self._cluster.agents, self._cluster.removed_operators)):
+            self._recorder.log(f"REMOVE {name}")
+            self._cluster.revoke_member(name)
 
     def _apply_edit(self, edit: Edit) -> None:
         self._recorder.log(f"EDIT {edit.kind} {edit.operator}")

@@ -48,7 +48,7 @@ class InstanceGenerator:
         if is_colouring:
             self.channels, self._max_cell_count = self.channels[:3], 2
         self._earlier: dict[str, list[JsonObject]] = {}
-        self._future_operator = self._create_name("op")
+        self.future_operator = self._create_name("op")
         """Constraints may name this operator before it joins."""
         self.documents: Documents = {}
         for _ in range(random.choice([10, 14] if is_colouring else [2, 3, 3, 4, 4, 5, 5, 6, 8])):
@@ -112,7 +112,7 @@ class InstanceGenerator:
         if edit.operator in self.documents:
             self._earlier.setdefault(edit.operator, []).append(self.documents[edit.operator])
         else:
-            self._future_operator = self._create_name("op")
+            self.future_operator = self._create_name("op")
         if edit.document is None:
             del self.documents[edit.operator]
         else:
@@ -240,13 +240,13 @@ class InstanceGenerator:
             if draw < 0.03 and len(self.documents) > 2:
                 return Edit("remove_member", operator, None)
             if 0.03 <= draw < 0.07:
-                document = self._create_document(self._future_operator)
+                document = self._create_document(self.future_operator)
                 for _ in range(random.randint(0, 3)):
                     patcher = random.choice(
                         [self._add_constraint, self._accept_constraint, self._share_any_cell]
                     )
                     document = merge_patch(document, patcher(document) or {})
-                return Edit("add_member", self._future_operator, document)
+                return Edit("add_member", self.future_operator, document)
             if 0.07 <= draw < 0.17 and operator in self._earlier:
                 return Edit("revert", operator, self._earlier[operator][-1])
             create_patch = random.choice(patchers)
@@ -387,7 +387,7 @@ class InstanceGenerator:
 
     def _choose_peer(self, document: JsonObject) -> str:
         peers = [
-            name for name in [*self.documents] * 4 + [self._future_operator] if name != document["operator"]
+            name for name in [*self.documents] * 4 + [self.future_operator] if name != document["operator"]
         ]
         return self._random.choice(peers)
 

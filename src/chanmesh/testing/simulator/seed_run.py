@@ -94,6 +94,9 @@ class SeedRun:
             driver.fails_next_write = False
         self.cluster.leader.fails_next_write = False
         snapshot = self._wait_for_quiescence()
+        if snapshot is not None and self.history.registry_losses:
+            self._events.remove_unknown_names()
+            snapshot = self._wait_for_quiescence()
         if snapshot is not None and self.history.epochs[-1].refuted:
             snapshot = self._repeat_audit()
         if snapshot is not None:
