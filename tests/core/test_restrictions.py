@@ -69,7 +69,8 @@ def test_lock_ends_the_attempt_at_an_earlier_revision_that_moves_the_cell(monkey
 def test_vote_from_before_a_band_plan_does_not_commit_after_it():
     cooperative = create_pair()
     hold = hold_move(cooperative, "b")
-    cooperative.cluster.leader.leader.set_band_plan_version(1)
+    cooperative.cluster.band_plan_version = 1
+    cooperative.cluster.leader.request_step()
     hold.release()
     cooperative.run_for(1)
     assert get_channel(cooperative) == 1

@@ -24,7 +24,7 @@ class Presence(StrEnum):
     ONLINE = "online"
     OFFLINE = "offline"
     RECOVERING = "recovering"
-    """In force, but it has lost that state. Like an offline member, it keeps its channels."""
+    """Connected and in force, but it has lost that state. Like an offline member, it keeps its channels."""
     JOINING = "joining"
     """Connected, with no revision in force."""
     ABSENT = "absent"

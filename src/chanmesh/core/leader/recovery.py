@@ -103,8 +103,8 @@ class RegistryRecovery:
             return  # It is about to learn something that outdates this sync.
         if sync.standing is _UNREPORTED and sync.summary is not None:
             self._answer_report(operator, sync.state_epoch, sync.summary)
-        elif sync.standing is record.standing is _CURRENT and sync.state_epoch == record.state_epoch > 0:
-            if sync.summary is not None and sync.summary.in_force == record.in_force:
+        elif (sync.standing, sync.state_epoch) == (record.standing, record.state_epoch):
+            if sync.summary is not None and record.state_epoch and record.standing is _CURRENT:
                 registry.set_in_force(operator, record.state_epoch, sync.summary)
             self._compare_digests(operator, sync)
 

@@ -94,10 +94,8 @@ class SessionTable:
     def get_presence(self, operator: str) -> Presence:
         session, record = self.sessions.get(operator), self._registry.get_record(operator)
         standing = self._registry.get_standing(operator)
-        if standing is Standing.LOST:
-            return Presence.RECOVERING
-        if standing is Standing.UNREPORTED:
-            return Presence.OFFLINE
+        if standing is not Standing.CURRENT:
+            return Presence.RECOVERING if standing is Standing.LOST and session else Presence.OFFLINE
         if session is None:
             is_connected = record.state_epoch > 0 and operator in self._unseen
         else:
