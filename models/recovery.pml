@@ -162,6 +162,13 @@ inline report_state(i) {
     assert(stores[i].standing == CURRENT || has_lost_disk[i])
 }
 
+inline keep_end(i, value) {
+    epoch++;
+    /* A neighbour with a verified link relies on the end in force: NO_COPY_AGE_CHECK, NO_FINGERPRINT. */
+    assert(value == records[i].channel || !stores[OTHER].is_verified || logs[OTHER].has_gap);
+    commit_channel(i, value)
+}
+
 inline move_alone(i, value) {
     epoch++;
     /* With the disks intact, nobody takes a channel that a neighbour was told to use: NO_PIN. */
@@ -190,13 +197,15 @@ active proctype cooperative() {
             digests[i].state_epoch = stores[i].state_epoch; digests[i].channel = stores[i].channel;
             digests[i].peer_channel = stores[i].peer_channel
         :: HAS_DIGEST(0) && HAS_DIGEST(1) && ARE_DIGESTS_EQUAL && IS_DIGEST_NEW(0) && IS_DIGEST_NEW(1) ->
+            /* The leader confirms only the other's end in force: NO_DIGEST_AGE_CHECK, NO_DIGEST_COMPARISON. */
+            assert(digests[i].peer_channel == records[OTHER].channel);
             logs[i].verifies = logs[i].verifies || HAS_DIGESTED_LINK(i)
         /* A change that fits the other end. An unverified link pins the own end, unless the other is lost. */
         :: CAN_VOTE(i) && stores[i].standing == CURRENT && !IS_PINNED(i) ->
             select_channel(value, stores[i].peer_channel); move_alone(i, value)
         /* A lost member keeps the end that it has copied from a neighbour that has applied its log. */
         :: CAN_VOTE(i) && stores[i].standing == LOST && CAN_SEND_COPY(OTHER) ->
-            epoch++; commit_channel(i, stores[OTHER].peer_channel)
+            value = stores[OTHER].peer_channel; keep_end(i, value)
         /* Or it guesses that end, and the fingerprint confirms the guess. */
         :: CAN_VOTE(i) && stores[i].standing == LOST ->
             select_channel(value, UNKNOWN);
@@ -204,7 +213,7 @@ active proctype cooperative() {
 #ifndef NO_FINGERPRINT
             :: value != records[i].channel
 #endif
-            :: else -> epoch++; commit_channel(i, value)
+            :: else -> keep_end(i, value)
             fi
         /* An attempt in which both ends send everything and vote. */
         :: CAN_VOTE(i) && CAN_VOTE(OTHER) && stores[OTHER].standing == CURRENT && !stores[i].is_verified ->
@@ -228,7 +237,8 @@ active proctype cooperative() {
         for (i : 0 .. 1) {
             /* A member answers only with its channel in force: NO_STATE_COMPARISON. */
             assert(!IS_ANSWERING(i) || stores[i].channel == records[i].channel);
-            /* A verified link holds the other's channel in force, so "solved" is true: the other safeguards. */
+            /* A verified link holds the other's channel in force, so "solved" is true:
+               NO_LINK_INVALIDATION, NO_REPORT_BEFORE_VERIFICATION. */
             assert(!IS_ANSWERING(i) || !stores[i].is_verified || stores[i].peer_channel == records[OTHER].channel)
         }
         i = 0; value = 0

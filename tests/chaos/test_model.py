@@ -10,6 +10,7 @@ MODEL_DIRECTORY = Path(__file__).parents[2] / "models"
 BOUNDS = {
     "commit": ["MAX_VOTES=2", "MAX_VOTES=3 MAX_CRASHES=0", "MAX_VOTES=2 MEMBERS=1", "MAX_VOTES=2 MEMBERS=7"],
     "leadership": [""],
+    "recovery": ["", "MAX_DISK_LOSSES=2 MAX_EPOCH=3"],
     "refutation": [""],
     "session": [""],
 }
@@ -26,6 +27,14 @@ SAFEGUARDS = {
     "leadership": {
         "!is_decided[number]": "NO_MINIMUM_EPOCH NO_WRITE_FENCE",
         ">= reported_epochs": "NO_READ_FENCE",
+    },
+    "recovery": {
+        "|| has_lost_disk": "NO_STATE_COPY",
+        "disk_loss_count ||": "NO_PIN",
+        "value == records[i].channel": "NO_COPY_AGE_CHECK NO_FINGERPRINT",
+        "digests[i].peer_channel == records": "NO_DIGEST_AGE_CHECK NO_DIGEST_COMPARISON",
+        "stores[i].channel == records": "NO_STATE_COMPARISON",
+        "stores[i].peer_channel == records": "NO_LINK_INVALIDATION NO_REPORT_BEFORE_VERIFICATION",
     },
     "refutation": {
         "has_conflict &&": """

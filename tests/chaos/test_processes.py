@@ -41,7 +41,8 @@ from chanmesh.core.leader.proofs import ProofTable
 
 def find_pending(self):
     syncs = {name: session.sync for name, session in self._sessions.sessions.items()}
-    return {name: sync.saved for name, sync in syncs.items() if sync.saved.number > sync.in_force > 0}
+    in_force = {name: self._registry.get_record(name).in_force.number for name in syncs}
+    return {name: sync.saved for name, sync in syncs.items() if sync.saved.number > in_force[name] > 0}
 
 ProofTable._find_refuted = find_pending
 ProofTable.update_roles = lambda self, operator: setattr(self, "is_changed", True)
@@ -54,7 +55,8 @@ find_refuted, update_roles = ProofTable._find_refuted, ProofTable.update_roles
 def add_pending(self):
     refuted = find_refuted(self)
     syncs = {name: session.sync for name, session in self._sessions.sessions.items() if refuted}
-    pending = {name: sync.saved for name, sync in syncs.items() if sync.saved.number > sync.in_force > 0}
+    in_force = {name: self._registry.get_record(name).in_force.number for name in syncs}
+    pending = {name: sync.saved for name, sync in syncs.items() if sync.saved.number > in_force[name] > 0}
     return pending | refuted
 
 def update_roles_always(self, operator):

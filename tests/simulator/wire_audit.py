@@ -52,18 +52,18 @@ CONTENTS = {
     for content, names in {
         Content.CONSTRAINT: "Allowed Forbidden Offset Separation",
         Content.OWN_VALUES: "CellAnswer Frame LaneValues SealedEnd SpaceValues",
-        Content.RECEIVER_VALUES: "Codebook HeldEnd",
+        Content.RECEIVER_VALUES: "Codebook CopyReply",
         Content.INTERVALS: "BlockClaim",
         Content.LITERALS: "Nogood",
         Content.STORED: "Footprint LegacyCell LegacyClaim",
         Content.METADATA: """
-            AttemptId Declaration HeldConsent LinkHandshake
+            AttemptId CopyRequest Declaration LinkHandshake
             NonceMessage TraceReply TraceRequest UsedConstraint
             Backtrack Eviction LiteralValues PriorityUpdate Subscribe
             ClaimedCell CountingReply CountingRequest
             Adoption Echo Probe Sketch
             FollowedCell SpaceInvitation SpaceNogoods SpaceProgress SpaceStop SpaceSubscription
-            Abort AuditResult LinkVote Progress ProofReport Rechecked Revision Sync Vote
+            Abort AuditResult LinkVote Progress ProofReport Rechecked Revision StateSummary Sync Vote
             Closure LogEntry ProofNotice Update
         """,
     }.items()

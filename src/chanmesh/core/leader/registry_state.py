@@ -157,8 +157,10 @@ class RegistryState:
 
     @property
     def verdict(self) -> Verdict | None:
-        if not self.header.epoch:
-            return None
+        """None until an epoch has followed the registry's creation or its last recovery."""
+        return None if self.header.epoch == self.header.base_epoch else self._derive_verdict()
+
+    def _derive_verdict(self) -> Verdict:
         if not self.refuted:
             return "solved"
         return "unsatisfiable" if self.header.hold == "first" else "partial"
@@ -273,11 +275,10 @@ class RegistryState:
         return epoch
 
     def _add_summary(self, epoch: OpenEpoch) -> None:
-        assert self.verdict is not None
         counts = (epoch.initiator_count, epoch.voter_count)
         summary = EpochSummary(
             epoch.number,
-            self.verdict,
+            self._derive_verdict(),
             epoch.kind,
             *counts,
             epoch.duration_s,

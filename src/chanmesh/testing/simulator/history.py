@@ -12,7 +12,6 @@ from chanmesh.model.result import AgentStatus, Result
 from chanmesh.model.what_if import WhatIfBudget, WhatIfResult
 from chanmesh.search.messages import Nogood
 from chanmesh.search.wire_types import Codebook
-from chanmesh.testing.history.documents import remove_neighbours
 
 Cell = tuple[str, str]
 
