@@ -82,9 +82,19 @@ def _check_told_channels(history: History) -> Iterator[str]:
 
 
 def _may_have_lost_channels(history: History, earlier: Read, read: Read, epochs: dict[int, Epoch]) -> bool:
+    """Two states of different histories can contradict each other, and one then has to yield.
+
+    That is never the state of an intact disk that was decided in knowledge of all others.
+    """
     operator, epoch = read.result.operator, epochs.get(earlier.result.epoch)
-    return history.was_disk_lost(operator, earlier.ended_at, read.ended_at) or history.was_revoked(
+    if history.was_disk_lost(operator, earlier.ended_at, read.ended_at) or history.was_revoked(
         operator, epoch.time if epoch else 0.0, read.ended_at
+    ):
+        return True
+    commits = [each for each in history.epochs if operator in each.committed and each.time < read.ended_at]
+    is_blind = any(history.is_hidden_from(lost, commit) for lost in history.epochs for commit in commits)
+    return history.was_registry_lost(0.0, read.ended_at) and (
+        is_blind or history.was_disk_lost(operator, 0.0, read.ended_at)
     )
 
 
