@@ -135,6 +135,8 @@ class Snapshot(NamedTuple):
     """The last known state of each member."""
     lost_documents: frozenset[str]
     """The members whose disk was replaced by one that lacks the revision of that state."""
+    earlier_states: list[tuple[str, OperatorState]]
+    """Those of the same members, if a neighbour's link to one is unverified and so may hold any of them."""
     withdrawn: frozenset[int]
     """The channels that the band plan lacks."""
 

@@ -143,17 +143,25 @@ class SeedRun:
             for epoch in self.history.epochs[-1:]
             if (state := next(self.history.iterate_states(operator, epoch), None))
         }
+        lost = [
+            operator
+            for operator, state in states.items()
+            if self.recorder.has_lost_revision(self.cluster.agents[operator], state.revision)
+        ]
         return Snapshot(
             dict(results),
             saved,
             status.audit.state if status.audit else None,
             {driver.operator: driver.agent.get_status() for driver in drivers},
             states,
-            frozenset(
-                operator
-                for operator, state in states.items()
-                if self.recorder.has_lost_revision(self.cluster.agents[operator], state.revision)
-            ),
+            frozenset(lost),
+            [
+                (operator, state)
+                for operator in lost
+                if any(operator in result.unverified for result in results.values())
+                for state in self.history.iterate_states(operator, states[operator].epoch)
+                if operator in state.epoch.committed
+            ],
             self.history.band_plans[-1][1],
         )
 

@@ -36,7 +36,11 @@ def check_coverage(snapshot: Snapshot) -> Iterator[str]:
         if result is None:
             yield f"{operator} does not answer"
         elif result.status == "pending" and _names_lost_member(snapshot, operator):
-            if owners := _find_committable_set(snapshot, operator):
+            views = (
+                snapshot._replace(states=snapshot.states | dict([each])) for each in snapshot.earlier_states
+            )
+            owners = _find_committable_set(snapshot, operator)
+            if owners and all(_find_committable_set(view, operator) for view in views):
                 yield f"{operator} is blocked, but the revisions of {owners} fit the fixed channels"
         elif result.status == "pending" or result.revision != saved.number:
             yield f"no epoch covers revision {saved.number} of {operator}"
