@@ -124,7 +124,7 @@ class Recorder(Observer):
     def has_lost_revision(self, driver: AgentDriver, revision: SavedRevision) -> bool:
         data = driver.store.get(f"revision/{format_number(revision.number)}")
         stored = data and self._revisions.get(Revision(revision.number, msgpack.decode(data)))
-        return driver.operator in self.history.lost_disks and stored != (revision.whole or revision)
+        return driver.operator in self.history.lost_disks and stored is not (revision.whole or revision)
 
     def record_registry_loss(self, rows: Mapping[str, bytes]) -> None:
         """The registry went back to `rows`."""
