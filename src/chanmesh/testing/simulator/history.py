@@ -241,11 +241,13 @@ class History:
     def list_documents(self, epoch: Epoch) -> dict[str, JsonObject]:
         """Return the documents in force, without the links that no answer for `epoch` vouches for.
 
-        After a lost registry, the two ends of a link can be of different epochs. Each then has to list the
-        other as unverified.
+        After a lost registry, the two ends of a link can be of different epochs. If both lost their disks,
+        nobody holds the link. Each answer then has to list the other end as unverified.
         """
         documents = {name: revision.document for name, revision in epoch.in_force.items()}
-        if not self.was_registry_lost(0.0, epoch.time):
+        is_registry_lost = self.was_registry_lost(0.0, epoch.time)
+        lost = {name for name in documents if is_registry_lost or self.was_disk_lost(name, 0.0, epoch.time)}
+        if len(lost) < 2:
             return documents
         vouched = {
             frozenset((name, peer))
@@ -255,7 +257,9 @@ class History:
             if answer.channels is not None
         }
         return {
-            name: remove_neighbours(document, [peer for peer in documents if {name, peer} not in vouched])
+            name: remove_neighbours(
+                document, [peer for peer in lost if name in lost and {name, peer} not in vouched]
+            )
             for name, document in documents.items()
         }
 
