@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from chanmesh.checkers.neighbours import list_named_neighbours
+from chanmesh.checkers.problem import build_problem
 from chanmesh.testing.simulator.history import History
 
 
@@ -44,10 +44,10 @@ def _check_epoch_order(history: History) -> Iterator[str]:
             continue
         for operator, old in earlier.in_force.items():
             new = later.in_force.get(operator, old)
-            if dropped := list_named_neighbours(old.document).intersection(
-                new.deferred, earlier.in_force, later.in_force
-            ):
-                yield f"epoch {later.number} defers links of {operator} that were in force: {sorted(dropped)}"
+            for peer in earlier.in_force.keys() & later.in_force.keys() & set(new.deferred):
+                relations = build_problem([old.document, earlier.in_force[peer].document]).relations
+                if any(relation.entry.startswith("constraints.") for relation in relations):
+                    yield f"epoch {later.number} defers the bound constraints between {operator} and {peer}"
             is_completed = (new.whole or new) == old.whole and set(new.deferred) < set(old.deferred)
             if new != old and new.number <= old.number and not is_completed:
                 yield f"epoch {later.number} replaces revision {old.number} of {operator} by {new.number}"
