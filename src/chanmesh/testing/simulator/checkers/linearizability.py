@@ -93,7 +93,13 @@ def _check_reads(history: History) -> Iterator[str]:
         result = read.result
         earlier = [epoch.number for epoch in history.epochs if epoch.time < read.started_at]
         earlier += [other.result.epoch for other in history.reads if other.ended_at < read.started_at]
-        if result.epoch < max(earlier, default=0):
+        is_before_first_epoch = any(
+            each.epoch == result.epoch == 0
+            and each.time < read.ended_at
+            and read.started_at < each.revealed_at
+            for each in history.rollbacks
+        )
+        if result.epoch < max(earlier, default=0) and not is_before_first_epoch:
             yield f"a read from {read.started_at} s returned {result} after epoch {max(earlier)}"
         if result.status != "pending" and result.revision < read.acknowledged_revision:
             yield f"a read returned {result} after revision {read.acknowledged_revision} was acknowledged"
