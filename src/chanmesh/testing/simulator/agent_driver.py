@@ -103,6 +103,11 @@ class AgentDriver(Process):
         self._failed_write_count += 1
         self.start(has_failed_write=True)
 
+    @property
+    def has_failed_write(self) -> bool:
+        """Whether the last write failed."""
+        return self._failed_write_count > 0
+
     def get_counters(self) -> Counter[str]:
         """Return the sum of `Agent.counters` over all starts."""
         counters = self._earlier_counters.copy()

@@ -82,7 +82,9 @@ class Clients:
                 self._cluster.counters["refused_read_count"] += 1
                 return
             revision = acknowledged.number if acknowledged else 0
-            self._recorder.record_read(Read(started_at, scheduler.now, result, revision))
+            self._recorder.record_read(
+                Read(started_at, scheduler.now, result, revision), can_write=not driver.has_failed_write
+            )
             if on_result is not None:
                 on_result(result)
 
