@@ -129,10 +129,8 @@ class StoreRecovery:
 
     def _check_revisions(self, update: Update) -> None:
         header, revisions = self._header, self._context.revisions
-        # The identifiers before the revision in force are pruned, and an old registry still names them.
-        named = [
-            n for n in (update.in_force, update.refuted, update.saved) if n.number >= header.in_force.number
-        ]
+        is_outdated = update.standing is _UNREPORTED and update.state_epoch < header.state_epoch
+        named = () if is_outdated else (update.in_force, update.refuted, update.saved)
         lost = max([each.number for each in named if not revisions.contains(each)], default=0)
         if lost > header.lost_revision and lost >= header.replacement:
             self._context.counters["lost_revision_count"] += 1
@@ -142,7 +140,9 @@ class StoreRecovery:
                     revisions.save(revisions.saved_document, lost + 1, None)
                 header.lost_revision, header.replacement = 0, revisions.saved.number
             self._committed.save_header()
-        if self._is_restored or header.has_unchecked_replacement:
+        # A registry that has lost this member's state cannot name its lost revisions, but a backup may.
+        is_known = bool(header.state_epoch) or header.standing is _CURRENT
+        if self._is_restored or (header.has_unchecked_replacement and is_known):
             self._is_restored = header.has_unchecked_replacement = False
             self._context.transaction.delete(RESTORED_KEY)
             self._committed.save_header()
@@ -169,7 +169,7 @@ class StoreRecovery:
         if is_replacement and (
             header.lost_revision or not (self._is_checked and self._committed.is_in_force)
         ):
-            header.has_unchecked_replacement = not self._is_checked
+            header.has_unchecked_replacement = not (self._is_checked and header.state_epoch)
             header.restored_consent = () if keeps_consent else None
             if header.lost_revision:
                 header.lost_revision, header.replacement = 0, number

@@ -387,7 +387,7 @@ class Agent:
         is_settled = (
             self._is_available
             and committed.is_in_force
-            and committed.header.in_force == self._revisions.saved
+            and committed.header.in_force.number == self.saved_revision
         )
         if is_settled and committed.restrictions.find_withdrawn(committed.header.values):
             self.save_document(self.document, is_replacement=False)  # It may keep no withdrawn channel.

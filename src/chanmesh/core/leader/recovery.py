@@ -31,7 +31,7 @@ BATCH_INTERVAL_S = 0.25
 class Event(Enum):
     REGISTRY_BEHIND = auto()
     STATE_MATCHES = auto()
-    """The member reports the state of its record, perhaps just copied, or the record has none."""
+    """The member reports the state of its record, perhaps just copied, or it is known to have none."""
     STATE_DIFFERS = auto()
 
 
@@ -102,22 +102,26 @@ class RegistryRecovery:
         if sync.applied_epoch < max(registry.header.base_epoch, record.report_epoch, record.state_epoch):
             return  # It is about to learn something that outdates this sync.
         if sync.standing is _UNREPORTED and sync.summary is not None:
-            self._answer_report(operator, sync.state_epoch, sync.summary)
+            self._answer_report(operator, sync, sync.summary)
         elif (sync.standing, sync.state_epoch) == (record.standing, record.state_epoch):
             if sync.summary is not None and record.state_epoch and record.standing is _CURRENT:
                 registry.set_in_force(operator, record.state_epoch, sync.summary)
             self._compare_digests(operator, sync)
 
-    def _answer_report(self, operator: str, state_epoch: int, summary: StateSummary) -> None:
-        registry, record = self._registry, self._registry.get_record(operator)
-        was_unreported = registry.get_standing(operator) is _UNREPORTED
+    def _answer_report(self, operator: str, sync: Sync, summary: StateSummary) -> None:
+        registry, record, state_epoch = self._registry, self._registry.get_record(operator), sync.state_epoch
+        standing = registry.get_standing(operator)
+        was_unreported = standing is _UNREPORTED
         is_newer = was_unreported and state_epoch > record.state_epoch
         is_equal = (state_epoch, summary.in_force) == (record.state_epoch, record.in_force)
         is_held = state_epoch > 0 and (is_newer or is_equal)
         if is_held:
             registry.set_in_force(operator, state_epoch, summary)
-            self._changes.on_committed(operator, summary.in_force)
-        is_lost = registry.is_in_force(operator) and not is_held
+        if is_newer:
+            self._changes.remove_change(operator)
+            self._changes.add_revision(operator, sync.saved)
+        # If neither side knows a state, both may have lost it, and its channels may still be on the air.
+        is_lost = not is_held and (registry.is_in_force(operator) or standing is not _CURRENT)
         self._apply_event(operator, Event.STATE_DIFFERS if is_lost else Event.STATE_MATCHES)
         entry = registry.open_entry(operator)
         registry.update_record(operator, report_epoch=entry.epoch, reported_state_epoch=state_epoch * is_held)
@@ -125,7 +129,7 @@ class RegistryRecovery:
         entry.answers_report, named = True, registry.find_neighbours(operator)
         if not (is_held and was_unreported):
             # Only a store with a gap of its own can lack the link of a neighbour that it does not name.
-            may_share = named is None and is_lost
+            may_share = named is None and registry.is_in_force(operator)
             entry.possible_links |= dict.fromkeys(registry.list_members_naming(operator), may_share)
         for peer in named or ():
             is_reported = registry.get_standing(peer) is not _UNREPORTED

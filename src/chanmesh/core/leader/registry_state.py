@@ -157,8 +157,11 @@ class RegistryState:
 
     @property
     def verdict(self) -> Verdict | None:
-        """None until an epoch has followed the registry's creation or its last recovery."""
-        return None if self.header.epoch == self.header.base_epoch else self._derive_verdict()
+        """None before the first epoch, and while a recovering registry has no member's report."""
+        is_unknown = self.header.base_epoch and all(
+            r.standing is Standing.UNREPORTED for r in self.records.values()
+        )
+        return None if is_unknown or not self.header.epoch else self._derive_verdict()
 
     def _derive_verdict(self) -> Verdict:
         if not self.refuted:

@@ -72,9 +72,8 @@ class CommittedState:
         if (link := self.links.get(peer)) is not None:
             return bool(link.state) and link.own != UNKNOWN_END and not link.own.declaration.cells
         # Without a fingerprint, the registry could not list the neighbours of a lost state.
-        return peer not in self.index.declarations and (
-            bool(self.fingerprint) or self.header.standing is not Standing.LOST
-        )
+        is_listed = bool(self.fingerprint) or self.is_in_force or not self.header.state_epoch
+        return is_listed and peer not in self.index.declarations
 
     def get_index(self, revision: Revision) -> DeclarationIndex:
         """`revision` must have a document. The index has it as `restrictions` limit it now."""

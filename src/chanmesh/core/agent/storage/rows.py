@@ -31,7 +31,7 @@ class Header(Struct, gc=False, omit_defaults=True):
     replacement: int = 0
     """The revision with which the operator replaced lost ones."""
     has_unchecked_replacement: bool = False
-    """The document was replaced before the agent had reached a leader."""
+    """The document was replaced before any leader could name this member's lost revisions."""
     restored_consent: tuple[str, ...] | None = None
     """The neighbours whose lost `accepted` entries the replacement has regained. None if it has its own."""
     has_implied_consent: bool = False
