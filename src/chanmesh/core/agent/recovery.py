@@ -9,6 +9,8 @@ state is lost: the agent copies its own ends from its neighbours, and regains a 
 from enum import Enum, auto
 from math import inf
 
+from msgspec.structs import replace
+
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
@@ -57,6 +59,7 @@ class StoreRecovery:
     def _apply_event(self, event: Event) -> None:
         header = self._header
         header.standing = TRANSITIONS[header.standing].get(event, header.standing)
+        header.is_doubtful = header.is_doubtful and header.standing is not _CURRENT
         self._committed.save_header()
 
     # The log
@@ -65,7 +68,8 @@ class StoreRecovery:
         """The store cannot answer for `epoch` and later ones."""
         committed, header = self._committed, self._header
         if is_state_lost or header.standing is _LOST:
-            header.state_epoch = 0
+            header.state_epoch, header.is_doubtful = 0, True
+        header.is_doubtful = header.is_doubtful or self._is_restored or not header.applied_epoch
         self._apply_event(Event.GAP)
         self.has_reported = False
         self._history.append(Entry(epoch))
@@ -123,7 +127,8 @@ class StoreRecovery:
             self.has_reported = True
         elif not (committed.is_in_force and committed.fingerprint == b""):
             return None
-        return committed.build_summary(header.in_force, committed.index, header.values, is_whole=True)
+        summary = committed.build_summary(header.in_force, committed.index, header.values, is_whole=True)
+        return replace(summary, is_doubtful=header.is_doubtful)
 
     # Lost revisions
 

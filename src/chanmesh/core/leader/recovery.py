@@ -121,7 +121,9 @@ class RegistryRecovery:
             self._changes.remove_change(operator)
             self._changes.add_revision(operator, sync.saved)
         # If neither side knows a state, both may have lost it, and its channels may still be on the air.
-        is_lost = not is_held and (registry.is_in_force(operator) or standing is not _CURRENT)
+        is_lost = not is_held and (
+            registry.is_in_force(operator) or (standing is not _CURRENT and summary.is_doubtful)
+        )
         self._apply_event(operator, Event.STATE_DIFFERS if is_lost else Event.STATE_MATCHES)
         entry = registry.open_entry(operator)
         registry.update_record(operator, report_epoch=entry.epoch, reported_state_epoch=state_epoch * is_held)
