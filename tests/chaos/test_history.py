@@ -321,6 +321,18 @@ def test_no_cell_moves_onto_a_withdrawn_channel(history):
     assert_violation(history, "P12", "b: epoch 2 has 'x' on channel 2, which the band plan had withdrawn")
 
 
+@pytest.mark.parametrize(
+    ("reporters", "is_lost", "is_reported"), [("ab", True, False), ("a", True, True), ("ab", False, True)]
+)
+def test_conflict_needs_a_loss_and_both_ends_to_list_the_link(history, reporters, is_lost, is_reported):
+    history["registry_loss"] = Fault(4.9, "registry_loss", is_registry_lost=is_lost)
+    history["b2"].result["assignment"] = {"x": 1}
+    for operator in reporters:
+        history[f"{operator}2"].result.update(status="incomplete", unverified=list(set("ab") - {operator}))
+    messages = [each.message for each in check_history(history.values()).violations]
+    assert any("separation is violated" in message for message in messages) == is_reported
+
+
 def test_reported_epoch_must_stay_readable(history):
     history["refusal"] = AssignmentRead(**build_request("a", 11, "refused"), epoch=2)
     assert_violation(history, "P2", "epoch 2 was reported")

@@ -51,7 +51,9 @@ def check_fields(result: JsonObject) -> Iterator[str]:
             yield f"has an assignment with status {status!r}"
     elif in_force is not None:
         yield f"has in_force with status {status!r}"
-    if status == "unsatisfiable" and in_force and not 1 <= in_force["revision"] < result["revision"]:
+    # A revision can be in force without its links to unverified members, and be refuted with them.
+    highest = result["revision"] - (not result.get("unverified"))
+    if status == "unsatisfiable" and in_force and not 1 <= in_force["revision"] <= highest:
         yield f"has revision {in_force['revision']} in force, and revision {result['revision']} refuted"
 
 

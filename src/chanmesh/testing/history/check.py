@@ -17,6 +17,7 @@ from chanmesh.testing.history.completeness import check_liveness
 from chanmesh.testing.history.epochs import Report, check_solution
 from chanmesh.testing.history.format import (
     Audit,
+    Blocked,
     Event,
     Listing,
     QuietNightly,
@@ -83,7 +84,13 @@ def check_epochs(history: HistoryIndex, refutations: RefutationChecker) -> Itera
                 for operator, report in reports.items()
                 if not report.in_force and history.is_recovering(operator, epoch, report.completed_at)
             }
-            for message in check_solution(problem, reports, recovering):
+            lost_links = {
+                (operator, name)
+                for operator, report in reports.items()
+                for name in report.result.get("unverified", ())
+                if history.has_lost_link((operator, name), report.completed_at)
+            }
+            for message in check_solution(problem, reports, recovering, lost_links):
                 yield Violation("P1", f"epoch {epoch}: {message}")
         if any(report.refuted for report in reports.values()):
             yield from _check_refutations(history, refutations, epoch, reports)
@@ -132,16 +139,25 @@ def check_quiet_nightly(history: HistoryIndex) -> Iterator[Violation]:
         if not later_epochs:
             yield Violation("P6", f"no epoch followed the nightly run requested at {nightly.at:.3f} s")
         earlier = history.by_epoch.get(nightly.epoch, {})
+        blocked = {event.operator for event in history.events if isinstance(event, Blocked)}
+        lost = {
+            operator
+            for operator, epochs in history.epochs_without_channels.items()
+            if max(epochs, default=0) >= nightly.epoch
+        }
         for epoch in later_epochs:
             for operator, report in history.by_epoch[epoch].items():
                 in_force = get_in_force(report.result)
                 if operator in earlier and in_force != get_in_force(earlier[operator].result):
                     yield Violation("P9", f"{operator}: epoch {epoch} retunes cells without any change")
-                if any(name.endswith("/*") for name in report.result.get("excluded", ())):
-                    yield Violation("P1", f"{operator}: epoch {epoch} still does not name what is excluded")
-                for name in report.result.get("unverified", ()):
-                    if not any(
-                        max(history.epochs_without_channels[each], default=0) >= nightly.epoch
-                        for each in (name, operator)
-                    ):
+                for name in report.result.get("excluded", ()):
+                    if name.endswith("/*") and lost.isdisjoint((operator, name[:-2])):
+                        yield Violation(
+                            "P1", f"{operator}: epoch {epoch} still does not name what is excluded"
+                        )
+                is_left_out = report.refuted or operator in blocked
+                for name in set(report.result.get("unverified", ())) - (
+                    report.deferred if is_left_out else set()
+                ):
+                    if lost.isdisjoint((operator, name)):
                         yield Violation("P6", f"{operator}: epoch {epoch} still has {name!r} unverified")

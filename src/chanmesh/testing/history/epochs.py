@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 from chanmesh.checkers.neighbours import remove_neighbours
-from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_neighbour
+from chanmesh.checkers.problem import JsonObject, Problem, Relation, build_problem, get_neighbour
 from chanmesh.checkers.refuted import find_excluded, get_in_force
 from chanmesh.checkers.verify import check_assignments
 from chanmesh.testing.history.documents import Version
@@ -47,14 +47,20 @@ class Report(NamedTuple):
 
 
 def check_solution(
-    problem: Problem, reports: Mapping[str, Report], recovering: Collection[str]
+    problem: Problem,
+    reports: Mapping[str, Report],
+    recovering: Collection[str],
+    lost_links: Collection[tuple[str, str]],
 ) -> Iterator[str]:
     """`problem` holds the documents in force. A constraint on an operator without a report is not checked.
 
-    The `recovering` operators lost the revision in force with their disk, so its consent is not known.
+    The `recovering` operators lost the revision in force with their disk, so its consent is not known. In
+    each of `lost_links`, the first operator lists the second as unverified after a loss.
     """
+    relations = [each for each in problem.relations if not _is_disclaimed(each, reports, lost_links)]
     yield from check_assignments(
-        problem, list(filter(None, (get_in_force(r.result) for r in reports.values())))
+        problem._replace(relations=relations),
+        list(filter(None, (get_in_force(r.result) for r in reports.values()))),
     )
     saved = {
         operator: report.refuted.document if report.refuted else report.document or {}
@@ -76,14 +82,20 @@ def check_solution(
                 f"{operator}: status is {result['status']!r} with unbound {sorted(unbound)} "
                 f"and excluded {sorted(excluded)}"
             )
-        if not recovering and (unlisted := sorted(deferred - unbound)):
+        inexact = {name for link in lost_links if operator in link for name in link}
+        if unlisted := sorted(
+            name for name in deferred - unbound if get_neighbour(constraints[name]) not in inexact
+        ):
             yield f"{operator}: constraints {unlisted} have no link yet, but unbound omits them"
         for name in sorted(
             unbound.symmetric_difference(problem.unbound.get(operator, ())) - (excluded - unbound)
         ):
             if name not in constraints:
                 yield f"{operator}: unbound names {name!r}, which is not one of its constraints"
-            elif (neighbour := get_neighbour(constraints[name])) in reports and neighbour not in unverified:
+            elif (neighbour := get_neighbour(constraints[name])) in reports and neighbour not in {
+                *unverified,
+                *inexact,
+            }:
                 if neighbour in recovering or (name in unbound and not reports[neighbour].is_covered):
                     continue
                 state = (
@@ -92,7 +104,7 @@ def check_solution(
                 yield f"{operator}: constraints.{name}: {state}"
         for name in sorted(excluded.symmetric_difference(exclusions.get(operator, ()))):
             neighbour = _get_other_party(name, constraints)
-            if name not in excluded and neighbour in recovering:
+            if neighbour in inexact or (name not in excluded and neighbour in recovering):
                 continue
             if name not in excluded:
                 yield f"{operator}: {name!r} is left out with a refuted revision, but excluded omits it"
@@ -100,6 +112,18 @@ def check_solution(
                 continue
             elif neighbour in saved or not result.get("refuted_count"):
                 yield f"{operator}: excluded lists {name!r}, which no refuted revision leaves out"
+
+
+def _is_disclaimed(
+    relation: Relation, reports: Mapping[str, Report], lost_links: Collection[tuple[str, str]]
+) -> bool:
+    """Return whether both ends call a constraint's link unverified, or one does and it is unbound."""
+    section, _, name = relation.entry.partition(".")
+    if section == "rules" or not lost_links:
+        return False
+    ends = (relation.operator, get_neighbour(relation.definition))
+    is_unbound = name in reports[relation.operator].result.get("unbound", ())
+    return sum([ends in lost_links, ends[::-1] in lost_links, is_unbound]) >= 2
 
 
 def _may_need_terms(report: Report, owner: Report | None) -> bool:
