@@ -139,11 +139,16 @@ class Snapshot(NamedTuple):
     """Those of the same members, if a neighbour's link to one is unverified and so may hold any of them."""
     withdrawn: frozenset[int]
     """The channels that the band plan lacks."""
+    doubtful: frozenset[str] = frozenset()
+    """After a lost registry: the members with a new or replaced disk, which may have had channels."""
 
     def has_lost_end(self, *ends: str) -> bool:
         """Return whether one of `ends` had channels and has none now, so that it cannot verify a link."""
         return any(
-            name in self.states and name in self.results and not self.results[name].channels for name in ends
+            (name in self.states or name in self.doubtful)
+            and name in self.results
+            and not self.results[name].channels
+            for name in ends
         )
 
 

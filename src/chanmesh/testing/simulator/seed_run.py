@@ -163,7 +163,15 @@ class SeedRun:
                 if operator in state.epoch.committed
             ],
             self.history.band_plans[-1][1],
+            frozenset(filter(self._is_doubtful, saved)),
         )
+
+    def _is_doubtful(self, operator: str) -> bool:
+        history, now = self.history, self._scheduler.now
+        numbers = [read.result.epoch for read in history.reads if read.result.operator == operator]
+        applied_at = min((each.time for each in history.epochs if each.number in numbers), default=now)
+        is_new = history.was_registry_lost(0.0, applied_at)
+        return is_new or (operator in history.lost_disks and history.was_registry_lost(0.0, now))
 
     def _wait_for_snapshot(
         self, find_violations: Callable[[Snapshot], Iterable[str]]
