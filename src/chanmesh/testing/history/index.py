@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from functools import cached_property
 from itertools import accumulate
+from typing import NamedTuple
 
 from chanmesh.checkers.neighbours import list_named_neighbours, remove_neighbours
 from chanmesh.checkers.problem import JsonObject
@@ -28,6 +29,12 @@ from chanmesh.testing.history.format import (
 MAX_LAST_READ_AGE_S = 0.5
 
 
+class _Answer(NamedTuple):
+    at: float
+    revision: int
+    """The revision in force, or a later one that is refuted."""
+
+
 def _are_consistent(first: JsonObject, second: JsonObject) -> bool:
     """Return whether one agent may give both results for one epoch."""
     if "pending" not in (first["status"], second["status"]):
@@ -44,8 +51,7 @@ class HistoryIndex:
         self.reads: list[tuple[AssignmentRead, JsonObject]] = []
         self.by_epoch: dict[int, dict[str, Report]] = defaultdict(dict)
         self.by_operator: dict[str, dict[int, Report]] = defaultdict(dict)
-        self.epochs_without_channels: dict[str, dict[int, float]] = defaultdict(dict)
-        """With the time of the first such answer."""
+        self.epochs_without_channels: dict[str, dict[int, _Answer]] = defaultdict(dict)
         self._last_read_times: dict[tuple[str, int], float] = {}
         """When the last read began that gave an operator an epoch as the latest."""
         documents = {event.document["operator"]: event for event in events if isinstance(event, Initial)}
@@ -93,7 +99,9 @@ class HistoryIndex:
                 if read.epoch is None:
                     self._last_read_times[operator, epoch] = read.invoked_at
                 if not get_in_force(result):
-                    self.epochs_without_channels[operator].setdefault(epoch, read.completed_at)
+                    self.epochs_without_channels[operator].setdefault(
+                        epoch, _Answer(read.completed_at, result["revision"])
+                    )
                 if result["status"] != "pending" or get_in_force(result):
                     yield from self._add_report(read, result, prefix)
         for operator in self.by_operator:
@@ -190,6 +198,12 @@ class HistoryIndex:
         """Only the operator's store and the registry know which revision was covered."""
         return self.logs[operator].has_lost_disk(since, until) and self.has_lost_registry(since, until)
 
+    def _may_have_restarted(self, operator: str, since: float, until: float) -> bool:
+        """Return whether the revision numbers can have restarted, which takes the later of two losses."""
+        return self.has_lost_both(operator, -math.inf, until) and (
+            self.has_lost_registry(since, until) or self.logs[operator].has_lost_disk(since, until)
+        )
+
     def list_possible_documents(self, operator: str, epoch: int, decided_by: float) -> list[JsonObject]:
         """Return the documents that `epoch` may have in force. Revisions in force never decrease."""
         log, reports = self.logs[operator], self.by_operator[operator]
@@ -206,18 +220,27 @@ class HistoryIndex:
             and not (
                 self.has_lost_both(operator, report.in_force.invoked_at, decided_by)
                 if number < epoch
-                else self.has_lost_both(operator, -math.inf, report.completed_at)
+                else self._may_have_restarted(
+                    operator, self.get_earliest_decision(epoch), report.completed_at
+                )
             )
         }
         lowest = max((revision for number, revision in revisions.items() if number <= epoch), default=0)
         highest = min(
             (revision for number, revision in revisions.items() if number >= epoch), default=math.inf
         )
-        for number, at in self.epochs_without_channels[operator].items():
-            if number >= epoch:  # Nothing that was written after the loss of its disk is in force yet.
-                decided_by = min(
-                    decided_by, max((each for each in log.loss_times if each < at), default=math.inf)
-                )
+        answers = self.epochs_without_channels[operator]
+        if later := [answers[number].at for number in answers if number >= epoch]:
+            # It has had no channels since it last lost its disk, so nothing has come into force since.
+            lost_at = max((at for at in log.loss_times if at < min(later)), default=math.inf)
+            covered = [
+                answer.revision
+                for answer in answers.values()
+                if lost_at < answer.at
+                and not self.has_lost_registry(min(answer.at, decided_by), max(answer.at, decided_by))
+                and not log.has_lost_disk(min(later), answer.at)
+            ]
+            decided_by, highest = min(decided_by, lost_at), min(highest, *covered, math.inf)
         documents = [
             version.document
             for version in log.versions
