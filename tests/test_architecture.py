@@ -51,6 +51,7 @@ ALLOWED_IMPORTS = {
         "core.leader.status",
         "net",
         "testing.history",
+        "testing.stored_results",
         "testing.workloads",
     },
 }
@@ -63,6 +64,7 @@ UNRESTRICTED = {
     "testing.__init__",
     "testing.injection",
     "testing.next_release",
+    "testing.stored_results",
     "testing.stuck_disk",
 }
 SANS_IO_PACKAGES = ("search", "protocol", "core")

@@ -267,7 +267,7 @@ def lost_history(history):
     """`b` is told channel 1 and loses its disk. Its replacement has no verdict in epoch 2."""
     events = {name: history[name] for name in ("initial_a", "initial_b", "a1", "b1")}
     return events | {
-        "disk_loss": Fault(1.5, "disk_loss", lost_disks=("b",)),
+        "disk_loss": Fault(1.5, "disk_loss", lost_disks=("b",), last_epochs={"b": 1}),
         "replacement": build_write("b", 2, "lost", DOCUMENT_B, 2, "PUT"),
         "restriction": build_write("a", 2, "first", ONLY_ONE, 2),
         "b2": build_read("b", 5, 2, 1, status="pending", saved_revision=2),

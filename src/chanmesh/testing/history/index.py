@@ -26,8 +26,6 @@ from chanmesh.testing.history.format import (
     Write,
 )
 
-MAX_LAST_READ_AGE_S = 0.5
-
 
 class _Answer(NamedTuple):
     at: float
@@ -52,8 +50,7 @@ class HistoryIndex:
         self.by_epoch: dict[int, dict[str, Report]] = defaultdict(dict)
         self.by_operator: dict[str, dict[int, Report]] = defaultdict(dict)
         self.epochs_without_channels: dict[str, dict[int, _Answer]] = defaultdict(dict)
-        self._last_read_times: dict[tuple[str, int], float] = {}
-        """When the last read began that gave an operator an epoch as the latest."""
+        self._last_stored_epochs: set[tuple[str, int]] = set()
         documents = {event.document["operator"]: event for event in events if isinstance(event, Initial)}
         if not documents:
             raise InputError("the history has no initial documents")
@@ -70,6 +67,7 @@ class HistoryIndex:
                 self.reads.append((event, event.result))
             elif isinstance(event, Fault):
                 self.counts[f"fault_{event.action}_count"] += 1
+                self._last_stored_epochs.update(event.last_epochs.items())
                 for operator in event.lost_disks:
                     loss_times[operator].append(event.at)
         self._registry_loss_times = [
@@ -96,8 +94,6 @@ class HistoryIndex:
                 yield Violation("P2", f"{prefix} {messages[0]}")
             else:
                 self.counts["pending_count"] += result["status"] == "pending"
-                if read.epoch is None:
-                    self._last_read_times[operator, epoch] = read.invoked_at
                 if not get_in_force(result):
                     self.epochs_without_channels[operator].setdefault(
                         epoch, _Answer(read.completed_at, result["revision"])
@@ -124,16 +120,8 @@ class HistoryIndex:
             earlier = report
 
     def is_last_before_loss(self, operator: str, report: Report) -> bool:
-        """Return whether `report` was the latest result, with no change pending, as its disk was lost."""
-        log, read_at = (
-            self.logs[operator],
-            self._last_read_times.get((operator, report.result["epoch"]), -math.inf),
-        )
-        return report.saved is not None and any(
-            0 <= at - read_at <= MAX_LAST_READ_AGE_S
-            and log.find_version(report.saved.revision + 1, at) is None
-            for at in log.loss_times
-        )
+        """Return whether `report` has the last channels that `operator` had before it lost its disk."""
+        return (operator, report.result["epoch"]) in self._last_stored_epochs
 
     def has_lost_link(self, ends: Iterable[str], until: float) -> bool:
         logs = [self.logs[name] for name in ends if name in self.logs]

@@ -36,7 +36,7 @@ def _list_held_channels(
 ) -> JsonObject:
     """Return the channels of `earlier` that `operator` is known to have in `epoch`.
 
-    Either it has them again in `later`, or it reported them just before it lost its disk, and has had no
+    Either it has them again in `later`, or its disk held them last when it was lost, and it has had no
     channels since.
     """
     channels, last = get_channels(earlier), later.result["epoch"] if later else math.inf

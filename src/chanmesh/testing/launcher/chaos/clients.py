@@ -23,6 +23,7 @@ from chanmesh.model.result import Result
 from chanmesh.testing.launcher.chaos.recorder import RETRY_INTERVAL_S, Recorder
 from chanmesh.testing.launcher.chaos.workload import create_claim
 from chanmesh.testing.launcher.polling import join_tasks
+from chanmesh.testing.stored_results import StoredResults
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.network import list_neighbours
 
@@ -33,7 +34,6 @@ MAX_FOLLOWER_COUNT = 20
 BLOCKED_WAIT_FRACTION = 0.75
 """After this share of the recovery timeout, a change that is still blocked is left to the checker."""
 LISTING_COUNT = 300
-LAST_READ_TIMEOUT_S = 0.4
 NEIGHBOUR_READ_COUNT = 8
 """How many neighbours are asked for the epoch that covered a change, so that its links can be checked."""
 FINAL_READ_BUDGET = 20_000
@@ -130,12 +130,9 @@ class ClientLoad:
             )
             await asyncio.sleep(delay_s)
 
-    async def read_before_loss(self, operators: Sequence[str]) -> None:
-        """Learn the channels that the neighbours must protect, if the agents answer at once."""
-        reads = self._start_task(_map_concurrently(self._read_assignment, operators))
-        await asyncio.wait([reads], timeout=LAST_READ_TIMEOUT_S)
-
-    async def handle_disk_loss(self, operators: Sequence[str]) -> None:
+    async def handle_disk_loss(
+        self, operators: Sequence[str], read_store: Callable[[str, list[int]], StoredResults]
+    ) -> None:
         """Call while `operators` are stopped. Each then restores its document from its own copy."""
         writers = [self._get_writer(operator) for operator in operators]
         tasks = [writer.task for writer in writers if writer.task is not None]
@@ -144,7 +141,7 @@ class ClientLoad:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
-        self._recorder.record_fault("disk_loss", lost_disks=operators)
+        self._recorder.record_disk_loss({name: read_store(name, list(self._epochs)) for name in operators})
         for operator, writer in zip(operators, writers, strict=True):
             writer.is_suspended = False
             writer.task = self._start_task(self._write_backlog(operator, writer))

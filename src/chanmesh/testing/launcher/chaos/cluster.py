@@ -2,7 +2,7 @@
 
 import contextlib
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Self
@@ -14,6 +14,7 @@ from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.testing.launcher.chaos.relays import RelayProcess, Route
 from chanmesh.testing.launcher.local import LocalCluster
 from chanmesh.testing.launcher.machine import STUCK_DIRECTORY
+from chanmesh.testing.stored_results import StoredResults, read_stored_results
 
 
 class ChaosCluster(LocalCluster):
@@ -84,6 +85,9 @@ class ChaosCluster(LocalCluster):
 
     def list_store_paths(self, operator: str) -> list[Path]:
         return _list_sqlite_paths(OperatorDirectory(self.get_operator_directory(operator)).store_path)
+
+    def read_stored_results(self, operator: str, epochs: Iterable[int]) -> StoredResults:
+        return read_stored_results(self.list_store_paths(operator)[0], operator, epochs)
 
     def list_exceptions(self) -> list[str]:
         """Return the logs that hold a traceback. No fault excuses one."""

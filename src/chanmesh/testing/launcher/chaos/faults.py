@@ -207,9 +207,8 @@ class FaultInjector:
         operators = self._choose_operators(name, random)
         paths = [path for operator in operators for path in self._cluster.list_store_paths(operator)]
         await self._age_snapshot(fault, [name], paths)
-        await self._load.read_before_loss(operators)
         async with self._stop_processes([name]):
-            await self._load.handle_disk_loss(operators)
+            await self._load.handle_disk_loss(operators, self._cluster.read_stored_results)
             restore_snapshot(paths)
             await asyncio.sleep(fault.duration_s / 2)
 
@@ -240,17 +239,15 @@ class FaultInjector:
         if random.random() < 0.5:
             await self._age_snapshot(aging._replace(kind="old-disk"), [damaged], store_paths)
         await self._age_snapshot(aging, names, paths)
-        await self._load.read_before_loss(operators if damaged == offline else ())
         async with self._stop_processes([offline]):
             if damaged == offline:
-                await self._load.handle_disk_loss(operators)
+                await self._load.handle_disk_loss(operators, self._cluster.read_stored_results)
             await asyncio.sleep(random.uniform(0, 3))
-            await self._load.read_before_loss(() if damaged == offline else operators)
             async with self._stop_processes(
                 [*names, *([damaged] if operators and damaged != offline else [])]
             ):
                 if damaged != offline:
-                    await self._load.handle_disk_loss(operators)
+                    await self._load.handle_disk_loss(operators, self._cluster.read_stored_results)
                 self._load.handle_registry_loss()
                 restore_snapshot([*paths, *store_paths])
             await asyncio.sleep(fault.duration_s)

@@ -33,6 +33,7 @@ from chanmesh.testing.history.format import (
     Write,
 )
 from chanmesh.testing.launcher.driver import retry_request
+from chanmesh.testing.stored_results import StoredResults
 from chanmesh.testing.workloads.files import Change
 
 T = TypeVar("T")
@@ -74,8 +75,21 @@ class Recorder:
     def get_time(self) -> float:
         return time.monotonic() - self._started_at
 
-    def record_fault(self, action: str, targets: Iterable[str] = (), lost_disks: Iterable[str] = ()) -> None:
-        self._append_event(Fault(self.get_time(), action, tuple(targets), tuple(lost_disks)))
+    def record_fault(self, action: str, targets: Iterable[str] = ()) -> None:
+        self._append_event(Fault(self.get_time(), action, tuple(targets)))
+
+    def record_disk_loss(self, stores: Mapping[str, StoredResults]) -> None:
+        """The results that are about to be lost count as reads by number."""
+        for operator, store in stores.items():
+            request: dict[str, Any] = self._start_request(operator) | {"outcome": "ok"}
+            for result in store.results:
+                self._append_event(
+                    AssignmentRead(**request, epoch=result.epoch, result=msgspec.to_builtins(result))
+                )
+        last_epochs = {operator: store.last_epoch for operator, store in stores.items() if store.last_epoch}
+        self._append_event(
+            Fault(self.get_time(), "disk_loss", lost_disks=tuple(stores), last_epochs=last_epochs)
+        )
 
     def record_registry_loss(self) -> None:
         self._append_event(Fault(self.get_time(), "registry_loss", is_registry_lost=True))

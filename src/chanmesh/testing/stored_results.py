@@ -1,0 +1,27 @@
+"""Reads the results in a stopped agent's store, before a fault test destroys it."""
+
+import contextlib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+from chanmesh.agent.store import Store
+from chanmesh.core.agent import Agent
+from chanmesh.errors import EpochUnavailableError
+from chanmesh.model.result import Result
+
+
+class StoredResults(NamedTuple):
+    results: list[Result]
+    last_epoch: int | None
+    """None if the store has a vote, which a later epoch may have committed."""
+
+
+def read_stored_results(path: Path, operator: str, epochs: Iterable[int]) -> StoredResults:
+    """Return what the agent would answer for `epochs`, and for its last epoch."""
+    with contextlib.closing(Store(path, operator)) as store:
+        agent, results = Agent(operator, store), []
+        for epoch in sorted({*epochs, agent.applied_epoch}):
+            with contextlib.suppress(EpochUnavailableError):
+                results.append(agent.get_result(epoch))
+        return StoredResults(results, None if store.scan("vote/") else agent.applied_epoch)
