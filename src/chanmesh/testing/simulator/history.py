@@ -237,6 +237,11 @@ class History:
     def was_registry_lost(self, since: float, until: float) -> bool:
         return any(since <= time <= until for time in self.registry_losses)
 
+    def has_lost_state(self, operator: str, epoch: Epoch) -> bool:
+        """Return whether the disk of `operator` was replaced between its last commit and `epoch`."""
+        times = [each.time for each in self.epochs if operator in each.committed and each.time <= epoch.time]
+        return self.was_disk_lost(operator, max(times, default=0.0), epoch.time)
+
     def is_hidden_from(self, lost: Epoch, epoch: Epoch) -> bool:
         """Return whether the registry decided `epoch` while nothing could tell it that it had lost `lost`."""
         return any(

@@ -46,7 +46,8 @@ def _check_epoch_order(history: History) -> Iterator[str]:
             new = later.in_force.get(operator, old)
             for peer in earlier.in_force.keys() & later.in_force.keys() & set(new.deferred):
                 relations = build_problem([old.document, earlier.in_force[peer].document]).relations
-                if any(relation.entry.startswith("constraints.") for relation in relations):
+                is_bound = any(relation.entry.startswith("constraints.") for relation in relations)
+                if is_bound and not history.has_lost_state(operator, earlier):
                     yield f"epoch {later.number} defers the bound constraints between {operator} and {peer}"
             is_completed = (new.whole or new) == old.whole and set(new.deferred) < set(old.deferred)
             if new != old and new.number <= old.number and not is_completed:
