@@ -4,7 +4,7 @@ A lock holds from its acknowledgement on, and no cell moves onto a channel that 
 """
 
 from collections.abc import Iterator
-from itertools import pairwise, takewhile
+from itertools import islice, pairwise, takewhile
 from math import inf
 
 from chanmesh.checkers.problem import build_problem
@@ -57,11 +57,14 @@ def _check_band_plans(history: History) -> Iterator[str]:
 
 def _iterate_moves(history: History, epoch: Epoch) -> Iterator[tuple[str, int]]:
     for operator, channels in epoch.committed.items():
-        earlier = next(
-            (each for each in history.iterate_states(operator, epoch) if each.epoch != epoch), None
+        states = (each for each in history.iterate_states(operator, epoch) if each.epoch != epoch)
+        # If its disk and the registry both went back, an earlier state is the last that anybody knows.
+        is_unknown = history.has_lost_state(operator, history.epochs[history.epochs.index(epoch) - 1])
+        earlier = list(
+            islice(states, None if is_unknown and history.was_registry_lost(0.0, epoch.time) else 1)
         )
         for cell, channel in channels.items():
-            if earlier is None or earlier.channels.get(cell) != channel:
+            if all(state.channels.get(cell) != channel for state in earlier):
                 yield f"{operator}/{cell}", channel
 
 
@@ -82,20 +85,22 @@ def _check_told_channels(history: History) -> Iterator[str]:
 
 
 def _may_have_lost_channels(history: History, earlier: Read, read: Read, epochs: dict[int, Epoch]) -> bool:
-    """Two states of different histories can contradict each other, and one then has to yield.
-
-    That is never the state of an intact disk that was decided in knowledge of all others.
-    """
     operator, epoch = read.result.operator, epochs.get(earlier.result.epoch)
     if history.was_disk_lost(operator, earlier.ended_at, read.ended_at) or history.was_revoked(
         operator, epoch.time if epoch else 0.0, read.ended_at
     ):
         return True
-    commits = [each for each in history.epochs if operator in each.committed and each.time < read.ended_at]
+    return _may_yield(history, operator, read.ended_at)
+
+
+def _may_yield(history: History, operator: str, time: float) -> bool:
+    """Two states of different histories can contradict each other, and one then has to leave force.
+
+    That is never the state of an intact disk that was decided in knowledge of all others.
+    """
+    commits = [each for each in history.epochs if operator in each.committed and each.time < time]
     is_blind = any(history.is_hidden_from(lost, commit) for lost in history.epochs for commit in commits)
-    return history.was_registry_lost(0.0, read.ended_at) and (
-        is_blind or history.was_disk_lost(operator, 0.0, read.ended_at)
-    )
+    return history.was_registry_lost(0.0, time) and (is_blind or history.was_disk_lost(operator, 0.0, time))
 
 
 def _list_uncovered_states(
@@ -110,7 +115,9 @@ def _list_uncovered_states(
     )
     if not states or history.was_revoked(operator, states[0].epoch.time, epoch.time):
         return []
-    is_covered = states[0].epoch.history_id == epoch.history_id and operator in epoch.in_force
+    is_covered = states[0].epoch.history_id == epoch.history_id and (
+        operator in epoch.in_force or _may_yield(history, operator, epoch.time)
+    )
     return [] if is_covered or history.is_hidden_from(states[-1].epoch, epoch) else states
 
 
