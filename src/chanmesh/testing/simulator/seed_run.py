@@ -18,7 +18,7 @@ from chanmesh.testing.simulator.cluster import Cluster, Timing
 from chanmesh.testing.simulator.counters import collect_counters
 from chanmesh.testing.simulator.events import EventPlan, LossEventPlan
 from chanmesh.testing.simulator.faults import FaultInjector, LossInjector
-from chanmesh.testing.simulator.history import Probe, Snapshot, WhatIf
+from chanmesh.testing.simulator.history import OperatorState, Probe, Snapshot, WhatIf
 from chanmesh.testing.simulator.instances import InstanceGenerator
 from chanmesh.testing.simulator.network import LossyNetwork
 from chanmesh.testing.simulator.oracle import fix_channels, is_satisfiable, restrict_document
@@ -144,9 +144,7 @@ class SeedRun:
             if (state := next(self.history.iterate_states(operator, epoch), None))
         }
         lost = [
-            operator
-            for operator, state in states.items()
-            if self.recorder.has_lost_revision(self.cluster.agents[operator], state.revision)
+            name for name, state in states.items() if self._has_lost_rules(name, state, results.get(name))
         ]
         return Snapshot(
             dict(results),
@@ -165,6 +163,16 @@ class SeedRun:
             self.history.band_plans[-1][1],
             frozenset(filter(self._is_doubtful, saved)),
         )
+
+    def _has_lost_rules(self, operator: str, state: OperatorState, result: Result | None) -> bool:
+        """An old disk's document is of no use if nobody knows that it was in force, or on which channels."""
+        history = self.history
+        is_unusable = operator not in history.epochs[-1].in_force or not history.band_plans[-1][1].isdisjoint(
+            state.channels.values()
+        )
+        if is_unusable and operator in history.lost_disks and not (result and result.channels):
+            return True
+        return self.recorder.has_lost_revision(self.cluster.agents[operator], state.revision)
 
     def _is_doubtful(self, operator: str) -> bool:
         history, now = self.history, self._scheduler.now
