@@ -78,3 +78,20 @@ def test_vote_from_before_a_band_plan_does_not_commit_after_it():
         driver.agent.set_band_plan(BandPlan(1, (Band(1, 8),)), 1)
     cooperative.run_for(20)
     assert (get_channel(cooperative), cooperative.list_refuted()) == (1, "b")
+
+
+def test_lock_holds_against_the_attempt_that_binds_a_deferred_member(monkeypatch):
+    monkeypatch.setattr(search_pool, "SearchEngine", SlowSearch)
+    cooperative = Cooperative(create_document("m", [1], "a"))
+    cooperative.stop_agent("m")
+    document = create_document("a", [1, 9], differs_from="m")
+    document["cells"]["x"]["current"] = 1
+    cooperative.add_member(document)
+    assert cooperative.wait_for_commit("a", 1)
+    hold = cooperative.hold_messages("m", "a")
+    cooperative.start_agent("m")
+    cooperative.patch_document("a", {"cells": {**LOCK["cells"], "hard": {"channels": [1_000]}}})
+    cooperative.run_for(0.2)
+    hold.release()
+    cooperative.run_for(20)
+    assert get_channel(cooperative) == 1

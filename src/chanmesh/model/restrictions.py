@@ -5,7 +5,7 @@ revision in force stays satisfied by its channels: it keeps a withdrawn channel 
 only locks on channels in force. The saved document never changes, so a later plan can restore a channel.
 """
 
-from collections.abc import Mapping
+from collections.abc import Container, Hashable, Mapping
 
 from msgspec.structs import replace
 
@@ -54,8 +54,8 @@ class Restrictions:
     def __init__(self) -> None:
         self.plan: BandPlan | None = None
         self.plan_version = 0
-        self._results: dict[int, tuple[Document, object, Document]] = {}
-        """By revision number: the document, what restricts it, and the result."""
+        self._results: dict[Hashable, tuple[Document, object, Document]] = {}
+        """By revision: the document, what restricts it, and the result."""
 
     def find_withdrawn(self, values: Mapping[str, int]) -> dict[str, int]:
         """Return the items of `values` that are outside the plan."""
@@ -67,9 +67,9 @@ class Restrictions:
         )
 
     def restrict_document(
-        self, number: int, document: Document, saved: Document, values: Mapping[str, int]
+        self, revision: Hashable, document: Document, saved: Document, values: Mapping[str, int]
     ) -> Document:
-        """Return `document`, which is revision `number`. `values` is empty unless that is in force."""
+        """Return `document`, restricted. `values` is empty unless `revision` is in force."""
         locks = {} if saved is document else find_held_locks(saved, values)
         cells = {
             name: replace(cell, locked=channel)
@@ -79,11 +79,11 @@ class Restrictions:
         if self.plan is None and not cells:
             return document
         key = (self.plan, cells, held := self.find_withdrawn(values))
-        known = self._results.get(number)
+        known = self._results.get(revision)
         if known is None or known[0] is not document or known[1] != key:
             locked = replace(document, cells=derive_dict(document.cells, cells)) if cells else document
-            known = self._results[number] = (document, key, apply_band_plan(locked, self.plan, held))
+            known = self._results[revision] = (document, key, apply_band_plan(locked, self.plan, held))
         return known[2]
 
-    def retain_revisions(self, numbers: set[int]) -> None:
-        self._results = {number: row for number, row in self._results.items() if number in numbers}
+    def retain_revisions(self, revisions: Container[Hashable]) -> None:
+        self._results = {revision: row for revision, row in self._results.items() if revision in revisions}

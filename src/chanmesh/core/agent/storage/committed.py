@@ -79,9 +79,10 @@ class CommittedState:
         """`revision` must have a document. The index has it as `restrictions` limit it now."""
         document, index = self._revisions.find_document(revision), self._indexes.get(revision)
         assert document is not None, f"revision {revision.number} has no document"
-        values = self.header.values if revision == self.header.in_force else {}
+        # Completing the revision in force changes only its `deferred`.
+        values = self.header.values if revision.number == self.header.in_force.number else {}
         saved = self._revisions.saved_document
-        document = self.restrictions.restrict_document(revision.number, document, saved, values)
+        document = self.restrictions.restrict_document(revision, document, saved, values)
         if index is None or index.document is not document:
             base = next(reversed(self._indexes.values()), None)
             index = self._indexes[revision] = DeclarationIndex(document, self.header.secret, base)
@@ -109,7 +110,7 @@ class CommittedState:
         numbers = retained.union(candidate.revision.number for candidate in self.candidates.values())
         self._revisions.prune(self.header.in_force.number, numbers)
         self._indexes = {key: row for key, row in self._indexes.items() if self._revisions.find_document(key)}
-        self.restrictions.retain_revisions({key.number for key in self._indexes})
+        self.restrictions.retain_revisions(self._indexes)
 
     def collect_verified_declarations(self) -> dict[str, Declaration]:
         return {
