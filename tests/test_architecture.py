@@ -52,6 +52,7 @@ ALLOWED_IMPORTS = {
         "core.leader.status",
         "net",
         "testing.history",
+        "testing.stored_results",
         "testing.workloads",
     },
 }
@@ -64,6 +65,7 @@ UNRESTRICTED = {
     "testing.__init__",
     "testing.injection",
     "testing.next_release",
+    "testing.stored_results",
     "testing.stuck_disk",
 }
 SANS_IO_PACKAGES = ("search", "protocol", "core")

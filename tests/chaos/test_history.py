@@ -267,7 +267,7 @@ def lost_history(history):
     """`b` is told channel 1 and loses its disk. Its replacement has no verdict in epoch 2."""
     events = {name: history[name] for name in ("initial_a", "initial_b", "a1", "b1")}
     return events | {
-        "disk_loss": Fault(1.5, "disk_loss", lost_disks=("b",)),
+        "disk_loss": Fault(1.5, "disk_loss", lost_disks=("b",), last_epochs={"b": 1}),
         "replacement": build_write("b", 2, "lost", DOCUMENT_B, 2, "PUT"),
         "restriction": build_write("a", 2, "first", ONLY_ONE, 2),
         "b2": build_read("b", 5, 2, 1, status="pending", saved_revision=2),
@@ -319,6 +319,18 @@ def test_acknowledged_lock_holds_before_its_revision_is_in_force(history, locked
 def test_no_cell_moves_onto_a_withdrawn_channel(history):
     history["withdrawal"] = Withdrawal(3, 3.5, 2)
     assert_violation(history, "P12", "b: epoch 2 has 'x' on channel 2, which the band plan had withdrawn")
+
+
+@pytest.mark.parametrize(
+    ("reporters", "is_lost", "is_reported"), [("ab", True, False), ("a", True, True), ("ab", False, True)]
+)
+def test_conflict_needs_a_loss_and_both_ends_to_list_the_link(history, reporters, is_lost, is_reported):
+    history["registry_loss"] = Fault(4.9, "registry_loss", is_registry_lost=is_lost)
+    history["b2"].result["assignment"] = {"x": 1}
+    for operator in reporters:
+        history[f"{operator}2"].result.update(status="incomplete", unverified=list(set("ab") - {operator}))
+    messages = [each.message for each in check_history(history.values()).violations]
+    assert any("separation is violated" in message for message in messages) == is_reported
 
 
 def test_reported_epoch_must_stay_readable(history):

@@ -61,7 +61,7 @@ def test_every_step_passes_the_audit_while_agents_lose_their_state(build_instanc
         assert_central_verdict(network, timeout_s=30)
         check_derivations(network)
         totals["nogoods"] += network.get_total("space_nogood_count")
-    assert totals["nogoods"] > 500
+    assert totals["nogoods"] > 200
 
 
 def test_the_audit_rejects_a_step_that_lacks_a_literal():

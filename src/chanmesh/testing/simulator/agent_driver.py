@@ -11,6 +11,7 @@ from msgspec import msgpack
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent import Agent
 from chanmesh.core.io import AgentOutput, is_batched
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
 from chanmesh.protocol.peer import PeerMessage
@@ -43,6 +44,8 @@ class AgentDriver(Process):
         self.session: LeaderDriver | None = None
         self.presence_overrides: dict[str, Presence] = {}
         """Presence that replaces the directory's: an unreachable peer, or wrong advice."""
+        self.band_plan: tuple[BandPlan | None, int] = (None, 0)
+        """The agent's copy, with its version."""
         self.fails_next_write = False
         self.disk_full_until = 0.0
         self.sent_count = 0
@@ -51,7 +54,7 @@ class AgentDriver(Process):
         self.control_message_count = 0
         self._earlier_counters: Counter[str] = Counter()
         self._watched: dict[str, None] = {}
-        self._is_vote_granted = False
+        self._is_vote_granted = self._needs_sync = False
         self._batched_attempts: list[int] = []
         self._failed_write_count = 0
         self._inbox: list[tuple[str, bytes]] = []
@@ -68,7 +71,8 @@ class AgentDriver(Process):
             self._request_vote,
             has_failed_write=has_failed_write,
         )
-        self.is_running, self._batched_attempts = True, []
+        self.agent.set_band_plan(*self.band_plan)
+        self.is_running, self._batched_attempts, self._durable_epoch = True, [], self.agent.applied_epoch
         cluster.observer.on_agent_start(self)
         self.request_step()
         if self.session is None:
@@ -100,6 +104,11 @@ class AgentDriver(Process):
         self._failed_write_count += 1
         self.start(has_failed_write=True)
 
+    @property
+    def has_failed_write(self) -> bool:
+        """Whether the last write failed."""
+        return self._failed_write_count > 0
+
     def get_counters(self) -> Counter[str]:
         """Return the sum of `Agent.counters` over all starts."""
         counters = self._earlier_counters.copy()
@@ -129,6 +138,10 @@ class AgentDriver(Process):
         def check_ticket() -> bool:
             if self.agent.completed_read < ticket:
                 return False
+            if self._durable_epoch < self.agent.applied_epoch and not self._failed_write_count:
+                self._needs_sync = True
+                self.request_step()
+                return False
             on_established()
             return True
 
@@ -156,6 +169,14 @@ class AgentDriver(Process):
                 self.agent.set_presence(peer, presence)
                 self.request_step()
 
+    def fetch_band_plan(self) -> None:
+        """The plan arrives over the control session. An agent without one gets it with the next."""
+        cluster = self.cluster
+        if self.session is not None and self.band_plan[1] < cluster.band_plan_version:
+            self.band_plan = (cluster.band_plan, cluster.band_plan_version)
+            self.agent.set_band_plan(*self.band_plan)
+            self.request_step()
+
     def notify_reconnected(self, peer: str) -> None:
         if self.is_running:
             self.agent.on_peer_reconnected(peer)
@@ -174,6 +195,7 @@ class AgentDriver(Process):
             return
         self.session = leader
         leader.open_session(self)
+        self.fetch_band_plan()
         self.agent.on_control_connected()
         self.request_step()
         self.scheduler.call_later(self.cluster.timing.lookup_s, self.refresh_presence, list(self._watched))
@@ -235,16 +257,19 @@ class AgentDriver(Process):
         if generation != self.generation:
             return
         self._send(output.peer_messages, output.control_messages)
-        if self._step_callbacks:
-            callbacks, self._step_callbacks = self._step_callbacks, []
-            remaining = [callback for callback in callbacks if not callback()]
-            self._step_callbacks += remaining
+        self._run_step_callbacks()
         timing = self.cluster.timing
-        if output.needs_sync:
+        if output.needs_sync or self._needs_sync:
             self.scheduler.call_later(timing.sync_s, self._finish_sync, generation, output, saves)
         else:
             self._finish_step(output, saves)
             self.scheduler.call_later(timing.step_s, self._run_step, generation)
+
+    def _run_step_callbacks(self) -> None:
+        if self._step_callbacks:
+            callbacks, self._step_callbacks = self._step_callbacks, []
+            remaining = [callback for callback in callbacks if not callback()]
+            self._step_callbacks += remaining
 
     def _finish_sync(self, generation: int, output: AgentOutput, saves: list[Callable[[], None]]) -> None:
         self._restart_if_disk_full(generation)
@@ -256,8 +281,10 @@ class AgentDriver(Process):
             self.start()
             return
         self.store.sync()
-        self._failed_write_count = 0
+        self._needs_sync = False
+        self._failed_write_count, self._durable_epoch = 0, self.agent.applied_epoch
         self._finish_step(output, saves)
+        self._run_step_callbacks()
         self._run_step(generation)
 
     def _finish_step(self, output: AgentOutput, saves: list[Callable[[], None]]) -> None:

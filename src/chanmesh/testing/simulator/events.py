@@ -1,7 +1,11 @@
 """What the operators and the cooperative do in one seed: saves, reads, what-ifs, solves and cancellations."""
 
+from collections.abc import Iterable
 from random import Random
 
+from chanmesh.checkers.neighbours import list_named_neighbours
+from chanmesh.limits import MAX_CHANNEL
+from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.faults import FaultInjector
@@ -89,15 +93,31 @@ class EventPlan:
             self._cluster.scheduler.call_later(0.0, self._read_any_agent)
 
     def perform_manual_steps(self) -> None:
-        """Supply lost documents, repeat a lost request for the first solve, and retry cancelled changes."""
+        """Supply lost documents, repeat a lost request for the first solve, and retry cancelled changes.
+
+        A member that lost its state together with the registry cannot rule out a link to an unknown name, so
+        the cooperative removes the names that it waits for.
+        """
         for operator, driver in self._cluster.agents.items():
             self._clients.supply_lost_document(operator)
             if operator in self._cancelled:
                 status = driver.agent.get_status()
                 if driver.is_running and status.state == "blocked" and not status.waiting_for:
                     self.request_solve(is_cold=False)
+            if self._recorder.history.registry_losses and driver.is_running and driver.agent.in_force is None:
+                self._remove_names(driver.agent.get_status().waiting_for)
         if self._recorder.is_awaiting_first_solve:
             self.request_solve(is_cold=True)
+
+    def remove_unknown_names(self) -> None:
+        """After a lost registry, an unknown name counts as offline until the cooperative removes it."""
+        documents = (each for documents in self._recorder.history.submitted.values() for each in documents)
+        self._remove_names({self._generator.future_operator}.union(*map(list_named_neighbours, documents)))
+
+    def _remove_names(self, names: Iterable[str]) -> None:
+        for name in sorted(set(names).difference(self._cluster.agents, self._cluster.removed_operators)):
+            self._recorder.log(f"REMOVE {name}")
+            self._cluster.revoke_member(name)
 
     def _apply_edit(self, edit: Edit) -> None:
         self._recorder.log(f"EDIT {edit.kind} {edit.operator}")
@@ -133,7 +153,7 @@ class EventPlan:
 
 
 class LossEventPlan(EventPlan):
-    """The loss mix adds standing contradictions and later changes, and each operator watches its feed."""
+    """The loss mix adds standing contradictions, locks and band plans, and each operator watches its feed."""
 
     def schedule_events(self, faults: FaultInjector | None) -> float:
         self._recorder.on_new_channels = self._read_soon
@@ -147,6 +167,23 @@ class LossEventPlan(EventPlan):
             self._advance_time(plan.choice([0.3, 6.0, 30.0]))
             for edit in edits:
                 self._call_at(self._advance_time(plan.choice([0.02, 2.0])), self._apply_edit, edit)
+        for time in self._times if plan.random() < 0.4 else ():
+            if plan.random() < 0.4:
+                self._call_at(time + plan.choice([0.1, 1.0, 5.0]) * plan.random(), self._lock_any_cell)
+        for _ in range(plan.choice([0, 0, 0, 1, 1, 3])):
+            time = plan.choice(self._times) + plan.choice([0.1, 3.0]) * plan.random()
+            self._call_at(time, self._withdraw_channel, plan.choice(generator.channels))
+
+    def _lock_any_cell(self) -> None:
+        if operators := list(self._cluster.agents):
+            self._clients.lock_any_cell(self._cluster.random.choice(operators))
+
+    def _withdraw_channel(self, channel: int) -> None:
+        """Publish a plan that has every other channel, and so restores the last one's."""
+        self._recorder.log(f"BAND PLAN without {channel}")
+        self._recorder.history.band_plans.append((self._cluster.scheduler.now, frozenset([channel])))
+        bands = (Band(0, channel - 1), Band(channel + 1, MAX_CHANNEL))
+        self._cluster.publish_band_plan(BandPlan(1, bands if channel else bands[1:]))
 
     def _read_soon(self, operator: str) -> None:
         self._cluster.scheduler.call_later(0.0, self._clients.read_latest, operator)

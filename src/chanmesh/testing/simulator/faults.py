@@ -147,7 +147,7 @@ class FaultInjector:
 
     def _replace_disk(self, driver: AgentDriver, rows: dict[str, bytes], downtime_s: float) -> None:
         self._stop_agent(driver, downtime_s)
-        driver.store = SimulatedStore(rows)
+        driver.store, driver.band_plan = SimulatedStore(rows), (None, 0)
         self._clients.forget_saves(driver.operator)
         for _ in range(2):
             self._call_later(
@@ -253,9 +253,9 @@ class FaultInjector:
         cluster.counters[f"{kind}_registry_count"] += 1
         cluster.registry = {} if kind == "empty" else dict(self._random.choice(self._registry_backups))
         self._recorder.log(f"the registry is {kind}")
-        self._recorder.record_registry_loss(cluster.registry)
         if kind != "old":  # A replica notices an empty registry by its own marker of the last epoch.
             cluster.registry[RESTORED_KEY] = b""
+        self._recorder.record_registry_loss(cluster.registry)
 
 
 class LossInjector(FaultInjector):

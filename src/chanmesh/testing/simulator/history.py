@@ -2,16 +2,21 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from math import inf
 from typing import NamedTuple
 
+from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.model.explanation import Explanation
-from chanmesh.model.result import Result
+from chanmesh.model.result import AgentStatus, Result
 from chanmesh.model.what_if import WhatIfBudget, WhatIfResult
 from chanmesh.search.messages import Nogood
 from chanmesh.search.wire_types import Codebook
 
 Cell = tuple[str, str]
+
+MAX_TRANSACTION_S = 0.05
+"""A registry transaction that began before an event commits within this time."""
 
 
 class SavedRevision(NamedTuple):
@@ -52,8 +57,6 @@ class Attempt:
     first_epoch: int
     """The oldest epoch that a participant had applied."""
     last_epoch: int
-    last_time: float = 0.0
-    """The last step of a participant."""
     documents: dict[str, list[JsonObject]] = field(default_factory=dict)
     """Those with which each operator took part. An epoch can replace one while the attempt runs."""
     nogoods: dict[Nogood, None] = field(default_factory=dict)
@@ -62,6 +65,8 @@ class Attempt:
     """By (owner, handle)."""
     linked_channels: dict[Cell, set[int]] = field(default_factory=dict)
     """The channels that the participants' committed links held for their neighbours' cells."""
+    pinned_channels: dict[str, dict[Cell, set[int]]] = field(default_factory=dict)
+    """For each neighbour, the channels of the participants' own ends of their unverified links to it."""
     sent_channels: dict[Cell, set[int]] = field(default_factory=dict)
     """The tentative channels that the participants sent."""
 
@@ -95,6 +100,29 @@ class Restart(NamedTuple):
     """The saves after `acknowledged`, whose acknowledgements the crash prevented."""
 
 
+class Lock(NamedTuple):
+    """The acknowledged `revision` locks `cell` on the channel that it had in force at `time`."""
+
+    time: float
+    operator: str
+    revision: int
+    cell: str
+    channel: int
+
+
+@dataclass(slots=True)
+class Rollback:
+    """The registry silently went back to `epoch`. Only a member that applied a later one can tell."""
+
+    time: float
+    epoch: int
+    revealed_at: float = inf
+    """When the leader first heard from such a member."""
+
+    def has_lost(self, epoch: Epoch) -> bool:
+        return epoch.number > self.epoch and epoch.time < self.time
+
+
 class Snapshot(NamedTuple):
     """The latest result of each running agent, with the newest revision that each had saved."""
 
@@ -102,9 +130,26 @@ class Snapshot(NamedTuple):
     saved: dict[str, SavedRevision]
     audit_state: str | None
     """None unless the last epoch refutes a revision."""
-    unavailable: tuple[str, ...]
-    """The members that have lost their links, or whose revision in force the registry has lost."""
-    waiting_for: dict[str, tuple[str, ...]]
+    statuses: dict[str, AgentStatus]
+    states: dict[str, OperatorState]
+    """The last known state of each member."""
+    lost_documents: frozenset[str]
+    """The members whose disk was replaced by one that lacks the revision of that state."""
+    earlier_states: list[tuple[str, OperatorState]]
+    """Those of the same members, if a neighbour's link to one is unverified and so may hold any of them."""
+    withdrawn: frozenset[int]
+    """The channels that the band plan lacks."""
+    doubtful: frozenset[str] = frozenset()
+    """After a lost registry: the members with a new or replaced disk, which may have had channels."""
+
+    def has_lost_end(self, *ends: str) -> bool:
+        """Return whether one of `ends` had channels and has none now, so that it cannot verify a link."""
+        return any(
+            (name in self.states or name in self.doubtful)
+            and name in self.results
+            and not self.results[name].channels
+            for name in ends
+        )
 
 
 class Probe(NamedTuple):
@@ -172,7 +217,11 @@ class History:
     """Agents and registries that found their state behind, although no disk was replaced."""
     lost_disks: dict[str, list[float]] = field(default_factory=dict)
     """The times at which each operator's disk was replaced by an old or empty one."""
+    locks: list[Lock] = field(default_factory=list)
+    band_plans: list[tuple[float, frozenset[int]]] = field(default_factory=lambda: [(0.0, frozenset())])
+    """The time of each publication, with the channels that the plan lacks."""
     registry_losses: list[float] = field(default_factory=list)
+    rollbacks: list[Rollback] = field(default_factory=list)
     revocations: dict[str, list[float]] = field(default_factory=dict)
 
     @property
@@ -187,6 +236,42 @@ class History:
 
     def was_registry_lost(self, since: float, until: float) -> bool:
         return any(since <= time <= until for time in self.registry_losses)
+
+    def has_lost_state(self, operator: str, epoch: Epoch) -> bool:
+        """Return whether the disk of `operator` was replaced between its last commit and `epoch`."""
+        times = [each.time for each in self.epochs if operator in each.committed and each.time <= epoch.time]
+        return self.was_disk_lost(operator, max(times, default=0.0), epoch.time)
+
+    def is_hidden_from(self, lost: Epoch, epoch: Epoch) -> bool:
+        """Return whether the registry decided `epoch` while nothing could tell it that it had lost `lost`."""
+        return any(
+            each.has_lost(lost) and each.time < epoch.time <= each.revealed_at for each in self.rollbacks
+        )
+
+    def list_documents(self, epoch: Epoch) -> dict[str, JsonObject]:
+        """Return the documents in force, without the links that no answer for `epoch` vouches for.
+
+        After a lost registry, the two ends of a link can be of different epochs. If both lost their disks,
+        nobody holds the link. Each answer then has to list the other end as unverified.
+        """
+        documents = {name: revision.document for name, revision in epoch.in_force.items()}
+        is_registry_lost = self.was_registry_lost(0.0, epoch.time)
+        lost = {name for name in documents if is_registry_lost or self.was_disk_lost(name, 0.0, epoch.time)}
+        if len(lost) < 2:
+            return documents
+        vouched = {
+            frozenset((name, peer))
+            for name in documents
+            for answer in self.results.get((name, epoch.number), ())
+            for peer in documents.keys() - set(answer.unverified)
+            if answer.channels is not None
+        }
+        return {
+            name: remove_neighbours(
+                document, [peer for peer in lost if name in lost and {name, peer} not in vouched]
+            )
+            for name, document in documents.items()
+        }
 
     def iterate_states(self, operator: str, last: Epoch) -> Iterator[OperatorState]:
         """Yield the known states of `operator` from epoch `last` backwards, up to its revocation."""

@@ -73,8 +73,10 @@ class LeaderDriver(Process):
     def deliver(self, operator: str, payload: bytes) -> None:
         if operator in self.sessions:
             started_at = perf_counter()
-            self.leader.receive(operator, _decode_agent_message(payload))
+            self.leader.receive(operator, message := _decode_agent_message(payload))
             self.cpu_s += perf_counter() - started_at
+            if self.cluster.leader is self:
+                self.cluster.observer.on_leader_receive(message)
             self.request_step()
 
     def _end_session(self, operator: str, session_number: int) -> None:
@@ -85,6 +87,7 @@ class LeaderDriver(Process):
 
     def _step(self) -> None:
         started_at = perf_counter()
+        self.leader.set_band_plan_version(self.cluster.band_plan_version)
         output = self.leader.step(self.read_clock())
         self.cpu_s += perf_counter() - started_at
         self._set_timer(output.wake_at)

@@ -1,27 +1,37 @@
 """Builds a `History` from the events of a cluster. It is the one module that reads the stores' rows."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from msgspec import msgpack
 
 from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.agent.link.state import derive_literal_key, map_values
+from chanmesh.core.agent.link.state import LinkState, derive_literal_key, map_values
 from chanmesh.core.agent.storage import rows as agent_rows
-from chanmesh.core.io import AgentOutput
-from chanmesh.core.leader.rows import HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
+from chanmesh.core.io import AgentOutput, format_number
+from chanmesh.core.leader.rows import HEADER_KEY, RESTORED_KEY, MemberRecord, RegistryHeader, format_log_key
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
-from chanmesh.protocol.control import AgentMessage, LeaderMessage, LogEntry, Revision
+from chanmesh.protocol.control import AgentMessage, LeaderMessage, LogEntry, Revision, Standing, Sync
 from chanmesh.protocol.peer import Frame, PeerMessage
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.search.messages import Backtrack
 from chanmesh.search.spaces.messages import SpaceNogoods, SpaceValues
 from chanmesh.search.wire_types import Codebook
 from chanmesh.testing.simulator.agent_driver import AgentDriver
-from chanmesh.testing.simulator.history import Attempt, Cell, Epoch, History, Read, Refusal, SavedRevision
+from chanmesh.testing.simulator.history import (
+    MAX_TRANSACTION_S,
+    Attempt,
+    Cell,
+    Epoch,
+    History,
+    Read,
+    Refusal,
+    Rollback,
+    SavedRevision,
+)
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.scheduler import Scheduler
@@ -88,15 +98,18 @@ class Recorder(Observer):
                 self._last_channels[result.operator] = result.channels
                 self.on_new_channels(result.operator)
 
-    def record_read(self, read: Read) -> None:
+    def record_read(self, read: Read, can_write: bool) -> None:
+        """An agent whose disk is full still answers, but cannot keep the epoch."""
         self.log(f"read from {read.started_at}: {read.result}")
         self.history.reads.append(read)
         if read.result.status != "pending":
             self.record_result(read.result)
-            self._reported[read.result.operator, read.result.epoch] = read
+            if can_write:
+                self._reported[read.result.operator, read.result.epoch] = read
 
-    def read_past_epochs(self, driver: AgentDriver) -> None:
-        is_full = len(list(driver.store.scan("history/"))) >= driver.cluster.agent_options.history_length - 1
+    def read_past_epochs(self, driver: AgentDriver, unapplied_keys: Iterable[str] = ()) -> None:
+        keys = {key for key in (*driver.store.rows, *unapplied_keys) if key.startswith("history/")}
+        is_full = len(keys) >= driver.cluster.agent_options.history_length
         has_answered = False
         for epoch in self.history.epochs:
             if epoch.number > driver.agent.applied_epoch:
@@ -110,11 +123,21 @@ class Recorder(Observer):
                 ):
                     self.history.refusals.append(Refusal(self._scheduler.now, read))
 
+    def has_lost_revision(self, driver: AgentDriver, revision: SavedRevision) -> bool:
+        data = driver.store.get(f"revision/{format_number(revision.number)}")
+        stored = data and self._revisions.get(Revision(revision.number, msgpack.decode(data)))
+        return driver.operator in self.history.lost_disks and stored is not (revision.whole or revision)
+
     def record_registry_loss(self, rows: Mapping[str, bytes]) -> None:
         """The registry went back to `rows`."""
         self.history.registry_losses.append(self._scheduler.now)
         header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader) if HEADER_KEY in rows else None
         self._last_epoch = header.epoch if header else 0
+        if rows and RESTORED_KEY not in rows:
+            self.history.rollbacks.append(Rollback(self._scheduler.now, self._last_epoch))
+        else:
+            for rollback in self.history.rollbacks:
+                rollback.revealed_at = min(rollback.revealed_at, self._scheduler.now)
 
     # Events
 
@@ -147,7 +170,7 @@ class Recorder(Observer):
                 self._record_link_keys(driver.operator, msgpack.decode(data, type=agent_rows.Header).secret)
         if self._applied_epochs.get(driver.operator) != driver.agent.applied_epoch:
             self._applied_epochs[driver.operator] = driver.agent.applied_epoch
-            self.read_past_epochs(driver)
+            self.read_past_epochs(driver, output.writes)
 
     def _record_attempts(self, driver: AgentDriver, output: AgentOutput) -> None:
         operator, epoch = driver.operator, driver.agent.applied_epoch
@@ -157,12 +180,15 @@ class Recorder(Observer):
                 self.history.attempts[attempt_id.tag] = attempt
             attempt.first_epoch = min(attempt.first_epoch, epoch)
             attempt.last_epoch = max(attempt.last_epoch, epoch)
-            attempt.last_time = self._scheduler.now
             if self._attempt_documents.get((attempt_id.number, operator)) is not document:
                 self._attempt_documents[attempt_id.number, operator] = document
                 attempt.documents.setdefault(operator, []).append(convert_document(document))
             for peer, link in driver.agent.links.items():
                 _add_channels(attempt.linked_channels, peer, map_values(link.peer))
+                if link.state is not LinkState.VERIFIED:
+                    _add_channels(
+                        attempt.pinned_channels.setdefault(peer, {}), operator, map_values(link.own)
+                    )
         for _, message in output.peer_messages:
             if not isinstance(message, Frame) or not (message.items or message.values):
                 continue
@@ -191,12 +217,22 @@ class Recorder(Observer):
             message = decode_message(sender, receiver, payload)
             self.log(f"{sender or 'leader'} -> {receiver or 'leader'}: {message}")
 
+    def on_leader_receive(self, message: AgentMessage) -> None:
+        if not isinstance(message, Sync):
+            return
+        for rollback in self.history.rollbacks:
+            if any(
+                rollback.has_lost(each) and each.number == message.applied_epoch
+                for each in self.history.epochs
+            ):
+                rollback.revealed_at = min(rollback.revealed_at, self._scheduler.now + MAX_TRANSACTION_S)
+
     def on_revocation(self, operator: str) -> None:
         self.history.revocations.setdefault(operator, []).append(self._scheduler.now)
 
     def on_registry_write(self, rows: Mapping[str, bytes]) -> None:
         header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader)
-        if header.epoch not in (self._last_epoch, header.base_epoch):
+        if header.epoch != self._last_epoch:
             self._record_epoch(header, rows)
         self._last_epoch = header.epoch
         self.is_awaiting_first_solve = header.hold == "first" and not header.is_cold_due
@@ -214,7 +250,9 @@ class Recorder(Observer):
             if key.startswith("member/")
         }
         in_force = {
-            name: self._find_in_force(row.in_force) for name, row in records.items() if row.in_force.number
+            name: self._find_in_force(row.in_force)
+            for name, row in records.items()
+            if row.in_force.number and row.standing is not Standing.UNREPORTED
         }
         refuted = {name: self._revisions[row.refuted] for name, row in records.items() if row.refuted.number}
         committed = {

@@ -18,10 +18,10 @@ from chanmesh.testing.simulator.cluster import Cluster, Timing
 from chanmesh.testing.simulator.counters import collect_counters
 from chanmesh.testing.simulator.events import EventPlan, LossEventPlan
 from chanmesh.testing.simulator.faults import FaultInjector, LossInjector
-from chanmesh.testing.simulator.history import Probe, Snapshot, WhatIf
+from chanmesh.testing.simulator.history import OperatorState, Probe, Snapshot, WhatIf
 from chanmesh.testing.simulator.instances import InstanceGenerator
 from chanmesh.testing.simulator.network import LossyNetwork
-from chanmesh.testing.simulator.oracle import is_satisfiable
+from chanmesh.testing.simulator.oracle import fix_channels, is_satisfiable, restrict_document
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scheduler import Scheduler
 from chanmesh.testing.simulator.tuning import draw_options
@@ -94,6 +94,9 @@ class SeedRun:
             driver.fails_next_write = False
         self.cluster.leader.fails_next_write = False
         snapshot = self._wait_for_quiescence()
+        if snapshot is not None and self.history.registry_losses:
+            self._events.remove_unknown_names()
+            snapshot = self._wait_for_quiescence()
         if snapshot is not None and self.history.epochs[-1].refuted:
             snapshot = self._repeat_audit()
         if snapshot is not None:
@@ -104,7 +107,9 @@ class SeedRun:
         is_lossy = self.network.loss_probability or self.network.late_probability
         if not (self._faults or is_lossy or self.cluster.removed_operators):
             self.history.unexplained_stall_count = self.cluster.leader.leader.counters["stall_count"]
-        if snapshot is not None and all(r.status != "unsatisfiable" for r in snapshot.results.values()):
+        if snapshot is not None and all(
+            result.assignment is not None for result in snapshot.results.values()
+        ):
             self._probe_offline_operator(snapshot)
             if (snapshot := self._wait_for_quiescence()) is not None:
                 self._probe_what_if(snapshot, may_time_out=bool(is_lossy))
@@ -132,19 +137,49 @@ class SeedRun:
         saved = {driver.operator: get_saved_revision(driver) for driver in drivers}
         leader = self.cluster.leader
         status = leader.leader.get_status(leader.read_clock())
-        forgotten = [
-            d.operator
-            for d in drivers
-            if d.agent.in_force and d.operator not in self.history.epochs[-1].in_force
+        states = {
+            operator: state
+            for operator in self.cluster.agents
+            for epoch in self.history.epochs[-1:]
+            if (state := next(self.history.iterate_states(operator, epoch), None))
+        }
+        lost = [
+            name for name, state in states.items() if self._has_lost_rules(name, state, results.get(name))
         ]
-        waiting_for = {driver.operator: driver.agent.get_status().waiting_for for driver in drivers}
         return Snapshot(
             dict(results),
             saved,
             status.audit.state if status.audit else None,
-            (*status.unavailable, *forgotten),
-            waiting_for,
+            {driver.operator: driver.agent.get_status() for driver in drivers},
+            states,
+            frozenset(lost),
+            [
+                (operator, state)
+                for operator in lost
+                if any(operator in result.unverified for result in results.values())
+                for state in self.history.iterate_states(operator, states[operator].epoch)
+                if operator in state.epoch.committed
+            ],
+            self.history.band_plans[-1][1],
+            frozenset(filter(self._is_doubtful, saved)),
         )
+
+    def _has_lost_rules(self, operator: str, state: OperatorState, result: Result | None) -> bool:
+        """An old disk's document is of no use if nobody knows that it was in force, or on which channels."""
+        history = self.history
+        is_unusable = operator not in history.epochs[-1].in_force or not history.band_plans[-1][1].isdisjoint(
+            state.channels.values()
+        )
+        if is_unusable and operator in history.lost_disks and not (result and result.channels):
+            return True
+        return self.recorder.has_lost_revision(self.cluster.agents[operator], state.revision)
+
+    def _is_doubtful(self, operator: str) -> bool:
+        history, now = self.history, self._scheduler.now
+        numbers = [read.result.epoch for read in history.reads if read.result.operator == operator]
+        applied_at = min((each.time for each in history.epochs if each.number in numbers), default=now)
+        is_new = history.was_registry_lost(0.0, applied_at)
+        return is_new or (operator in history.lost_disks and history.was_registry_lost(0.0, now))
 
     def _wait_for_snapshot(
         self, find_violations: Callable[[Snapshot], Iterable[str]]
@@ -242,15 +277,12 @@ class SeedRun:
     ) -> JsonObject | None:
         """Return a document that forces a retuning and is solvable without `offline` moving, if any."""
         documents = {name: saved.document for name, saved in snapshot.saved.items()}
-        fixed = snapshot.results[offline].assignment or {}
-        documents[offline] = merge_patch(
-            documents[offline],
-            {"cells": {cell: {"channels": [channel], "locked": None} for cell, channel in fixed.items()}},
-        )
+        documents[offline] = fix_channels(documents[offline], snapshot.results[offline].assignment or {})
         for cell, channel in (snapshot.results[operator].assignment or {}).items():
             channels = [other for other in documents[operator]["cells"][cell]["channels"] if other != channel]
             patch = {"channels": channels, "locked": None, "preferred": None}
             document: JsonObject = merge_patch(documents[operator], {"cells": {cell: patch}})
-            if channels and is_satisfiable({**documents, operator: document}.values()):
+            changed = (documents | {operator: document}).values()
+            if channels and is_satisfiable(restrict_document(each, snapshot.withdrawn) for each in changed):
                 return document
         return None

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from chanmesh.checkers.neighbours import list_named_neighbours
+from chanmesh.checkers.problem import build_problem
 from chanmesh.testing.simulator.history import History
 
 
@@ -12,6 +12,28 @@ def check_linearizability(history: History) -> Iterator[str]:
     yield from _check_answers(history)
     yield from _check_reads(history)
     yield from _check_uncovered_reads(history)
+    yield from _check_reported_revisions(history)
+    for time, read in history.refusals:
+        if not history.was_disk_lost(read.result.operator, read.ended_at, time):
+            yield f"{read.result} was reported at {read.ended_at} s, and was unknown at {time} s"
+
+
+def _check_reported_revisions(history: History) -> Iterator[str]:
+    """Only an operator's disk and the registry hold its revision in force."""
+    last: dict[str, tuple[float, int]] = {}
+    for read in history.reads:
+        operator, result = read.result.operator, read.result
+        if result.channels is None:
+            continue
+        number = result.in_force.revision if result.in_force else result.revision
+        time, earlier = last.get(operator, (0.0, 0))
+        has_lost_both = history.was_disk_lost(operator, time, read.ended_at) and (
+            history.was_registry_lost(0.0, read.ended_at)
+            or history.was_revoked(operator, time, read.ended_at)
+        )
+        if number < earlier and not has_lost_both:
+            yield f"a read returned {result} after revision {earlier} was in force"
+        last[operator] = (read.ended_at, number)
 
 
 def _check_epoch_order(history: History) -> Iterator[str]:
@@ -22,10 +44,11 @@ def _check_epoch_order(history: History) -> Iterator[str]:
             continue
         for operator, old in earlier.in_force.items():
             new = later.in_force.get(operator, old)
-            if dropped := list_named_neighbours(old.document).intersection(
-                new.deferred, earlier.in_force, later.in_force
-            ):
-                yield f"epoch {later.number} defers links of {operator} that were in force: {sorted(dropped)}"
+            for peer in earlier.in_force.keys() & later.in_force.keys() & set(new.deferred):
+                relations = build_problem([old.document, earlier.in_force[peer].document]).relations
+                is_bound = any(relation.entry.startswith("constraints.") for relation in relations)
+                if is_bound and not history.has_lost_state(operator, earlier):
+                    yield f"epoch {later.number} defers the bound constraints between {operator} and {peer}"
             is_completed = (new.whole or new) == old.whole and set(new.deferred) < set(old.deferred)
             if new != old and new.number <= old.number and not is_completed:
                 yield f"epoch {later.number} replaces revision {old.number} of {operator} by {new.number}"
@@ -71,7 +94,13 @@ def _check_reads(history: History) -> Iterator[str]:
         result = read.result
         earlier = [epoch.number for epoch in history.epochs if epoch.time < read.started_at]
         earlier += [other.result.epoch for other in history.reads if other.ended_at < read.started_at]
-        if result.epoch < max(earlier, default=0):
+        is_before_first_epoch = any(
+            each.epoch == result.epoch == 0
+            and each.time < read.ended_at
+            and read.started_at < each.revealed_at
+            for each in history.rollbacks
+        )
+        if result.epoch < max(earlier, default=0) and not is_before_first_epoch:
             yield f"a read from {read.started_at} s returned {result} after epoch {max(earlier)}"
         if result.status != "pending" and result.revision < read.acknowledged_revision:
             yield f"a read returned {result} after revision {read.acknowledged_revision} was acknowledged"

@@ -15,7 +15,8 @@ def check_validity(history: History) -> Iterator[str]:
             yield f"epoch {epoch.number}: {violation}"
     for snapshot in history.settled:
         for operator, result in snapshot.results.items():
-            if any(name.endswith("/*") for name in result.excluded):
+            peers = [name.removesuffix("/*") for name in result.excluded if name.endswith("/*")]
+            if not all(snapshot.has_lost_end(operator, peer) for peer in peers):
                 yield f"{operator} reports excluded {result.excluded}, although all members are online"
 
 
@@ -49,7 +50,7 @@ def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
     for (operator, cell), domain, channel in zip(problem.cells, problem.domains, channels, strict=True):
         if channel is not None and channel not in domain:
             yield f"{operator}/{cell} has channel {channel}, which is not in its domain"
-    yield from check_relations(problem, channels)
+    yield from check_relations(build_problem(history.list_documents(epoch).values()), channels)
 
 
 def _check_channels(

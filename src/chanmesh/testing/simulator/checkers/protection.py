@@ -1,0 +1,147 @@
+"""P12: channels that an operator was told to use stay its own, and protected, whatever is lost.
+
+A lock holds from its acknowledgement on, and no cell moves onto a channel that the band plan lacks.
+"""
+
+from collections.abc import Iterator
+from itertools import islice, pairwise, takewhile
+from math import inf
+
+from chanmesh.checkers.problem import build_problem
+from chanmesh.checkers.verify import check_relations
+from chanmesh.model.result import Result
+from chanmesh.testing.simulator.history import (
+    MAX_TRANSACTION_S,
+    Epoch,
+    History,
+    OperatorState,
+    Read,
+    SavedRevision,
+)
+
+
+def check_protection(history: History) -> Iterator[str]:
+    yield from _check_told_channels(history)
+    yield from _check_locks(history)
+    yield from _check_band_plans(history)
+
+
+def _check_locks(history: History) -> Iterator[str]:
+    for time, operator, revision, cell, channel in history.locks:
+        lifted_at = min(
+            (
+                saved_at
+                for saved_at, each in history.saves[operator]
+                if each.number > revision and each.document["cells"].get(cell, {}).get("locked") != channel
+            ),
+            default=inf,
+        )
+        for epoch in history.epochs:
+            if not time < epoch.time < lifted_at or operator not in epoch.committed:
+                continue
+            is_lost = history.was_disk_lost(operator, time, epoch.time)
+            if epoch.committed[operator].get(cell) != channel and not is_lost:
+                yield f"epoch {epoch.number} moves {operator}/{cell}, locked on {channel} at {time} s"
+
+
+def _check_band_plans(history: History) -> Iterator[str]:
+    for (start, withdrawn), (end, _) in pairwise([*history.band_plans, (inf, frozenset[int]())]):
+        for epoch in history.epochs:
+            if withdrawn and start + MAX_TRANSACTION_S < epoch.time < end:
+                yield from (
+                    f"epoch {epoch.number} moves {cell} onto the withdrawn channel {channel}"
+                    for cell, channel in _iterate_moves(history, epoch)
+                    if channel in withdrawn
+                )
+
+
+def _iterate_moves(history: History, epoch: Epoch) -> Iterator[tuple[str, int]]:
+    for operator, channels in epoch.committed.items():
+        states = (each for each in history.iterate_states(operator, epoch) if each.epoch != epoch)
+        # If its disk and the registry both went back, an earlier state is the last that anybody knows.
+        is_unknown = history.has_lost_state(operator, history.epochs[history.epochs.index(epoch) - 1])
+        earlier = list(
+            islice(states, None if is_unknown and history.was_registry_lost(0.0, epoch.time) else 1)
+        )
+        for cell, channel in channels.items():
+            if all(state.channels.get(cell) != channel for state in earlier):
+                yield f"{operator}/{cell}", channel
+
+
+def _check_told_channels(history: History) -> Iterator[str]:
+    epochs = {epoch.number: epoch for epoch in history.epochs}
+    told: dict[str, list[Read]] = {}
+    for read in history.reads:
+        operator = read.result.operator
+        if read.result.channels is not None:
+            told.setdefault(operator, []).append(read)
+        elif operator in told and not _may_have_lost_channels(history, told[operator][-1], read, epochs):
+            yield f"{read.result} has no channels, but its disk holds those of {told[operator][-1].result}"
+    for epoch in history.epochs:
+        for operator, reads in told.items():
+            numbers = [read.result.epoch for read in reads if read.result.epoch <= epoch.number]
+            if numbers and (states := _list_uncovered_states(history, operator, max(numbers), epoch)):
+                yield from _check_neighbours(history, epoch, operator, states)
+
+
+def _may_have_lost_channels(history: History, earlier: Read, read: Read, epochs: dict[int, Epoch]) -> bool:
+    operator, epoch = read.result.operator, epochs.get(earlier.result.epoch)
+    if history.was_disk_lost(operator, earlier.ended_at, read.ended_at) or history.was_revoked(
+        operator, epoch.time if epoch else 0.0, read.ended_at
+    ):
+        return True
+    return _may_yield(history, operator, read.ended_at)
+
+
+def _may_yield(history: History, operator: str, time: float) -> bool:
+    """Two states of different histories can contradict each other, and one then has to leave force.
+
+    That is never the state of an intact disk that was decided in knowledge of all others.
+    """
+    commits = [each for each in history.epochs if operator in each.committed and each.time < time]
+    is_blind = any(history.is_hidden_from(lost, commit) for lost in history.epochs for commit in commits)
+    return history.was_registry_lost(0.0, time) and (is_blind or history.was_disk_lost(operator, 0.0, time))
+
+
+def _list_uncovered_states(
+    history: History, operator: str, told_epoch: int, epoch: Epoch
+) -> list[OperatorState]:
+    """Return the state that `operator` was told and the later ones, unless P1 covers it in `epoch`.
+
+    A later state was decided, but its agent may not have heard of it before the registry was lost.
+    """
+    states = list(
+        takewhile(lambda each: each.epoch.number >= told_epoch, history.iterate_states(operator, epoch))
+    )
+    if not states or history.was_revoked(operator, states[0].epoch.time, epoch.time):
+        return []
+    is_covered = states[0].epoch.history_id == epoch.history_id and (
+        operator in epoch.in_force or _may_yield(history, operator, epoch.time)
+    )
+    return [] if is_covered or history.is_hidden_from(states[-1].epoch, epoch) else states
+
+
+def _check_neighbours(
+    history: History, epoch: Epoch, operator: str, states: list[OperatorState]
+) -> Iterator[str]:
+    for neighbour, revision in epoch.in_force.items():
+        for result in history.results.get((neighbour, epoch.number), ())[:1]:
+            if neighbour != operator and result.channels and operator not in result.unverified:
+                conflicts = [_find_conflict(state, revision, result) for state in states]
+                if all(conflicts):
+                    yield f"{result} does not protect the channels that {operator} was told: {conflicts[-1]}"
+
+
+def _find_conflict(state: OperatorState, revision: SavedRevision, result: Result) -> str | None:
+    """A constraint that `result` lists as unbound or excluded is not claimed to hold."""
+    problem = build_problem([state.revision.document, revision.document])
+    channels = [
+        (result.channels or {} if operator == result.operator else state.channels).get(cell)
+        for operator, cell in problem.cells
+    ]
+    listed = {
+        (name.split("/")[0] if "/" in name else result.operator, f"constraints.{name.split('/')[-1]}")
+        for name in (*result.unbound, *result.excluded)
+    }
+    problem.relations[:] = [each for each in problem.relations if (each.operator, each.entry) not in listed]
+    return next(check_relations(problem, channels), None)
