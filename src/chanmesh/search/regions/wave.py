@@ -55,7 +55,9 @@ class Wave:
         self._is_root = is_root
         self._options = options
         self._has_echoed = not is_root
-        self._delays: dict[Peer, float] = {}
+        self._delays: list[float] = []
+        self._awaited: set[Peer] = set()
+        """The agents that were linked when this one entered the wave, until their probes arrive."""
 
     @property
     def timeout_at(self) -> float:
@@ -65,11 +67,12 @@ class Wave:
 
     def enter(self, plan: Plan, parent: Peer | None, now: float) -> None:
         self.plan, self.parent, self.entered_at = plan, parent, now
-        self._has_echoed, self._delays = False, {}
+        self._has_echoed, self._delays, self._awaited = False, [], set(self.links)
 
     def record_probe(self, sender: Peer, probe: Probe, now: float) -> None:
-        if probe.plan.wave == self.plan.wave:
-            self._delays.setdefault(sender, now - self.entered_at)
+        if probe.plan.wave == self.plan.wave and sender in self._awaited:
+            self._awaited.remove(sender)
+            self._delays.append(now - self.entered_at)
 
     def list_late_peers(self) -> list[Peer]:
         """Return the linked agents that have not entered this wave."""
@@ -88,7 +91,7 @@ class Wave:
     def complete_echo(self, own: Echo) -> Echo:
         """Return the totals of this agent's subtree."""
         self._has_echoed = True
-        delays = self._delays.values()
+        delays = self._delays
         own = replace(
             own, probe_count=len(delays), delay_s=min(sum(delays) / max(len(delays), 1), MAX_DURATION_S)
         )
