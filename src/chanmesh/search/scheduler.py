@@ -49,7 +49,7 @@ class Scheduler:
         self._ticker = Ticker(scope.context.clock_offset_s)
         self._conflict_tick_counts: Counter[Cell] = Counter()
         """The ticks of min-conflicts that each cell has had."""
-        self._adoption_count = 0
+        self._adoption_counts: Counter[Cell] = Counter()
         self._resting_until = -inf
         """Until then the candidate is at rest: this agent is in a dense region, or recently was."""
         self._adopting_until = -inf
@@ -153,8 +153,13 @@ class Scheduler:
         table.run_ticks(now)
         adopted: dict[Cell, int] = {}
         for region in table.remove_ended_regions():
-            if region.result and self._adoption_count < self._options.max_adoption_count:
-                self._adoption_count += 1
+            counts = self._adoption_counts
+            if (
+                0
+                < max([counts[cell] + 1 for cell in region.result], default=0)
+                <= self._options.max_adoption_count
+            ):
+                counts.update(region.result.keys())
                 scope.counters["adoption_count"] += 1
                 adopted.update(region.result)
                 pause_s = 4 * max(self._options.tick_s, region.plan.tick_s)

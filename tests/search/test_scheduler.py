@@ -1,0 +1,107 @@
+"""When the scheduler starts and stops each search, and its two rules in the completeness argument."""
+
+from dataclasses import replace
+from math import inf
+
+import pytest
+
+from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions
+from chanmesh.search.regions.region import Region
+from chanmesh.testing.workloads.contradictions import add_contradiction
+from chanmesh.testing.workloads.generate import generate_workload
+from tests.search.network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
+from tests.search.random_instances import DIFFERENT, build_clique, build_documents
+from tests.search.scenarios import assert_solution
+from tests.search.test_regions import LANES, SQUARE_COUNT, build_queen_graph, list_plans, record_items
+
+ALWAYS_DENSE = RegionOptions(dense_cell_count=1, dense_degree=0)
+
+
+@pytest.mark.parametrize("kind", ["tight", "duplex"])
+def test_a_search_that_converges_runs_backtracking_alone(kind):
+    network = SearchNetwork(generate_workload(kind, 300, 1).documents).start()
+    assert network.run() == "solved"
+    assert network.get_total("dead_end_count") > 0 == network.get_total("stall_count")
+
+
+@pytest.mark.parametrize("kind", ["odd-cycle", "wheel", "offset-cycle", "precedence", "private-cycle"])
+def test_the_default_is_never_much_slower_than_backtracking_alone(kind):
+    documents = add_contradiction(generate_workload("medium", 40, 2), kind, 2, span=9)
+    network = SearchNetwork(documents).start()
+    assert network.run(60) == "unsatisfiable"
+    plain = SearchNetwork(documents, BACKTRACKING_ONLY).start()
+    assert plain.run(max(0, network.now - 5) / 1.5) == "timeout"
+
+
+def test_the_candidate_is_at_rest_in_a_dense_region():
+    options = replace(LANES, regions=ALWAYS_DENSE)
+    network = SearchNetwork(build_clique([f"op{index}" for index in range(8)], 7), options).start()
+    network.run(8.0)
+    move_count, item_count = network.get_total("move_count"), network.item_counts["LaneValues"]
+    network.run(12.0)
+    assert network.get_total("move_count") == move_count
+    assert network.item_counts["LaneValues"] > item_count
+
+
+def test_two_hard_parts_that_share_a_hub_and_a_cell_are_solved_in_separate_regions():
+    owners, domains, edges = build_queen_graph()
+    edges += [(first + SQUARE_COUNT, second + SQUARE_COUNT, rule) for first, second, rule in edges]
+    edges += [
+        (cell, 2 * SQUARE_COUNT, DIFFERENT) for start in (0, SQUARE_COUNT) for cell in range(start, start + 3)
+    ]
+    owners = [*owners, "op0", "op0", *(f"second-{owner}" for owner in owners[2:]), "op0"]
+    documents = build_documents(owners, domains * 2 + [range(12)], edges)
+    network = SearchNetwork(documents, LANES)
+    records = record_items(network)
+    assert network.start().run(60) == "solved"
+    assert_solution(documents, network.get_values())
+    assert SQUARE_COUNT <= max(plan.cell_count for plan in list_plans(records)) <= SQUARE_COUNT + 4
+
+
+def test_a_region_starts_from_the_committed_channels_and_undoes_what_thrashing_retuned():
+    owners, domains, edges = build_queen_graph()
+    solved = SearchNetwork(build_documents(owners, domains, edges), LANES).start()
+    assert solved.run(60) == "solved"
+    committed = solved.get_values() | {"new": {}}
+    # Only an eighth channel for cell 14 makes room, and backtracking tries the others first.
+    domains[14] = range(8)
+    edges += [(SQUARE_COUNT, cell, DIFFERENT) for cell in range(12, 18)]
+    taken = [committed[owners[cell]][f"c{cell}"] for cell in range(12, 18)]
+    documents = build_documents([*owners, "new"], [*domains, taken], edges)
+    network = SearchNetwork(documents, committed=committed).start(["new"])
+    assert network.run(30) == "solved"
+    values = committed | network.get_values()
+    assert (
+        sum(
+            values[owner][name] != channel
+            for owner in committed
+            for name, channel in committed[owner].items()
+        )
+        <= 3
+    )
+
+
+@pytest.mark.parametrize(("max_suspension_s", "verdict"), [(0.3, "unsatisfiable"), (inf, "timeout")])
+def test_backtracking_decides_during_a_suspension(max_suspension_s, verdict):
+    scheduler = replace(EAGER_SPACES.scheduler, max_suspension_s=max_suspension_s)
+    options = replace(LANES, scheduler=scheduler, regions=ALWAYS_DENSE, lanes=replace(LANES.lanes, count=4))
+    network = SearchNetwork(build_clique(list("abcde"), 4), options).start()
+    assert network.run(60) == verdict
+
+
+@pytest.mark.parametrize(("max_adoption_count", "verdict"), [(2, "unsatisfiable"), (10**9, "timeout")])
+def test_adoptions_are_finite(max_adoption_count, verdict, monkeypatch):
+    """Every region hands over the same wrong values at once, and the pause after each is long."""
+
+    def hand_over_first_channels(region, now):
+        region.is_over, region.result = True, dict.fromkeys(region.cells, 1)
+
+    monkeypatch.setattr(Region, "advance_wave", hand_over_first_channels)
+    scheduler = SchedulerOptions(
+        stall_activity=0.01,
+        global_stall_level=1,
+        min_conflicts_tick_count=0,
+        max_adoption_count=max_adoption_count,
+    )
+    options = SearchOptions(has_counting=False, scheduler=scheduler)
+    assert SearchNetwork(build_clique(list("abcde"), 4), options).start().run(30) == verdict
