@@ -1,0 +1,174 @@
+"""The checks of recovery, locks and band plans each catch a bug that is seeded into the production code."""
+
+import re
+
+import pytest
+from msgspec.structs import replace
+
+from chanmesh.core.agent import Agent
+from chanmesh.core.agent.attempt.search_pool import SearchAdapter
+from chanmesh.core.agent.change import ChangeScheduler
+from chanmesh.core.agent.recovery import StoreRecovery
+from chanmesh.core.leader import commit, verdicts
+from chanmesh.core.leader.rows import RESTORED_KEY
+from chanmesh.core.leader.sessions import SessionTable
+from chanmesh.model import restrictions
+from chanmesh.protocol.control import Presence
+from chanmesh.testing.simulator.seeds import run_seed
+from tests.core import test_verdicts
+from tests.core.cooperative import (
+    CONTRADICTION,
+    LEADER,
+    Cooperative,
+    create_document,
+    create_pair,
+    wrap_method,
+)
+
+
+def take_unknown_members_for_absent(monkeypatch):
+    def drop_links(on_report_answered, self, update):
+        on_report_answered(self, update)
+        for peer in list(self._committed.links):
+            self._committed.set_link(peer, None)
+
+    def get_presence(get, self, operator):
+        return get(self, operator) if operator in self.sessions else Presence.ABSENT
+
+    wrap_method(StoreRecovery, "on_report_answered", drop_links)(monkeypatch)
+    wrap_method(SessionTable, "get_presence", get_presence)(monkeypatch)
+    monkeypatch.setattr(StoreRecovery, "add_links", lambda self, peers: None)
+    monkeypatch.setattr(commit, "may_skip_link", lambda *arguments: True)
+
+
+def ignore_saved_locks(monkeypatch):
+    monkeypatch.setattr(restrictions, "find_held_locks", lambda document, values: {})
+
+
+def refute_every_owner_of_a_joint_proof(monkeypatch):
+    monkeypatch.setattr(verdicts, "find_failing_alone", lambda proofs: {"a", "b"})
+
+
+def omit_the_channels_of_a_refuted_owner(monkeypatch):
+    wrap_method(Agent, "get_result", lambda get, *arguments: replace(get(*arguments), in_force=None))(
+        monkeypatch
+    )
+
+
+def ignore_the_band_plan(monkeypatch):
+    monkeypatch.setattr(restrictions, "apply_band_plan", lambda document, *arguments: document)
+    monkeypatch.setattr(restrictions.Restrictions, "find_withdrawn", lambda self, values: {})
+
+
+def block_every_change_beside_a_lost_member(monkeypatch):
+    def block_if_lost(schedule, self, now):
+        presence = self._context.peers.presence
+        lost = tuple(peer for peer in presence if presence[peer] is Presence.RECOVERING)
+        if not (lost and self._context.committed.is_in_force):
+            return schedule(self, now)
+        self._block_change(lost, now + 1)
+        return now + 1
+
+    wrap_method(ChangeScheduler, "_schedule_change", block_if_lost)(monkeypatch)
+
+
+def pin_other_channels(monkeypatch):
+    def pin_next_channels(pin, adapter, peer, own, link):
+        values = tuple(channel + 1 for channel in link.own.values)
+        pin(adapter, peer, own, replace(link, own=replace(link.own, values=values)))
+
+    wrap_method(SearchAdapter, "_pin_cells", pin_next_channels)(monkeypatch)
+
+
+def forget_the_last_epoch_in_a_gap(monkeypatch):
+    def forget_applied_epoch(on_gap, self, epoch, *arguments):
+        on_gap(self, min(epoch, self._header.applied_epoch), *arguments)
+
+    wrap_method(StoreRecovery, "on_gap", forget_applied_epoch)(monkeypatch)
+
+
+def claim_the_channel_of_an_offline_member():
+    cooperative = create_pair()
+    backup = cooperative.cluster.registry | {RESTORED_KEY: b""}
+    cooperative.stop_agent("b")
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(1)
+    cooperative.read_latest("a")
+    cooperative.stop_agent("a")
+    cooperative.replace_registry(backup)
+    cooperative.start_agent("b")
+    cooperative.set_channels("b", [3])
+    cooperative.run_for(60)
+    cooperative.check_promises()
+
+
+def claim_a_channel_that_is_locked_behind_a_refuted_revision():
+    first = create_document("a", [1, 9], "b")
+    first["cells"]["x"]["current"] = 1
+    cooperative = Cooperative(first, create_document("b", [2], differs_from="a"))
+    cooperative.patch_document("a", CONTRADICTION)
+    cooperative.patch_document("a", {"cells": {"x": {"locked": 1}}})
+    cooperative.run_for(5)
+    cooperative.set_channels("b", [1])
+    cooperative.run_for(20)
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize(
+    ("script", "seed_bug", "expected_violation"),
+    [
+        (
+            claim_the_channel_of_an_offline_member,
+            take_unknown_members_for_absent,
+            "P12: .* does not protect",
+        ),
+        (claim_a_channel_that_is_locked_behind_a_refuted_revision, ignore_saved_locks, "P12: .* locked on 1"),
+        (
+            test_verdicts.test_one_of_two_revisions_that_only_conflict_with_each_other_commits,
+            refute_every_owner_of_a_joint_proof,
+            "P3: .* fits those in force",
+        ),
+    ],
+)
+def test_checker_catches_a_seeded_bug_in_a_script(script, seed_bug, expected_violation, monkeypatch):
+    script()
+    seed_bug(monkeypatch)
+    with pytest.raises(AssertionError, match=expected_violation):
+        script()
+
+
+@pytest.mark.parametrize(
+    ("seed_bug", "expected_violation"),
+    [
+        (omit_the_channels_of_a_refuted_owner, "P12: .* has no channels"),
+        (ignore_the_band_plan, "P12: .* onto the withdrawn channel"),
+        (block_every_change_beside_a_lost_member, "P6: .* fit the fixed channels"),
+        (pin_other_channels, "nogood: "),
+        (forget_the_last_epoch_in_a_gap, "P2: .* was reported at"),
+    ],
+)
+def test_loss_mix_catches_a_seeded_bug(seed_bug, expected_violation, monkeypatch):
+    seed_bug(monkeypatch)
+    outcomes = (run_seed(seed, True, has_losses=True) for seed in range(1, 201))
+    assert any(re.match(expected_violation, each) for outcome in outcomes for each in outcome.violations)
+
+
+def test_client_does_not_hide_a_forgotten_replacement(monkeypatch):
+    def forget_replacement(initialize, self, context, history):
+        context.committed.header.has_unchecked_replacement = False
+        initialize(self, context, history)
+
+    wrap_method(StoreRecovery, "__init__", forget_replacement)(monkeypatch)
+    cooperative = create_pair()
+    cooperative.stop_agent("a", rows={})
+    updates = cooperative.hold_messages(LEADER, "a")
+    cooperative.start_agent("a")
+    cooperative.clients.supply_lost_document("a")
+    cooperative.run_for(1)
+    cooperative.stop_agent("a")
+    cooperative.start_agent("a")
+    updates.release()
+    cooperative.run_for(10)
+    cooperative.clients.supply_lost_document("a")
+    cooperative.run_for(10)
+    assert cooperative.read_latest("a") is None
