@@ -223,6 +223,7 @@ class History:
     registry_losses: list[float] = field(default_factory=list)
     rollbacks: list[Rollback] = field(default_factory=list)
     revocations: dict[str, list[float]] = field(default_factory=dict)
+    """When each operator was revoked, and when an epoch then took it out of force."""
 
     @property
     def has_lost_disk(self) -> bool:

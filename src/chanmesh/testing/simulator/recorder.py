@@ -82,6 +82,8 @@ class Recorder(Observer):
         self._secrets: dict[bytes, DeclarationIndex] = {}
         self._vote_channels: dict[bytes, dict[str, int]] = {}
         self._reported: dict[tuple[str, int], Read] = {}
+        self._revoked: set[str] = set()
+        """Revoked members that no epoch has taken out of force yet."""
         self._last_channels: dict[str, dict[str, int] | None] = {}
         self._last_epoch = 0
 
@@ -144,6 +146,7 @@ class Recorder(Observer):
     def on_agent_start(self, driver: AgentDriver) -> None:
         self.log(f"{driver.operator} starts")
         self._applied_epochs.pop(driver.operator, None)
+        self._revoked.discard(driver.operator)
         self.on_start(driver)
 
     def on_agent_step(self, driver: AgentDriver, output: AgentOutput) -> None:
@@ -229,6 +232,7 @@ class Recorder(Observer):
 
     def on_revocation(self, operator: str) -> None:
         self.history.revocations.setdefault(operator, []).append(self._scheduler.now)
+        self._revoked.add(operator)
 
     def on_registry_write(self, rows: Mapping[str, bytes]) -> None:
         header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader)
@@ -263,6 +267,9 @@ class Recorder(Observer):
             for vote_id in msgpack.decode(data, type=LogEntry).votes
             if vote_id in self._vote_channels
         }
+        for operator in self._revoked - in_force.keys():
+            self.history.revocations[operator].append(self._scheduler.now)
+        self._revoked &= in_force.keys()
         self.history.epochs.append(
             Epoch(
                 header.epoch,
