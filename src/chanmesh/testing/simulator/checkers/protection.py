@@ -94,13 +94,14 @@ def _may_have_lost_channels(history: History, earlier: Read, read: Read, epochs:
 
 
 def _may_yield(history: History, operator: str, time: float) -> bool:
-    """Two states of different histories can contradict each other, and one then has to leave force.
+    """After two losses, two states can contradict each other, and one then has to leave force.
 
     That is never the state of an intact disk that was decided in knowledge of all others.
     """
     commits = [each for each in history.epochs if operator in each.committed and each.time < time]
     is_blind = any(history.is_hidden_from(lost, commit) for lost in history.epochs for commit in commits)
-    return history.was_registry_lost(0.0, time) and (is_blind or history.was_disk_lost(operator, 0.0, time))
+    lost = [name for name in history.lost_disks if history.was_disk_lost(name, 0.0, time)]
+    return is_blind or (operator in lost and (len(lost) > 1 or history.was_registry_lost(0.0, time)))
 
 
 def _list_uncovered_states(
