@@ -47,6 +47,8 @@ MAX_WATCH_COUNT = 400_000
 MAX_CONTROL_MESSAGE_RATE = 5_000
 """Messages per second for each operator of a host."""
 MAX_EXTRA_HEARTBEAT_TIMEOUT_S = 12
+MAX_WAITING_FOR_COUNT = 100
+"""Operators that one message names as waited for."""
 MAX_ENROLMENT_RATE = 200
 MAX_ADMIN_REQUEST_RATE = 500
 MAX_ADMIN_BODY_BYTES = 2**20

@@ -119,7 +119,9 @@ async def test_attempt_that_waits_for_a_stuck_member_is_listed_and_cancelled(tmp
         return (await asyncio.to_thread(shell.run, "cooperative", *arguments, "--data-dir=replica0")).stdout
 
     async def find_attempt_id():
-        return re.search(r"(\w+) +cold +all members.*\d +birch", await run_command("attempts"))
+        return re.search(
+            r"(?s)(\w+) +cold +all members.*lacks the votes of birch", await run_command("attempts")
+        )
 
     send_control = Host.send_control
     async with Cooperative(tmp_path) as cooperative:

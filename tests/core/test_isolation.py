@@ -162,7 +162,7 @@ def test_cancelled_change_is_retried_only_after_a_save_or_in_the_nightly_run(tri
     with pytest.raises(ConflictError, match="is open"):
         leader.leader.cancel_attempt(attempt.id)
     assert [(each.operator, each.state) for each in cooperative.get_leader_status().changes] == [
-        ("a", "blocked")
+        ("a", "cancelled")
     ]
     if trigger == "save":
         cooperative.patch_document("a", {})

@@ -56,6 +56,12 @@ def browser(shared_browser, tmp_path):
     assert not errors
 
 
+def type_text(browser, selector, text):
+    field = browser.find_element(By.CSS_SELECTOR, selector)
+    field.clear()
+    field.send_keys(text)
+
+
 def wait_for_text(browser, selector, text):
     wait = WebDriverWait(browser, 30, 0.05, [StaleElementReferenceException])
     wait.until(lambda _: text in browser.find_element(By.CSS_SELECTOR, selector).text, f"{selector}: {text}")
@@ -106,9 +112,13 @@ def find_clipped_texts(browser):
 
 
 class Tunnel:
-    """A loopback TCP proxy that records requests. While `is_stalled`, it accepts data and forwards none."""
+    """A loopback TCP proxy that records requests. While `is_stalled`, it accepts data and forwards none.
 
-    def __init__(self, target_url):
+    With `tls_context`, it terminates TLS.
+    """
+
+    def __init__(self, target_url, tls_context=None):
+        self._tls_context = tls_context
         self.redirect_connections(target_url)
         self.is_stalled = False
         self.request_bytes = bytearray()
@@ -148,8 +158,10 @@ class Tunnel:
 
     async def _serve_connections(self):
         with contextlib.closing(
-            await asyncio.start_server(self._forward_connection, "127.0.0.1", 0)
+            await asyncio.start_server(self._forward_connection, "127.0.0.1", 0, ssl=self._tls_context)
         ) as server:
-            self.url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            self.url = (
+                f"{'https' if self._tls_context else 'http'}://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            )
             self._is_started.set()
             await asyncio.to_thread(self._is_stopped.wait)

@@ -78,11 +78,11 @@ class LiveOperator:
 
 
 class LiveCooperative:
-    def __init__(self, path):
+    def __init__(self, path, replica_count=1, etcd=None):
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._operators = []
-        self.cooperative = Cooperative(path)
+        self.cooperative = Cooperative(path, replica_count, etcd)
 
     def __enter__(self):
         self._thread.start()

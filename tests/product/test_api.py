@@ -74,7 +74,7 @@ def test_description_is_valid_and_lists_every_route(url):
     served = send_request(url, "GET", "/openapi.json", token=None)[1]
     openapi_spec_validator.validate(served)
     routes = {(route.method, route.resource.canonical) for route in create_application({}).router.routes()}
-    public_paths = {"/", "/{name}", "/common/{name}", "/openapi.json", ""}
+    public_paths = {"/", "/{name}", "/common/{name}", "/common/glossary.js", "/openapi.json", ""}
     assert {route for route in routes if route[0] != "HEAD" and route[1] not in public_paths} == set(
         OPERATIONS
     )

@@ -184,8 +184,8 @@ def test_diff_lists_retuned_added_and_removed_cells(run_command, backend):
     backend.decide_epoch({"north": 2, "south": 9})
     changes = json.loads(run_command("diff", "1", "--json"))["changes"]
     assert changes == {"north": [1, 2], "south": [None, 9], "core": [4, None]}
-    backend.retunings = [Retuning(2, 0, "north", 1, 2, ("birch/k9",))]
-    assert "north moved because of birch/k9" in run_command("diff")
+    backend.retunings = [Retuning(2, 0, "north", 1, 2, ("birch/k9",), cause="constraint")]
+    assert "north moved because of constraint birch/k9" in run_command("diff")
     assert ["north", "1", "2"] in split_rows(run_command("diff"))
     backend.decide_epoch(None)
     assert json.loads(run_command("diff", "1", "3", "--json"))["changes"] == changes

@@ -71,7 +71,7 @@ def test_decision_covers_only_the_terms_that_the_operator_saw(operators):
 def test_decline_shares_no_cell_and_reaches_the_declarer(operators):
     alder, birch = operators
     birch.run_command("decline alder --wait")
-    assert "ridge (the neighbour refuses" in alder.run_command("status")
+    assert "ridge (the neighbour has declined" in alder.run_command("status")
     assert alder.host.runners["alder"].core.links["birch"].peer.values == ()
     alder.run_command("remove constraint ridge --wait")
     birch.run_command("remove declined alder/ridge --wait")
@@ -161,7 +161,7 @@ def test_operator_sees_which_constraint_retuned_it_and_what_was_shown(operators)
     alder, birch = operators
     first = birch.read_json("accept alder --wait")["assignment"]["east"]
     alder.run_command(f"add cell north --channels {first} --replace --wait")
-    assert "east moved because of alder/ridge" in birch.run_command("diff")
+    assert "east moved because of constraint alder/ridge" in birch.run_command("diff")
     assert [item["previous_channel"] for item in birch.read_json("get retunings")] == [5, first]
     assert birch.run_command("get retunings").count("alder/ridge") == 2
     assert birch.read_json("get neighbour-constraints")[0]["retuning_count"] == 2

@@ -28,6 +28,7 @@ from tests.product.browser import (  # noqa: F401
     read_text,
     set_width,
     shared_browser,
+    type_text,
     wait_for_text,
 )
 from tests.product.live import poll_until
@@ -43,12 +44,6 @@ def open_page(browser, url, token="token-of-alder"):
 
 def create_request(operator, name, cell="north"):
     return ConsentRequest(operator, name, cell, Offset(("east", f"alder/{cell}"), 1))
-
-
-def type_text(browser, selector, text):
-    field = browser.find_element(By.CSS_SELECTOR, selector)
-    field.clear()
-    field.send_keys(text)
 
 
 def test_page_needs_the_token(browser, url):
@@ -82,6 +77,7 @@ def test_page_follows_the_agent(browser, url, backend):
     wait_for_text(browser, "#cells", "core 4 removed in the saved revision\nnorth 1")
 
     backend.decide_epoch({"north": 2}, unbound=("k1",))
+    backend.status_fields |= {"unbound_causes": {"waiting": ("k1",)}}
     backend.results[-1] = replace(backend.results[-1], excluded=("cedar/k7",), refuted_count=2)
     wait_for_text(browser, "#summary", "part of an unsatisfiable change: cedar/k7.")
     wait_for_text(browser, "#summary", "leaves out the unsatisfiable changes of 2 operators")
@@ -119,15 +115,15 @@ def test_page_follows_a_restarted_agent_without_sending_the_token(browser, url, 
 
 def test_retunings_have_times_and_causes_and_omit_deleted_cells(browser, url, backend):
     backend.retunings = [
-        Retuning(3, 1.81e9, "north", 7, 2, ("cedar/k7",)),
+        Retuning(3, 1.81e9, "north", 7, 2, ("cedar/k7",), cause="constraint"),
         Retuning(4, 1.81e9, "deleted", 1, 2),
-        Retuning(9, None, "north", 2, 1),
+        Retuning(9, None, "north", 2, 1, cause="edit"),
     ]
     backend.status_fields = {"first_epoch": 3}
     open_page(browser, url)
     assert "History starts at epoch 3." in read_text(browser, "#retunings")
     newer, older = read_text(browser, "#retunings tbody").splitlines()
-    assert newer == "north 2 1 9 – your own document"
+    assert newer == "north 2 1 9 – your edit of its channels or lock"
     assert older.startswith("north 7 2 3 ") and "2027" in older and older.endswith("cedar/k7")
 
 
@@ -241,7 +237,7 @@ def test_long_and_chinese_names_clip_nothing(browser, url, backend, width):
     backend.status_fields = {
         "consent_requests": requests,
         "neighbours": {neighbour: "online"},
-        "unbound": ("k1",),
+        "unbound_causes": {"absent": ("k1",)},
     }
     backend.retunings = [Retuning(2, 1.8e9, name, 11, 12, (f"{neighbour}/{name}",)) for name in names]
     backend.neighbour_constraints = [

@@ -186,6 +186,6 @@ def test_local_answer_to_an_acceptance_names_the_declarer_which_then_moves(live)
     alder = live.add_operator("alder", cells={"x": {"channels": [1, 5], "current": 1}})
     birch = live.add_operator("birch", cells={"y": {"channels": [1, 9], "current": 1}})
     birch.run_command("add constraint k y alder/x --distance 1 --wait", exit_code=5)
-    assert "so birch may move instead" in alder.run_command("accept birch --dry-run")
+    assert alder.read_json("accept birch --dry-run")["what_if"]["declarers"] == {"x": ["birch"]}
     assert alder.read_json("accept birch --wait")["assignment"] == {"x": 1}
     assert birch.get_result().assignment == {"y": 9}

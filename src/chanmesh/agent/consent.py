@@ -1,7 +1,10 @@
 """The neighbours' constraints on own cells, and the guards against losing or repeating consent."""
 
 from collections.abc import Collection, Iterable, Iterator, Mapping, Set
-from typing import NamedTuple
+from operator import attrgetter
+from typing import Literal, NamedTuple
+
+from msgspec.structs import replace
 
 from chanmesh.core.agent import Link
 from chanmesh.core.agent.link.binding import bind_constraints
@@ -9,7 +12,7 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.model.consent import ConsentChange, ConsentState, IncomingConstraint
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document, split_reference
-from chanmesh.model.result import ConsentRequest
+from chanmesh.model.result import AgentStatus, ConsentRequest, UnboundCause
 from chanmesh.model.rules import Constraint
 from chanmesh.model.terms import have_same_terms, mirror_constraint
 from chanmesh.protocol.declaration import Declaration
@@ -30,6 +33,10 @@ def _find_bound_terms(own: Declaration, link: Link) -> dict[str, Constraint]:
     return {entry.name: entry.constraint for entry in bound if not entry.is_own}
 
 
+def _get_request_state(document: Document, cell: str) -> Literal["waiting", "unknown_cell"]:
+    return "waiting" if cell in document.cells else "unknown_cell"
+
+
 def list_incoming_constraints(
     index: DeclarationIndex, links: Mapping[str, Link], retuning_counts: Mapping[str, int]
 ) -> list[IncomingConstraint]:
@@ -48,7 +55,8 @@ def list_incoming_constraints(
             if name in in_force and name not in bound:
                 consent = "withdrawing"
             elif bound.get(name) != constraint:
-                consent = "declined" if have_same_terms(document.declined.get(key), entry) else "waiting"
+                is_declined = have_same_terms(document.declined.get(key), entry)
+                consent = "declined" if is_declined else _get_request_state(document, cell)
             elif cell not in own.restricted:
                 consent = "standing"
             else:
@@ -58,9 +66,7 @@ def list_incoming_constraints(
     return incoming
 
 
-def remove_answered_requests(
-    document: Document, requests: Iterable[ConsentRequest]
-) -> tuple[ConsentRequest, ...]:
+def list_open_requests(document: Document, requests: Iterable[ConsentRequest]) -> tuple[ConsentRequest, ...]:
     """Return the `requests` whose terms `document` neither accepts nor declines."""
 
     def is_answered(request: ConsentRequest) -> bool:
@@ -72,10 +78,14 @@ def remove_answered_requests(
             have_same_terms(section.get(key), entry) for section in (document.accepted, document.declined)
         )
 
-    return tuple(request for request in requests if not is_answered(request))
+    return tuple(
+        replace(request, consent=_get_request_state(document, request.cell))
+        for request in sorted(requests, key=attrgetter("operator", "name"))
+        if not is_answered(request)
+    )
 
 
-def find_declined(document: Document, links: Mapping[str, Link], names: Iterable[str]) -> Iterator[str]:
+def _find_declined(document: Document, links: Mapping[str, Link], names: Iterable[str]) -> Iterator[str]:
     """Yield those of the own constraints `names` whose terms the neighbour has declined."""
     refusals: dict[str, dict[str, Constraint]] = {}
     for name in names:
@@ -85,6 +95,29 @@ def find_declined(document: Document, links: Mapping[str, Link], names: Iterable
                 refusals[peer] = dict(links[peer].peer.declaration.declined)
             if have_same_terms(refusals[peer].get(name), mirror_constraint(constraint, document.operator)):
                 yield name
+
+
+def classify_unbound(
+    document: Document, links: Mapping[str, Link], status: AgentStatus
+) -> dict[UnboundCause, tuple[str, ...]]:
+    """Return the unbound constraints of `status` by cause. `document` is the one in force."""
+    declined = set(_find_declined(document, links, status.unbound))
+    excluded, unverified = set(status.excluded), set(status.unverified)
+    groups: dict[UnboundCause, list[str]] = {}
+    for name in status.unbound:
+        entry = document.constraints.get(name)
+        peer = "" if entry is None else split_reference(entry.cells[1])[0]
+        cause: UnboundCause
+        if name in excluded:
+            cause = "refuted"
+        elif name in declined:
+            cause = "declined"
+        elif status.neighbours.get(peer) == "absent":
+            cause = "absent"
+        else:
+            cause = "unverified" if peer in unverified else "waiting"
+        groups.setdefault(cause, []).append(name)
+    return {cause: tuple(names) for cause, names in groups.items()}
 
 
 def subtract_grants(first: Document, second: Document) -> set[Grant]:

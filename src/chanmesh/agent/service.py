@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from itertools import islice
 from pathlib import Path
+from typing import get_args
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from chanmesh.coordinator.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, RevisionMismatchError, UndecidedError
 from chanmesh.model.band_plan import BandPlan, check_document
-from chanmesh.model.connectivity import Connectivity
+from chanmesh.model.connectivity import Connectivity, RefusalKind
 from chanmesh.model.consent import CellDisclosure, ConsentChange, ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
@@ -32,6 +33,8 @@ from chanmesh.model.what_if import WhatIfResult
 MAX_LISTED_VIOLATION_COUNT = 20
 WITHDRAWAL_TIMEOUT_S = 3.0
 """How long the reply to a withdrawal of consent waits for its verdict."""
+REVOKED_READ_TIMEOUT_S = 0.1
+"""No answer from the registry is expected."""
 
 _WITHDRAWALS_KEY = "withdrawals"
 
@@ -53,13 +56,13 @@ def _describe_stale_links(core: Agent) -> str:
     """Return why `core.links` may lack a constraint or a value, or "" if they are up to date."""
     if not core.is_ready:
         return "the agent is not up to date with the coordinator"
-    if core.in_force is None:
-        return "no revision is in force, so the neighbours' channels are not known"
     try:
         unverified = core.get_result().unverified
     except UndecidedError as error:
         return str(error)
-    return f"the link to {unverified[0]}, which is offline, is not verified" if unverified else ""
+    # A deferred member has no link, so nothing binds with it.
+    peer = next((name for name in unverified if name in core.links), None)
+    return "" if peer is None else f"the link to {peer}, which is offline, is not verified"
 
 
 class AgentService:
@@ -105,12 +108,18 @@ class AgentService:
         )
         pending = _list_pending_withdrawals(core)
         pending += protections.describe_pending_locks(core.document, _get_committed_values(core))
+        causes = consent.classify_unbound(core.document_in_force, core.links, status)
+        connectivity = self._get_connectivity()
+        state = "revoked" if connectivity.coordinator == "revoked" else status.state
         return replace(
             status,
-            consent_requests=consent.remove_answered_requests(core.document, status.consent_requests),
-            declined=tuple(consent.find_declined(core.document, core.links, status.unbound)),
+            state=state,
+            consent_requests=consent.list_open_requests(core.document, status.consent_requests),
+            declined=causes.get("declined", ()),
+            unbound_causes=causes,
+            last_known=None if state == "revoked" or status.lost_revisions else core.in_force,
             first_epoch=None if (first := core.find_next_result(0)) is None else first.epoch,
-            connectivity=self._get_connectivity(),
+            connectivity=connectivity,
             band_plan=plan,
             band_plan_violations=tuple(islice(violations, MAX_LISTED_VIOLATION_COUNT)),
             pending_protections=tuple(pending[:MAX_LISTED_VIOLATION_COUNT]),
@@ -142,7 +151,8 @@ class AgentService:
 
     async def get_document_in_force(self) -> tuple[int, Document]:
         """Return the revision that the latest epoch puts in force, and its document. Revision 0 is empty."""
-        core = await establish_read(self._runner)
+        with self._explain_refusal():
+            core = await establish_read(self._runner)
         return (0 if core.in_force is None else core.in_force.revision), core.document_in_force
 
     async def read_assignment(
@@ -152,10 +162,25 @@ class AgentService:
         revision: int | None = None,
         timeout_s: float | None = None,
     ) -> Result:
-        return await read_result(self._runner, epoch, after, revision, timeout_s)
+        if after is None and revision is None and self._get_connectivity().coordinator == "revoked":
+            timeout_s = REVOKED_READ_TIMEOUT_S
+        with self._explain_refusal():
+            return await read_result(self._runner, epoch, after, revision, timeout_s)
 
     async def get_explanation(self) -> Explanation:
-        return (await establish_read(self._runner)).get_explanation()
+        with self._explain_refusal():
+            return (await establish_read(self._runner)).get_explanation()
+
+    @contextlib.contextmanager
+    def _explain_refusal(self) -> Iterator[None]:
+        """Name the real cause of a read that fails because the coordinator refuses this agent."""
+        try:
+            yield
+        except UndecidedError:
+            connectivity = self._get_connectivity()
+            if connectivity.coordinator not in get_args(RefusalKind):
+                raise
+            raise UndecidedError(f"the coordinator refuses this agent: {connectivity.reason}") from None
 
     # Writes
 
@@ -258,12 +283,14 @@ class AgentService:
             document, changes = self._check_edit(core, edit)
             document = apply_band_plan(document, self.get_band_plan())
             state = dict(core.links), _get_committed_values(core), core.applied_epoch, core.saved_revision
-            result = await asyncio.to_thread(answer_locally, document, *state, _describe_stale_links(core))
+            is_first, doubt = core.in_force is None, _describe_stale_links(core)
+            result = await asyncio.to_thread(answer_locally, document, *state, doubt, is_first)
         if result.status == "undecided" and not is_disclosing:
             disclosures = list_disclosures(self._runner.get_core().declarations, document)
             result = replace(result, disclosures=disclosures)
         if result.status == "undecided" and not (is_local or result.disclosures):
-            result = replace(await self._ask_neighbours(document, deadline), unbound=result.unbound)
+            answer = await self._ask_neighbours(document, deadline)
+            result = replace(answer, unbound=result.unbound, requests=result.requests)
         return replace(result, consent_changes=tuple(changes))
 
     async def _ask_neighbours(self, document: Document, deadline: float) -> WhatIfResult:

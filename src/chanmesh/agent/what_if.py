@@ -12,7 +12,8 @@ from chanmesh.model.consent import MAX_DESCRIBED_CHANGE_COUNT
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.feasibility import Contradiction, find_start_values, solve_document
-from chanmesh.model.what_if import WhatIfResult
+from chanmesh.model.what_if import NeighbourRequest, WhatIfResult
+from chanmesh.protocol.declaration import Declaration
 
 
 def _apply_links(
@@ -43,6 +44,19 @@ def _apply_links(
         domain = index.document.cells[cell].domain
         domains[cell] = [channel for channel in domain if not has_channel(excluded, channel)]
     return domains, unbound, declarers
+
+
+def _list_requests(index: DeclarationIndex, links: Mapping[str, Link]) -> dict[str, NeighbourRequest]:
+    """Leave out a neighbour that only gets acceptances, which it has asked for."""
+    requests = {}
+    for peer, new in sorted(index.declarations.items()):
+        old = links[peer].own.declaration if peer in links else Declaration(b"", (), ())
+        declared = dict(old.constraints)
+        names = tuple(name for name, entry in new.constraints if declared.get(name) != entry)
+        cells = tuple(cell for cell in new.cells if cell not in old.cells)
+        if names or any(cell not in new.restricted for cell in cells):
+            requests[peer] = NeighbourRequest(names, cells)
+    return requests
 
 
 def _describe_disclosures(saved: DeclarationIndex, document: Document) -> Iterator[str]:
@@ -87,26 +101,35 @@ def answer_locally(
     epoch: int,
     revision: int,
     doubt: str = "",
+    is_first: bool = False,
 ) -> WhatIfResult:
     """Return whether `document` fits the neighbours' values in `links`, or contradicts itself.
 
     `values` are the own committed channels. `epoch` and `revision` only label an explanation.
     A `doubt` is the reason why `links` may be out of date. A document with neighbours then cannot fit.
+    With `is_first`, no revision is in force, so the answer is about the document alone.
     """
     index = DeclarationIndex(document, b"")
     start = find_start_values(document, values)
     domains, unbound, declarers = _apply_links(index, links, start)
-    result = WhatIfResult("undecided", unbound=tuple(sorted(unbound)), is_local=True)
+    result = WhatIfResult(
+        "undecided",
+        unbound=tuple(sorted(unbound)),
+        is_local=True,
+        declarers={cell: tuple(sorted(peers)) for cell, peers in sorted(declarers.items())},
+        requests=_list_requests(index, links),
+    )
     outcome = solve_document(document, start, domains)
     if outcome is None:
         return replace(result, reason="the rules are too hard for the local check")
     if not isinstance(outcome, Contradiction):
-        if doubt and index.declarations:
-            return replace(result, unbound=(), reason=doubt)
-        names = tuple(sorted(set().union(*declarers.values())))
-        return add_retunings(
-            replace(result, status="fits", assignment=outcome, declarers=names), document, values
-        )
+        if is_first and index.declarations:
+            result = replace(result, status="fits_alone", unbound=())
+        elif doubt and index.declarations:
+            return replace(result, unbound=(), declarers={}, reason=doubt)
+        else:
+            result = replace(result, status="fits")
+        return add_retunings(replace(result, assignment=outcome), document, values)
     if domains:
         outcome = solve_document(document, start)
     if not isinstance(outcome, Contradiction):
@@ -114,4 +137,4 @@ def answer_locally(
     cells = {name: document.cells[name] for name in outcome.cells}
     rules = {name: document.rules[name] for name in outcome.rules}
     explanation = Explanation(document.operator, epoch, revision, True, cells, rules)
-    return replace(result, status="unsatisfiable", explanation=explanation)
+    return replace(result, status="unsatisfiable", explanation=explanation, declarers={})

@@ -36,7 +36,10 @@ class GetStatus(Request, frozen=True):
 
 
 class ListMembers(Request, frozen=True):
-    pass
+    name: str = ""
+    """Only the names that contain this, in any letter case."""
+    limit: Annotated[int, Meta(ge=1)] | None = None
+    """Only this many, which are the shortest names."""
 
 
 class Invite(Request, frozen=True):
@@ -129,6 +132,13 @@ class ReplicaStatus(Struct, frozen=True):
     max_feature_level: int
 
 
+class SearchTrend(Struct, frozen=True):
+    conflict_counts: tuple[int, ...]
+    """An attempt's `conflict_count` at equal intervals, since the first conflict was reported."""
+    stalled_s: float
+    """The time without fewer conflicts, if that is long enough to call the search stalled. Otherwise 0."""
+
+
 class AuthorityStatus(Struct, frozen=True):
     number: int
     """Of the newest certificate authority. The first is 1."""
@@ -140,6 +150,12 @@ class CooperativeStatus(LeaderStatus, frozen=True, kw_only=True):
     leader: str
     """The advertised address of the replica that leads."""
     replicas: tuple[ReplicaStatus, ...]
+    down_replicas: dict[str, float]
+    """The address of each known replica that is not connected to the leader, and since when."""
+    trends: dict[str, SearchTrend]
+    """By attempt id. An attempt that is younger than a second may have none."""
+    unbound: dict[str, int]
+    """For each member that has any, the number of its constraints in force that do not bind."""
     member_count: int
     settings: Settings
     next_nightly_at: float | None
@@ -172,6 +188,7 @@ class MemberStatus(Struct, frozen=True):
     max_feature_level: int | None = None
     last_seen_at: float | None = None
     certificate_expires_at: float | None = None
+    unbound_count: int = 0
 
 
 class InvitationSecret(Struct, frozen=True):

@@ -1,7 +1,7 @@
 """The leader's state beside the epoch protocol, and the cooperative's requests that change it."""
 
 import time
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Mapping
 
 from chanmesh import limits
 from chanmesh.coordinator import admin
@@ -32,6 +32,8 @@ class Administration:
         self.rotation = RotationRecord(stored, writes, authority, time.monotonic())
         self._band_plans = Table("band-plan", VersionedBandPlan, stored, writes)
         self._feature_levels = Table("feature-level", int, stored, writes)
+        self._replicas: Table[float] = Table("replica", float, stored, writes)
+        """Each replica's address, and since when it is not connected, or 0."""
         self._activity_due_at = time.monotonic() + ACTIVITY_INTERVAL_S
         build = get_build()
         if self._feature_levels.get("current", 0) < build.min_level:
@@ -72,6 +74,21 @@ class Administration:
         rotation = self.rotation.latest
         return admin.AuthorityStatus(rotation.number, rotation.phase, rotation.expires_at)
 
+    def record_replicas(self, connected: Collection[str]) -> None:
+        """A lone coordinator is not recorded, because it may return under another address."""
+        if self._replicas or len(connected) > 1:
+            for address in {*self._replicas, *connected}:
+                self._replicas[address] = (
+                    0.0 if address in connected else self._replicas[address] or time.time()
+                )
+
+    def list_down_replicas(self, connected: Container[str]) -> dict[str, float]:
+        return {
+            address: down_at or time.time()
+            for address, down_at in sorted(self._replicas.items())
+            if address not in connected
+        }
+
     def run_maintenance(self, online: Container[str]) -> None:
         now = time.monotonic()
         self.rotation.advance_phase(now)
@@ -95,6 +112,12 @@ class Administration:
                 membership.depart(request, now)
             case admin.ChangeSettings():
                 self.schedule.change_settings(request.changes, now, membership.members)
+                if "addresses" in request.changes:
+                    for address in self._replicas.keys() - {
+                        *replica_builds,
+                        *self.schedule.settings.addresses,
+                    }:
+                        del self._replicas[address]
                 return self.schedule.settings
             case admin.PublishBandPlan():
                 self._publish_band_plan(request, now)

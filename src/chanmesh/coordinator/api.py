@@ -102,7 +102,11 @@ class CooperativeApi:
         return create_json_response(await self._call_leader(admin.Audit(), admin.AuditReceipt))
 
     async def _list_members(self, request: web.Request) -> web.Response:
-        return create_json_response(await self._call_leader(admin.ListMembers(), list[admin.MemberStatus]))
+        try:
+            query = msgspec.convert(dict(request.query), admin.ListMembers, strict=False)
+        except msgspec.ValidationError as error:
+            raise InputError(f"query: {error}") from error
+        return create_json_response(await self._call_leader(query, list[admin.MemberStatus]))
 
     async def _revoke_member(self, request: web.Request) -> web.Response:
         operator = request.match_info["operator"]

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Literal, Self, TypeVar
-from urllib.parse import parse_qsl
+from urllib.parse import parse_qsl, urlencode
 
 import aiohttp
 import msgspec
@@ -94,8 +94,8 @@ class CooperativeClient:
                     return audit
             await asyncio.sleep(_POLL_INTERVAL_S)
 
-    async def list_members(self) -> list[admin.MemberStatus]:
-        return await self._call("GET", "members", list[admin.MemberStatus])
+    async def list_members(self, name: str = "") -> list[admin.MemberStatus]:
+        return await self._call("GET", f"members?{urlencode({'name': name})}", list[admin.MemberStatus])
 
     async def invite_operators(
         self,

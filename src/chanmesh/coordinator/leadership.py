@@ -24,6 +24,7 @@ from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.refusals import reject_duplicate, reject_revoked
 from chanmesh.coordinator.registry.interface import Lease
 from chanmesh.coordinator.tables import CORE_PREFIX
+from chanmesh.coordinator.trends import TrendTable
 from chanmesh.coordinator.wire import DirectoryEntry, Rejected
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import Leader
@@ -101,6 +102,7 @@ class Leadership:
         self._directory: dict[str, DirectoryEntry] = {}
         self._membership.changes.directory.update(dict.fromkeys(self._membership.members))
         self._queries: list[tuple[ReplicaLink, uplink.Call]] = []
+        self._trends = TrendTable()
         self._maintenance_at = 0.0
         self._has_unrecorded_writes = False
 
@@ -147,6 +149,9 @@ class Leadership:
                 )
                 for link in self._links
             ),
+            down_replicas=administration.list_down_replicas({link.address for link in self._links}),
+            trends=self._trends.list_trends(attempts),
+            unbound=health.unbound,
             member_count=len(self._membership.members),
             settings=self._schedule.settings,
             next_nightly_at=self._schedule.next_run_at if self._is_nightly_enabled else None,
@@ -219,10 +224,14 @@ class Leadership:
         if self._has_unrecorded_writes:
             self._record_decisions()
         self._administration.run_maintenance(self._routes)
+        self._trends.add_samples(self._core.list_attempts(now))
         for link in self._links:
             link.publication.surplus_count = count_surplus(
                 len(link.attachments), len(self._routes), len(self._links)
             )
+
+    def _record_replicas(self) -> None:
+        self._administration.record_replicas({link.address for link in self._links})
 
     def _record_decisions(self) -> None:
         self._has_unrecorded_writes = False
@@ -240,7 +249,7 @@ class Leadership:
                     if operator in attachments:
                         receive(operator, message)
                         if type(message) is Sync:
-                            self._administration.health.record_band_plan(operator, message)
+                            self._administration.health.record_sync(operator, message)
                 message_count += len(event.messages)
                 link.publication.relay_count += 1
                 self._counters["leader_messages"] += len(event.messages)
@@ -259,6 +268,7 @@ class Leadership:
                 case uplink.Hello(address, revocations, build):
                     link.address, link.build, link.publication.is_snapshot = address, build, True
                     self._links.append(link)
+                    self._record_replicas()
                     self._membership.merge_revocations(revocations)
                     self._end_revoked_sessions()
                 case uplink.Revocations(generations):
@@ -308,6 +318,7 @@ class Leadership:
     def _remove_link(self, link: ReplicaLink) -> None:
         if link in self._links:
             self._links.remove(link)
+            self._record_replicas()
             logger.warning("replica disconnected", extra={"replica": link.address})
         deadline = time.monotonic() + REATTACH_TIMEOUT_S
         for operator in list(link.attachments):
@@ -351,7 +362,9 @@ class Leadership:
                     result = self.get_status()
                 elif isinstance(call.request, admin.ListMembers):
                     requirements = self._administration.requirements
-                    result = self._administration.health.list_members(self._routes, requirements, time.time())
+                    result = self._administration.health.list_members(
+                        call.request, self._routes, requirements, time.time()
+                    )
                 else:
                     result = await self._lease.read_rows()
                 contents[call.request] = msgspec.msgpack.encode(result)

@@ -44,6 +44,7 @@ class HealthSummary(Struct, frozen=True):
     versions: dict[str, int]
     max_levels: frozenset[int]
     """The highest feature levels of the members that are not outdated."""
+    unbound: dict[str, int]
 
 
 def find_condition(member: Member, requirements: Requirements, now: float) -> admin.Condition | None:
@@ -91,12 +92,13 @@ class MemberHealth:
         if member and (member.build != build or now - (member.last_seen_at or 0) > 10 * ACTIVITY_INTERVAL_S):
             self._members[operator] = replace(member, build=build, is_connected=False, last_seen_at=now)
 
-    def record_band_plan(self, operator: str, sync: Sync) -> None:
-        version, is_outside = sync.band_plan_version, sync.is_outside_band_plan
-        member = self._members.get(operator)
-        if member and (member.band_plan_version, member.is_outside_band_plan) != (version, is_outside):
+    def record_sync(self, operator: str, sync: Sync) -> None:
+        if (member := self._members.get(operator)) is not None:
             self._members[operator] = replace(
-                member, band_plan_version=version, is_outside_band_plan=is_outside
+                member,
+                band_plan_version=sync.band_plan_version,
+                is_outside_band_plan=sync.is_outside_band_plan,
+                unbound_count=sync.unbound_count,
             )
 
     def record_activity(self, online: Container[str], now: float) -> None:
@@ -115,13 +117,24 @@ class MemberHealth:
         return self._cached_summary[1]
 
     def list_members(
-        self, online: Container[str], requirements: Requirements, now: float
+        self, request: admin.ListMembers, online: Container[str], requirements: Requirements, now: float
     ) -> list[admin.MemberStatus]:
         expiries = self._membership.get_invitation_expiries(now)
-        statuses = {name: admin.MemberStatus(name, "revoked") for name in self._membership.revocations}
-        for name, expires_at in expiries.items():
-            statuses[name] = admin.MemberStatus(name, "invited", invitation_expires_at=expires_at)
-        for name, member in self._members.items():
+        text = request.name.casefold()
+        names = sorted(
+            name
+            for name in {*self._members, *expiries, *self._membership.revocations}
+            if text in name.casefold()
+        )
+        statuses = {}
+        for name in sorted(names, key=len)[: request.limit]:
+            if (member := self._members.get(name)) is None:
+                statuses[name] = admin.MemberStatus(
+                    name,
+                    "invited" if name in expiries else "revoked",
+                    invitation_expires_at=expiries.get(name),
+                )
+                continue
             build = member.build
             last_seen_at = self._activity["leader"] if member.is_connected else member.last_seen_at
             statuses[name] = admin.MemberStatus(
@@ -135,6 +148,7 @@ class MemberHealth:
                 None if build is None else build.max_level,
                 now if name in online else last_seen_at,
                 member.expires_at,
+                member.unbound_count,
             )
         return [statuses[name] for name in sorted(statuses)]
 
@@ -153,4 +167,5 @@ class MemberHealth:
             frozenset(
                 build.max_level for build in builds if build.supports_level(requirements.feature_level)
             ),
+            {name: row.unbound_count for name, row in self._members.items() if row.unbound_count},
         )

@@ -47,7 +47,8 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     """No leader has recorded the end of its last session, so `last_seen_at` does not apply."""
     band_plan_version: int = 0
     is_outside_band_plan: bool = False
-    """Both are as its agent last reported them."""
+    unbound_count: int = 0
+    """These three are as its agent last reported them."""
 
 
 class Invitation(Struct, frozen=True, array_like=True):

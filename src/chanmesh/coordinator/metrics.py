@@ -96,6 +96,13 @@ def _collect_leader_metrics(leadership: Leadership) -> Iterator[Metric]:
             len(last_run.unanswered) if last_run else 0,
         ),
         ("replicas", "Replicas connected to the leader, itself included.", len(status.replicas)),
+        ("down_replicas", "Known replicas that are not connected.", len(status.down_replicas)),
+        ("unbound_constraints", "Constraints in force that do not bind.", sum(status.unbound.values())),
+        (
+            "stalled_attempts",
+            "Attempts whose conflicts have stopped falling.",
+            sum(bool(trend.stalled_s) for trend in status.trends.values()),
+        ),
         ("last_nightly_timestamp_seconds", "Last decided nightly or cold solve.", status.last_nightly_at),
         ("next_nightly_timestamp_seconds", "Next scheduled nightly run.", status.next_nightly_at),
         ("feature_level", "The level that every member must support.", status.feature_level),

@@ -9,7 +9,9 @@ from chanmesh.versions import Build
 
 def reject_revoked(operator: str) -> Rejected:
     return Rejected(
-        operator, "revoked", "the certificate was revoked or replaced; ask the cooperative for a new token"
+        operator,
+        "revoked",
+        "the operator has left, or its certificate was revoked or replaced; ask for a new token",
     )
 
 

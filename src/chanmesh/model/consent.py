@@ -15,7 +15,9 @@ from chanmesh.model.parsing import apply_patch, prefix_errors
 from chanmesh.model.rules import Constraint
 from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
 
-ConsentState = Literal["standing", "accepted", "mirrored", "waiting", "declined", "withdrawing"]
+ConsentState = Literal[
+    "standing", "accepted", "mirrored", "waiting", "declined", "withdrawing", "unknown_cell"
+]
 ChangeKind = Literal["unbind", "reshare", "drop"]
 """A `drop` of a lock, a decision or a shared cell is reported, and needs no confirmation."""
 
@@ -31,6 +33,7 @@ class IncomingConstraint(NeighbourConstraint, frozen=True):
     """`standing` is consent through `shared_with`, and `mirrored` through an equal own constraint.
 
     `withdrawing`: the constraint still binds, because the revision that withdraws consent is not in force.
+    `unknown_cell`: it waits, but cannot be accepted, because the document lacks `cell`.
     """
     bound: Constraint | None
     """The consented terms: `constraint`, or earlier terms while an edit is waiting or declined."""
@@ -143,9 +146,15 @@ def unshare_cell(document: Document, cell: str, operators: Sequence[str]) -> Doc
 
 
 def select_constraints(
-    incoming: Sequence[IncomingConstraint], operator: str, names: Sequence[str]
+    incoming: Sequence[IncomingConstraint], operator: str | None, names: Sequence[str]
 ) -> list[IncomingConstraint]:
-    """Return the constraints of `operator` in `names`, or all that wait for consent if `names` is empty."""
+    """Return the constraints of `operator` in `names`, or its requests if `names` is empty.
+
+    If `operator` is None, return every neighbour's requests.
+    """
+    requests = [item for item in incoming if item.consent in ("waiting", "unknown_cell")]
+    if operator is None:
+        return requests
     declared = {item.name: item for item in incoming if item.operator == operator}
     operator_hint = "" if declared else suggest_name(operator, (item.operator for item in incoming))
     for name in names:
@@ -154,9 +163,7 @@ def select_constraints(
                 f"{format_value(operator)} has no constraint {format_value(name)} on your cells"
                 f"{operator_hint or suggest_name(name, declared)}"
             )
-    selected = [declared[name] for name in names] or [
-        item for item in declared.values() if item.consent == "waiting"
-    ]
+    selected = [declared[name] for name in names] or [item for item in requests if item.operator == operator]
     if not selected:
         raise InputError(f"no constraint of {format_value(operator)} waits for consent{operator_hint}")
     return selected

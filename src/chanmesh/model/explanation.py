@@ -30,3 +30,7 @@ class Explanation(Struct, frozen=True):
     neighbour_constraints: tuple[NeighbourConstraint, ...] = ()
     neighbours: tuple[str, ...] = ()
     """The operators to call: those that share a constraint or a nogood of the derivation with this one."""
+
+    @property
+    def has_entries(self) -> bool:
+        return any((self.cells, self.rules, self.constraints, self.neighbour_constraints, self.neighbours))

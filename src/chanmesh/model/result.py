@@ -10,11 +10,23 @@ from chanmesh.model.connectivity import Connectivity
 from chanmesh.model.rules import Constraint
 from chanmesh.model.what_if import NeighbourWhatIf
 
-ResultStatus = Literal["solved", "unsatisfiable", "incomplete", "pending"]
+ResultStatus = Literal["solved", "unsatisfiable", "incomplete", "pending", "unconfirmed"]
+"""Only the commands use `unconfirmed`, for `AgentStatus.last_known`. The API answers 503 instead."""
 AgentState = Literal[
-    "connecting", "idle", "queued", "searching", "blocked", "refuted", "recovering", "unavailable"
+    "connecting",
+    "idle",
+    "queued",
+    "searching",
+    "blocked",
+    "cancelled",
+    "refuted",
+    "recovering",
+    "unavailable",
+    "revoked",
 ]
-
+UnboundCause = Literal["waiting", "declined", "refuted", "unverified", "absent"]
+RetuningCause = Literal["edit", "band_plan", "rule", "constraint", "search", "unknown"]
+"""`glossary` describes the values of these three."""
 
 ChannelChanges = Mapping[str, tuple[int | None, int | None]]
 """Cell to (old channel, new channel). None means that the cell is absent."""
@@ -41,7 +53,7 @@ class Result(Struct, frozen=True, omit_defaults=True):
     status: ResultStatus
     assignment: dict[str, int] | None = None
     unbound: tuple[str, ...] = ()
-    """Names of this operator's constraints that wait for the neighbour's consent."""
+    """Names of this operator's constraints that do not bind. `AgentStatus.unbound_causes` says why."""
     saved_revision: int | None = None
     """With status `pending`: the revision that no epoch covers yet."""
     in_force: InForce | None = None
@@ -78,6 +90,9 @@ class Retuning(Struct, frozen=True):
     channel: int
     causes: tuple[str, ...] = ()
     """The bound constraints that `previous_channel` violates in `epoch`. A neighbour's is "operator/name"."""
+    rules: tuple[str, ...] = ()
+    """The own rules that `previous_channel` violates. At most one of `causes` and `rules` has names."""
+    cause: RetuningCause = "unknown"
 
 
 class ConsentRequest(Struct, frozen=True):
@@ -87,6 +102,7 @@ class ConsentRequest(Struct, frozen=True):
     name: str
     cell: str
     constraint: Constraint
+    consent: Literal["waiting", "unknown_cell"] = "waiting"
 
 
 class AgentStatus(Struct, frozen=True):
@@ -110,8 +126,15 @@ class AgentStatus(Struct, frozen=True):
     counters: dict[str, int]
     what_ifs: tuple[NeighbourWhatIf, ...] = ()
     """The recent what-ifs of other operators that reached this agent, oldest first."""
+    excluded: tuple[str, ...] = ()
+    unverified: tuple[str, ...] = ()
+    """Both are as in a `Result` of the revision in force."""
     declined: tuple[str, ...] = ()
     """The subset of `unbound` that the neighbour has declined."""
+    unbound_causes: dict[UnboundCause, tuple[str, ...]] = {}
+    """The names in `unbound`, by cause."""
+    last_known: InForce | None = None
+    """The channels in force in `epoch`, which may not be the latest epoch."""
     first_epoch: int | None = None
     """The first epoch in the agent's history. Earlier channels and retunings are not known."""
     connectivity: Connectivity | None = None

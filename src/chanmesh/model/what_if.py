@@ -10,23 +10,33 @@ from chanmesh.model.consent import ConsentChange
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 
-WhatIfStatus = Literal["fits", "retunes_neighbours", "unsatisfiable", "undecided"]
+WhatIfStatus = Literal["fits", "fits_alone", "retunes_neighbours", "unsatisfiable", "undecided"]
+"""`fits_alone`: the rules have a solution, and the neighbours' channels are unknown before the first save."""
 
 BUDGET_WINDOW_S = 7 * 86_400.0
 BUDGET_FRACTION = 0.25
 MIN_ANSWER_COUNT = 8
 
 
+class NeighbourRequest(Struct, frozen=True):
+    """What a document asks of one neighbour, beyond the revision in force."""
+
+    constraints: tuple[str, ...]
+    """The new or edited own constraints."""
+    cells: tuple[str, ...]
+    """The own cells whose channels the neighbour would newly see."""
+
+
 class WhatIfResult(Struct, frozen=True, omit_defaults=True):
     status: WhatIfStatus
     assignment: dict[str, int] | None = None
-    """With `fits` or `retunes_neighbours`: the own channels in the solution that was found."""
+    """Unless `unsatisfiable` or `undecided`: the own channels in the solution that was found."""
     retuned: dict[str, tuple[int, int]] = {}
     """Cell to (channel in force, new channel), for the own cells that would move."""
     retuned_neighbour_count: int = 0
     """With `retunes_neighbours`: how many other operators would retune."""
     explanation: Explanation | None = None
-    """With `unsatisfiable`: this operator's part in the refutation."""
+    """With `unsatisfiable`, or a `reason` of `describe_swap`: this operator's part in the contradiction."""
     unbound: tuple[str, ...] = ()
     """The own constraints that the answer leaves out, because the neighbour has not consented."""
     reason: str = ""
@@ -40,8 +50,19 @@ class WhatIfResult(Struct, frozen=True, omit_defaults=True):
 
     Each is a clause that continues "asking shows ...".
     """
-    declarers: tuple[str, ...] = ()
-    """With a local `fits`: the neighbours that move first, in place of `retuned`, if they can."""
+    declarers: dict[str, tuple[str, ...]] = {}
+    """In a local answer: own cell to the neighbours whose constraints its channel violates.
+
+    They move first if they can, and the cell then stays.
+    """
+    requests: dict[str, NeighbourRequest] = {}
+
+
+def describe_swap(operators: Iterable[str]) -> str:
+    return (
+        f"it conflicts with what is in force, but the saved change of {', '.join(operators)} "
+        "may end that conflict, as in a swap. If you save it, both changes are searched together"
+    )
 
 
 class NeighbourWhatIf(Struct, frozen=True):

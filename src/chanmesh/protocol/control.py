@@ -9,11 +9,12 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from chanmesh import limits
 from chanmesh.protocol.peer import AttemptId, Digest
 from chanmesh.search.wire_types import Counter, OperatorName
 
 Identifier = Annotated[bytes, Meta(max_length=32)]
-MAX_WAITING_FOR_COUNT = 100
+MAX_WAITING_FOR_COUNT = limits.MAX_WAITING_FOR_COUNT
 WaitingFor = Annotated[tuple[OperatorName, ...], Meta(max_length=MAX_WAITING_FOR_COUNT)]
 """Bounded, because the leader keeps it and passes it on to other members."""
 
@@ -55,6 +56,7 @@ class ChangeState(StrEnum):
     QUEUED = "queued"
     SEARCHING = "searching"
     BLOCKED = "blocked"
+    CANCELLED = "cancelled"
     REFUTED = "refuted"
     COMMITTED = "committed"
 
@@ -142,6 +144,8 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """With `UNREPORTED`, or if the leader has asked for it."""
     link_digests: dict[OperatorName, Digest] = {}
     """For each unverified link. Empty if the other end is unknown."""
+    unbound_count: Counter = 0
+    """How many of the sender's constraints in force do not bind."""
 
 
 class SkipReason(IntEnum):
@@ -227,6 +231,7 @@ class Closure(Struct, frozen=True, array_like=True, gc=False):
     attempt: int
     outcome: Outcome
     waiting_for: tuple[str, ...] = ()
+    """For a refuted what-if: the operators whose saved revisions may end the contradiction."""
     retuned_count: int = 0
     """For a solved what-if: how many other operators would retune."""
 

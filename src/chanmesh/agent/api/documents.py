@@ -11,10 +11,11 @@ from chanmesh.agent.api.backend import Backend, Edit
 from chanmesh.agent.api.requests import check_query, parse_flag, parse_timeout, read_write_request
 from chanmesh.errors import ConflictError, InputError, RevisionMismatchError
 from chanmesh.model import consent
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Document
 from chanmesh.model.editing import CONSENT_SECTIONS
-from chanmesh.model.parsing import apply_patch, check_fields, parse_document, require_object
+from chanmesh.model.parsing import check_fields, parse_document, require_object
 from chanmesh.model.replies import ErrorReply
 from chanmesh.net.responses import create_json_response
 
@@ -33,8 +34,10 @@ def _parse_replacement(operator: str, data: object) -> Edit:
     )
 
 
-def _parse_patch(data: object) -> Edit:
-    return Edit(lambda saved: apply_patch(saved, data))
+def _parse_patch(plan: BandPlan | None, data: object) -> Edit:
+    from chanmesh.model.patch_notation import apply_text_patch  # On demand, to save an agent's memory.
+
+    return Edit(lambda saved: apply_text_patch(saved, data, plan))
 
 
 def _parse_decision(data: object) -> Edit:
@@ -47,7 +50,7 @@ def _parse_decision(data: object) -> Edit:
     return Edit(lambda saved: edit(saved, body.constraints), confirmed=consent.CHANGE_KINDS)
 
 
-def _parse_what_if(operator: str, data: object) -> Edit:
+def _parse_what_if(operator: str, plan: BandPlan | None, data: object) -> Edit:
     fields = require_object(data, "the body")
     check_fields(fields, ("document", "patch", "consent"))
     if len(fields) != 1:
@@ -55,7 +58,7 @@ def _parse_what_if(operator: str, data: object) -> Edit:
     if "consent" in fields:
         return _parse_decision(fields["consent"])
     return (
-        _parse_patch(fields["patch"])
+        _parse_patch(plan, fields["patch"])
         if "patch" in fields
         else _parse_replacement(operator, fields["document"])
     )
@@ -94,7 +97,7 @@ async def replace_document(request: web.Request, operator: str, service: Backend
 
 
 async def patch_document(request: web.Request, operator: str, service: Backend) -> web.Response:
-    return await _write_document(request, operator, service, _parse_patch)
+    return await _write_document(request, operator, service, partial(_parse_patch, service.get_band_plan()))
 
 
 async def decide_consent(request: web.Request, operator: str, service: Backend) -> web.Response:
@@ -120,12 +123,13 @@ async def run_what_if(request: web.Request, operator: str, service: Backend) -> 
     check_query(request, ("local", "disclose", "timeout"))
     is_local, timeout_s = parse_flag(request, "local"), parse_timeout(request) or DEFAULT_WHAT_IF_TIMEOUT_S
     is_disclosing = parse_flag(request, "disclose")
-    edit = await (await read_write_request(request)).parse_body(partial(_parse_what_if, operator))
+    parse_edit = partial(_parse_what_if, operator, service.get_band_plan())
+    edit = await (await read_write_request(request)).parse_body(parse_edit)
     return create_json_response(await service.run_what_if(edit, is_local, timeout_s, is_disclosing))
 
 
 async def convert_channels(request: web.Request, operator: str, service: Backend) -> web.Response:
-    from chanmesh.model.notation import NumberFormat, parse_channels  # Only the web page needs it.
+    from chanmesh.model.notation import NumberFormat, parse_channels  # On demand, to save an agent's memory.
 
     numbers = NumberFormat(service.get_band_plan())
 

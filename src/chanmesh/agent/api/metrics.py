@@ -29,7 +29,7 @@ class StatusCollector(Collector):
             ("solved_revision", "The last revision that a solved epoch covers.", status.solved_revision),
             ("neighbours", "Operators with a link to this one.", len(status.neighbours)),
             ("offline_neighbours", "Neighbours that are offline or absent.", offline_count),
-            ("unbound_constraints", "Own constraints that wait for consent.", len(status.unbound)),
+            ("unbound_constraints", "Own constraints that do not bind.", len(status.unbound)),
             ("consent_requests", "Neighbours' constraints that need consent.", len(status.consent_requests)),
         )
         for name, description, value in gauges:

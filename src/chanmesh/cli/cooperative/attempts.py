@@ -1,15 +1,18 @@
 """Commands that show the saved revisions that are not in force, and list and cancel their attempts."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import click
+from msgspec.structs import asdict
 
 from chanmesh.cli.cooperative.connection import pass_client
-from chanmesh.cli.operator.output import format_names, print_json, print_line, print_table
+from chanmesh.cli.operator.output import format_names, format_waiting_for, print_json, print_line, print_table
 from chanmesh.cli.parameters import add_json_option
-from chanmesh.coordinator.admin import CHANGE_STATES
+from chanmesh.coordinator.admin import CHANGE_STATES, SearchTrend
 from chanmesh.coordinator.api_client import CooperativeClient
 from chanmesh.core.leader.status import AttemptStatus, ChangeStatus
+
+_PRINTED_SAMPLE_COUNT = 6
 
 
 def format_age(age_s: float) -> str:
@@ -28,16 +31,24 @@ def print_changes(changes: Sequence[ChangeStatus]) -> None:
                 item.revision,
                 item.state,
                 format_age(item.age_s),
-                format_names(item.waiting_for) or None,
+                format_waiting_for(item.waiting_for) or None,
             )
             for item in changes
         ),
     )
 
 
-def print_attempts(attempts: Sequence[AttemptStatus]) -> None:
+def _describe_conflicts(attempt: AttemptStatus, trend: SearchTrend | None) -> str:
+    """Return a few earlier counts, oldest first, and the present one."""
+    samples = trend.conflict_counts if trend else ()
+    counts = (*samples[:: len(samples) // _PRINTED_SAMPLE_COUNT + 1], attempt.conflict_count)
+    stall = f"; stalled for {format_age(trend.stalled_s)}" if trend and trend.stalled_s else ""
+    return " ".join(map(str, counts)) + stall
+
+
+def print_attempts(attempts: Sequence[AttemptStatus], trends: Mapping[str, SearchTrend]) -> None:
     print_table(
-        ("attempt", "kind", "initiators", "age", "voted", "searching", "waiting for"),
+        ("attempt", "kind", "initiators", "age", "voted", "searching", "in conflict, over time"),
         (
             (
                 attempt.id,
@@ -46,11 +57,18 @@ def print_attempts(attempts: Sequence[AttemptStatus]) -> None:
                 format_age(attempt.age_s),
                 attempt.voter_count,
                 attempt.searching_count,
-                format_names(attempt.waiting_for) or None,
+                _describe_conflicts(attempt, trends.get(attempt.id)),
             )
             for attempt in attempts
         ),
     )
+    for attempt in attempts:
+        if len(attempt.participants) > 1:
+            names = format_names(attempt.participants, attempt.participant_count)
+            print_line(f"{attempt.id} has reached {names}.")
+        if attempt.waiting_for:
+            names = format_names(attempt.waiting_for, attempt.waiting_count)
+            print_line(f"{attempt.id} lacks the votes of {names}.")
 
 
 @click.command()
@@ -73,11 +91,11 @@ async def changes_command(client: CooperativeClient, state: str | None, is_json:
 @pass_client
 async def attempts_command(client: CooperativeClient, is_json: bool) -> None:
     """List the open attempts, oldest first."""
-    attempts = (await client.get_status()).attempts
+    status = await client.get_status()
     if is_json:
-        print_json(attempts)
-    elif attempts:
-        print_attempts(attempts)
+        print_json([{**asdict(item), "trend": status.trends.get(item.id)} for item in status.attempts])
+    elif status.attempts:
+        print_attempts(status.attempts, status.trends)
     else:
         print_line("No attempt is open.")
 

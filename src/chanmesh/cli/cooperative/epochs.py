@@ -53,6 +53,17 @@ def _describe_verdict(status: CooperativeStatus) -> str:
     return f"{status.epoch}, {status.verdict}" if status.verdict else "none decided yet"
 
 
+def _describe_unbound(status: CooperativeStatus) -> str:
+    owners = [f"{name} ({count})" for name, count in Counter(status.unbound).most_common()]
+    total = format_count(sum(status.unbound.values()), "constraint")
+    return f"{total} not enforced: {format_names(owners)}" if owners else ""
+
+
+def _describe_replicas(status: CooperativeStatus) -> str:
+    down = [f"{address} (since {format_time(down_at)})" for address, down_at in status.down_replicas.items()]
+    return f"{len(down)} of {len(down) + len(status.replicas)} down: {format_names(down)}" if down else ""
+
+
 def _describe_changes(status: CooperativeStatus) -> str:
     counts = Counter(change.state for change in status.changes)
     return (
@@ -62,7 +73,9 @@ def _describe_changes(status: CooperativeStatus) -> str:
 
 def _describe_last_run(status: CooperativeStatus) -> str:
     if status.nightly_waiting_for is not None:
-        return f"running; waiting for {format_names(status.nightly_waiting_for)}"
+        return (
+            f"running; waiting for {format_names(status.nightly_waiting_for, status.nightly_waiting_count)}"
+        )
     if (summary := status.find_last_run()) is None:
         return ""
     unanswered = f"; no answer from {format_names(summary.unanswered)}" if summary.unanswered else ""
@@ -99,6 +112,7 @@ async def status_command(client: CooperativeClient, is_json: bool) -> None:
     lines = {
         "Epoch": _describe_verdict(status),
         "Refuted": format_names(status.refuted),
+        "Unbound": _describe_unbound(status),
         "Audit": status.audit.state if status.audit else "",
         "Changes": _describe_changes(status),
         "Attempts": f"{len(status.attempts)} open",
@@ -110,6 +124,7 @@ async def status_command(client: CooperativeClient, is_json: bool) -> None:
             for condition, names in status.conditions.items()
             if condition != "old_authority"
         },
+        "Replicas": _describe_replicas(status),
         "Versions": describe_feature_level(status),
         "Authority": "" if status.authority.phase == "finished" else describe_authority(status),
         "Band plan": status.band_plan.describe_bands() if status.band_plan else "",
@@ -124,7 +139,7 @@ async def status_command(client: CooperativeClient, is_json: bool) -> None:
         print_changes(status.changes[:_STATUS_ROW_COUNT])
     if status.attempts:
         print_line("")
-        print_attempts(status.attempts[:_STATUS_ROW_COUNT])
+        print_attempts(status.attempts[:_STATUS_ROW_COUNT], status.trends)
     if max(len(status.changes), len(status.attempts)) > _STATUS_ROW_COUNT:
         print_line("These are the oldest. `cooperative changes` and `cooperative attempts` list all.")
     print_line("")
@@ -203,6 +218,8 @@ async def solve_command(
     click.echo(msgspec.json.encode(summary) if is_json else _describe_epoch(summary))
     if summary.unanswered and not is_json:
         print_line(f"No answer from: {format_names(summary.unanswered)}. They keep their channels.")
+    if not is_json and (unbound := _describe_unbound(await client.get_status())):
+        print_line(f"Unbound: {unbound}.")
     if summary.verdict != "solved":
         if not is_json and (refuted := (await client.get_status()).refuted):
             print_line(f"Refuted revisions that are left out: {format_names(refuted)}.")

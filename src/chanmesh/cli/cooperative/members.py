@@ -58,17 +58,21 @@ async def revoke_command(client: CooperativeClient, operator: str, is_forced: bo
 
 
 @click.command()
+@click.argument("name", default="")
 @click.option("--state", type=click.Choice(["online", "offline", "invited", "revoked"], case_sensitive=False))
 @click.option("--condition", type=click.Choice(get_args(Condition), case_sensitive=False))
 @add_json_option
 @pass_client
 async def members_command(
-    client: CooperativeClient, state: str | None, condition: str | None, is_json: bool
+    client: CooperativeClient, name: str, state: str | None, condition: str | None, is_json: bool
 ) -> None:
-    """List members with their health, open invitations and revoked operators."""
+    """List members with their health, open invitations and revoked operators.
+
+    With NAME, list only those whose name contains it.
+    """
     members = [
         member
-        for member in await client.list_members()
+        for member in await client.list_members(name)
         if state in (None, member.state) and condition in (None, member.condition)
     ]
     if is_json:
@@ -79,6 +83,7 @@ async def members_command(
             "operator",
             "state",
             "condition",
+            "unbound",
             "version",
             "address",
             "last seen",
@@ -91,6 +96,7 @@ async def members_command(
                 member.operator,
                 member.state,
                 member.condition,
+                member.unbound_count or None,
                 member.version,
                 member.address or None,
                 "now" if member.state == "online" else format_time(member.last_seen_at),

@@ -18,12 +18,13 @@ from chanmesh.cli.operator.connection import (
     add_wait_option,
     pass_client,
     read_display_plan,
+    read_unbound_causes,
     refresh_local_state,
     wait_for_revision,
 )
 from chanmesh.cli.parameters import FILE, add_json_option
 from chanmesh.client import AgentClient
-from chanmesh.errors import ChanmeshError, ExitCode, InputError
+from chanmesh.errors import ChanmeshError, ExitCode, InputError, UndecidedError
 from chanmesh.files import write_private_file
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
@@ -32,9 +33,21 @@ from chanmesh.model.result import ConsentRequest, Result, compare_assignments
 from chanmesh.model.tables import format_csv
 
 
+async def _read_last_known(client: AgentClient) -> Result:
+    """Return the latest result or, if that cannot be established, the channels that the agent has."""
+    try:
+        return await client.get_assignment()
+    except UndecidedError as error:
+        status = await client.get_status()
+        if (known := status.last_known) is None:
+            raise
+        output.print_line(f"Warning: {error}", is_error=True)
+        return Result(status.operator, status.epoch, known.revision, "unconfirmed", in_force=known)
+
+
 async def _read_result(client: AgentClient, epoch: int | None, is_waiting: bool, timeout_s: float) -> Result:
     if not is_waiting:
-        return await client.get_assignment(epoch=epoch)
+        return await (_read_last_known(client) if epoch is None else client.get_assignment(epoch=epoch))
     if epoch is not None:
         raise click.UsageError("--wait cannot be combined with --epoch")
     return await wait_for_revision(client, (await client.get_status()).saved_revision, timeout_s)
@@ -103,7 +116,8 @@ async def get_command(
         await _print_resource(client, resource, is_json)
         return ExitCode.DONE
     result = await _read_result(client, epoch, is_waiting, timeout_s)
-    output.print_result(result, is_json, await read_display_plan(client, is_json))
+    plan, causes = await read_display_plan(client, is_json), await read_unbound_causes(client, result)
+    output.print_result(result, is_json, plan, causes)
     return STATUS_EXIT_CODES[result.status]
 
 
@@ -117,12 +131,12 @@ async def _print_last_retuning(client: AgentClient, is_json: bool) -> None:
     first_epoch = (await client.get_status()).first_epoch
     if is_json:
         epochs = {"first_epoch": first_epoch, "from_epoch": None, "to_epoch": epoch}
-        output.print_json({**epochs, "changes": changes, "causes": causes})
+        output.print_json({**epochs, "changes": changes, "causes": causes, "retunings": retunings})
         return
     output.print_line(f"Epoch {epoch} retuned:" if changes else "The agent's history has no retuning.")
     output.print_channel_changes(changes, await client.get_band_plan())
-    for cell, names in causes.items():
-        output.print_line(f"{cell} moved because of {output.format_names(names)}.")
+    for item in retunings:
+        output.print_line(f"{item.cell} moved because of {output.describe_cause(item)}.")
     if first_epoch is not None and epoch in (None, first_epoch):
         output.print_line(
             f"History starts at epoch {first_epoch}. Earlier channels are not known, apart from `current`."
@@ -202,7 +216,9 @@ async def export_command(
     """Write the channels in force as CSV. Nothing is written if no revision is in force."""
     result = await _read_result(client, epoch, is_waiting, timeout_s)
     if result.status != "solved" or result.refuted_count:
-        output.print_line(output.describe_result(result), is_error=True)
+        output.print_line(
+            output.describe_result(result, await read_unbound_causes(client, result)), is_error=True
+        )
     if result.channels is None:
         return STATUS_EXIT_CODES[result.status]
     if is_json or (output_path is not None and output_path.suffix.lower() in (".json", ".jsonl")):

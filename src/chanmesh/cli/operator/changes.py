@@ -16,6 +16,7 @@ from chanmesh.cli.operator.connection import (
     add_timeout_option,
     add_wait_option,
     read_display_plan,
+    read_unbound_causes,
     wait_for_revision,
 )
 from chanmesh.cli.operator.output import escape_controls, format_names, print_json, print_line, print_result
@@ -149,7 +150,7 @@ async def print_pending_protections(client: AgentClient) -> bool:
     status = await client.get_status()
     for sentence in status.pending_protections:
         print_line(sentence, is_error=True)
-    if status.pending_protections and status.state in ("refuted", "blocked"):
+    if status.pending_protections and status.state in ("refuted", "blocked", "cancelled"):
         remedy = "Correct it, or run `chanmesh revert` and repeat the withdrawal."
         print_line(f"Revision {status.saved_revision} is {status.state}. {remedy}", is_error=True)
     return bool(status.pending_protections)
@@ -274,7 +275,8 @@ async def submit_change(
         is_pending = is_withdrawal and await print_pending_protections(client)
         return ExitCode.UNDECIDED if is_pending else ExitCode.DONE
     result = await wait_for_revision(client, revision, options.timeout_s)
-    print_result(result, options.is_json, await read_display_plan(client, options.is_json))
+    plan, causes = await read_display_plan(client, options.is_json), await read_unbound_causes(client, result)
+    print_result(result, options.is_json, plan, causes)
     if is_withdrawal:
         await print_pending_protections(client)
     return STATUS_EXIT_CODES[result.status]

@@ -12,10 +12,12 @@ from typing import Any
 import click
 
 from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.cli.operator.output import UnboundCauses, format_waiting_for
 from chanmesh.cli.parameters import DEFAULT_DATA_DIRECTORY, Command, create_timeout_option
 from chanmesh.client import AgentClient, AgentUnreachableError
 from chanmesh.errors import ExitCode, InputError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.glossary import AGENT_STATES
 from chanmesh.model.parsing import validate_operator_name
 from chanmesh.model.result import Result
 
@@ -24,6 +26,7 @@ STATUS_EXIT_CODES = {
     "solved": ExitCode.DONE,
     "unsatisfiable": ExitCode.UNSATISFIABLE,
     "pending": ExitCode.UNDECIDED,
+    "unconfirmed": ExitCode.UNDECIDED,
     "incomplete": ExitCode.INCOMPLETE,
 }
 
@@ -134,6 +137,14 @@ async def read_display_plan(client: AgentClient, is_json: bool) -> BandPlan | No
     return None if is_json else await client.get_band_plan()
 
 
+async def read_unbound_causes(client: AgentClient, result: Result) -> UnboundCauses | None:
+    """Return the causes of `result.unbound`, or None if they are not known: the agent has only the latest."""
+    if not result.unbound:
+        return None
+    status = await client.get_status()
+    return status.unbound_causes if status.unbound == result.unbound else None
+
+
 async def refresh_local_state(client: AgentClient) -> None:
     """Bring the agent up to the latest epoch, if the registry answers within `REFRESH_TIMEOUT_S`."""
     with contextlib.suppress(UndecidedError):
@@ -146,7 +157,8 @@ async def wait_for_revision(client: AgentClient, revision: int, timeout_s: float
         return await client.wait_for_assignment(revision=revision, timeout_s=timeout_s)
     except UndecidedError as error:
         status = await client.get_status()
-        cause = f", waiting for {', '.join(status.waiting_for)}" if status.waiting_for else ""
+        cause = f", waiting for {format_waiting_for(status.waiting_for)}" if status.waiting_for else ""
         raise UndecidedError(
-            f"{error}. The agent is {status.state}{cause}. Revision {status.saved_revision} stays saved."
+            f"{error}. The agent is {status.state} ({AGENT_STATES[status.state]}){cause}. "
+            f"Revision {status.saved_revision} stays saved."
         ) from None

@@ -1,17 +1,19 @@
 """`share`, `unshare`, `accept` and `decline`: consent to the neighbours' constraints."""
 
+import dataclasses
 from collections.abc import Sequence
 
 import click
 
-from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, submit_change
+from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, is_interactive, submit_change
 from chanmesh.cli.operator.connection import pass_client, refresh_local_state
-from chanmesh.cli.operator.output import print_requests
+from chanmesh.cli.operator.output import format_count, format_names, print_line, print_requests
 from chanmesh.client import AgentClient
-from chanmesh.errors import ExitCode
+from chanmesh.errors import ExitCode, InputError
 from chanmesh.model import consent
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.explanation import NeighbourConstraint
+from chanmesh.model.glossary import CONSENT_STATES
 
 
 @click.command("share")
@@ -63,32 +65,54 @@ async def unshare_command(
 
 
 async def _select_constraints(
-    client: AgentClient, neighbour: str, names: Sequence[str], options: ChangeOptions
+    client: AgentClient, neighbour: str | None, names: Sequence[str], options: ChangeOptions
 ) -> list[consent.IncomingConstraint]:
     await refresh_local_state(client)
     selected = consent.select_constraints(await client.list_neighbour_constraints(), neighbour, names)
-    if not options.is_json:
+    if selected and not options.is_json:
         print_requests(selected, await client.get_band_plan())
     return selected
 
 
 @click.command("accept")
-@click.argument("neighbour", metavar="OPERATOR")
-@click.argument("names", metavar="[CONSTRAINT]...", nargs=-1)
+@click.argument("neighbour", metavar="[OPERATOR", required=False)
+@click.argument("names", metavar="[CONSTRAINT]...]", nargs=-1)
+@click.option("--all", "is_all", is_flag=True, help="Accept every neighbour's requests, after a preview.")
 @add_change_options
 @pass_client
 async def accept_command(
-    client: AgentClient, neighbour: str, names: tuple[str, ...], options: ChangeOptions
+    client: AgentClient, neighbour: str | None, names: tuple[str, ...], is_all: bool, options: ChangeOptions
 ) -> ExitCode:
     """Consent to a neighbour's constraints, on their present terms.
 
     Without CONSTRAINT, accept all that wait. `chanmesh get requests` lists them. If the neighbour edits one
     later, the accepted terms bind until you accept the new ones.
     """
+    if is_all != (neighbour is None):
+        raise click.UsageError("expected either OPERATOR or --all")
     selected = await _select_constraints(client, neighbour, names, options)
-    return await submit_change(
-        client, options, lambda saved: consent.accept_constraints(saved, selected), confirmed=("reshare",)
-    )
+    valid = [item for item in selected if item.consent != "unknown_cell"]
+    # If nothing else is left to accept of one neighbour, the edit fails and suggests a cell's name.
+    if not names and (valid or is_all) and len(valid) < len(selected):
+        skipped = [f"{item.operator}/{item.name}" for item in selected if item.consent == "unknown_cell"]
+        print_line(
+            f"Skipped, because {CONSENT_STATES['unknown_cell']}: {format_names(skipped)}.", is_error=True
+        )
+        selected = valid
+
+    def accept_selected(saved: Document) -> Document:
+        return consent.accept_constraints(saved, selected)
+
+    if is_all and selected and not (options.is_dry_run or options.is_forced):
+        await submit_change(
+            client, dataclasses.replace(options, is_dry_run=True, is_local=True), accept_selected
+        )
+        operator_count = format_count(len({item.operator for item in selected}), "neighbour")
+        subject = f"{format_count(len(selected), 'constraint')} of {operator_count}"
+        if not is_interactive():
+            raise InputError(f"nothing was saved; pass --yes to accept {subject}")
+        click.confirm(f"Accept {subject}?", abort=True, err=True)
+    return await submit_change(client, options, accept_selected, confirmed=("reshare",))
 
 
 @click.command("decline")

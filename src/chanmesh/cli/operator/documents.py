@@ -31,7 +31,8 @@ from chanmesh.model.consent import keep_consent
 from chanmesh.model.document import Document
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
 from chanmesh.model.notation import NumberFormat
-from chanmesh.model.parsing import apply_patch, prefix_errors, validate_operator_name
+from chanmesh.model.parsing import prefix_errors, validate_operator_name
+from chanmesh.model.patch_notation import apply_text_patch
 from chanmesh.model.tables import merge_tables
 
 
@@ -113,11 +114,11 @@ async def apply_command(
 @pass_client
 async def patch_command(client: AgentClient, path: Path, options: ChangeOptions) -> ExitCode:
     """Apply a JSON Merge Patch atomically. FILE may be "-"."""
-    patch = load_input(path)
+    patch, plan = load_input(path), await client.get_band_plan()
 
     def edit_document(document: Document) -> Document:
         with prefix_errors(get_source(path)):
-            return apply_patch(document, patch)
+            return apply_text_patch(document, patch, plan)
 
     return await submit_change(client, options, edit_document)
 

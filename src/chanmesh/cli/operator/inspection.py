@@ -12,26 +12,18 @@ from chanmesh.cli.operator.connection import Endpoint, pass_client, pass_endpoin
 from chanmesh.cli.operator.verdicts import print_involved_entries
 from chanmesh.cli.parameters import add_json_option
 from chanmesh.client import AgentClient
-from chanmesh.errors import ExitCode, UndecidedError
+from chanmesh.errors import EpochUnavailableError, ExitCode, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.explanation import Explanation
+from chanmesh.model.glossary import AGENT_STATES
 from chanmesh.model.result import AgentStatus, Result
 
-STATE_DESCRIPTIONS = {
-    "connecting": "no session with a coordinator; changes are saved and solved later",
-    "idle": "no change is waiting",
-    "queued": "a saved change waits for an epoch",
-    "searching": "an attempt is in progress",
-    "blocked": "a change needs an operator that is offline",
-    "refuted": "the saved revision is unsatisfiable; run `chanmesh explain` or `chanmesh revert`",
-    "unavailable": "the agent cannot write to its disk",
-    "recovering": "the store is behind the registry",
-}
 
-
-def _describe_status(status: AgentStatus, result: Result | None) -> Iterator[tuple[str, str]]:
+def _describe_status(
+    status: AgentStatus, result: Result | None, explanation: Explanation | None
+) -> Iterator[tuple[str, str]]:
     yield "Operator", status.operator
-    yield "State", f"{status.state} ({STATE_DESCRIPTIONS[status.state]})"
+    yield "State", f"{status.state} ({AGENT_STATES[status.state]})"
     connectivity = status.connectivity
     if connectivity is not None and connectivity.coordinator != "connected":
         yield "Coordinator", f"{connectivity.coordinator}: {connectivity.reason}"
@@ -53,21 +45,21 @@ def _describe_status(status: AgentStatus, result: Result | None) -> Iterator[tup
         reasons = [f"{name} ({reason})" for name, reason in sorted(connectivity.unreachable.items())]
         yield "Unreachable", output.format_names(reasons)
     if status.waiting_for:
-        yield "Waiting for", output.format_names(status.waiting_for)
+        yield "Waiting for", output.format_waiting_for(status.waiting_for)
     if status.lost_revisions:
         first, last = status.lost_revisions
         yield "Lost", f"revisions {first} to {last}: restore a backup, or apply the whole document again"
-    if waiting := sorted(set(status.unbound).difference(status.declined)):
-        yield "Unbound", f"{output.format_names(waiting)} (the neighbour has not consented yet)"
-    if status.declined:
-        yield "Declined", f"{output.format_names(status.declined)} (the neighbour refuses these terms)"
-    if result is not None and result.excluded:
-        yield "Excluded", f"{output.format_names(result.excluded)} (part of an unsatisfiable change)"
+    for text in output.describe_unbound(status.unbound_causes):
+        yield "Unbound", text
+    if result is not None and (excluded := sorted(set(result.excluded).difference(status.unbound))):
+        yield "Excluded", f"{output.format_names(excluded)} (part of an unsatisfiable change)"
     if result is not None and result.refuted_count:
         yield (
             "Left out",
             f"the unsatisfiable changes of {output.format_count(result.refuted_count, 'operator')}",
         )
+    if explanation is not None and explanation.has_entries and status.state != "refuted":
+        yield "Involved", "your entries take part in another operator's contradiction; run `chanmesh explain`"
     for sentence in status.pending_protections:
         yield "Not in force", sentence
     if status.what_ifs:
@@ -84,20 +76,25 @@ def _describe_status(status: AgentStatus, result: Result | None) -> Iterator[tup
 @pass_client
 async def status_command(client: AgentClient, is_json: bool) -> ExitCode:
     """Show the agent's progress, whom it waits for, and consent requests."""
-    status, result = await client.get_status(), None
-    if status.state not in ("connecting", "recovering"):
+    status, result, explanation = await client.get_status(), None, None
+    if status.state not in ("connecting", "recovering", "revoked"):
         # An agent that took no part in recent epochs learns of them only by a read.
-        with contextlib.suppress(UndecidedError):
+        with contextlib.suppress(UndecidedError, EpochUnavailableError):
             result = await client.get_assignment()
+            explanation = await client.get_explanation() if result.refuted_count else None
         status = await client.get_status()
     if is_json:
         output.print_json(status)
         return ExitCode.DONE
-    for label, text in _describe_status(status, result):
+    for label, text in _describe_status(status, result, explanation):
         output.print_line(f"{label:<13}{text}")
     if status.consent_requests:
         click.echo("\nThese constraints wait for your consent. Run `chanmesh accept` or `chanmesh decline`.")
-        output.print_requests(status.consent_requests, status.band_plan)
+        output.print_requests(status.consent_requests[: output.MAX_LISTED_NAME_COUNT], status.band_plan)
+        if (count := len(status.consent_requests)) > output.MAX_LISTED_NAME_COUNT:
+            click.echo(
+                f"`chanmesh get requests` lists all {count}, and `chanmesh accept --all` previews them."
+            )
     return ExitCode.DONE
 
 

@@ -8,12 +8,16 @@ from datetime import UTC, datetime
 import click
 import msgspec
 
+from chanmesh import limits
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CellDisclosure, IncomingConstraint
 from chanmesh.model.document import Cell
+from chanmesh.model.glossary import CONSENT_STATES, RETUNING_CAUSES, UNBOUND_CAUSES
 from chanmesh.model.notation import describe_relation, format_channels
-from chanmesh.model.result import ChannelChanges, ConsentRequest, Result, Retuning
+from chanmesh.model.result import ChannelChanges, ConsentRequest, Result, Retuning, UnboundCause
 from chanmesh.model.rules import Rule
+
+UnboundCauses = Mapping[UnboundCause, Sequence[str]]
 
 MAX_LISTED_NAME_COUNT = 20
 MAX_WRAPPED_ROW_COUNT = 200
@@ -38,11 +42,16 @@ def format_count(count: int, noun: str) -> str:
     return f"{count} {noun}{'' if count == 1 else 's'}"
 
 
-def format_names(names: Sequence[str]) -> str:
-    hidden_count = len(names) - MAX_LISTED_NAME_COUNT
-    return ", ".join(names[:MAX_LISTED_NAME_COUNT]) + (
-        f" and {hidden_count} more" if hidden_count > 0 else ""
-    )
+def format_names(names: Sequence[str], total_count: int = 0) -> str:
+    """`total_count` is the length of the list that `names` was cut from."""
+    shown = names[:MAX_LISTED_NAME_COUNT]
+    hidden_count = max(len(names), total_count) - len(shown)
+    return ", ".join(shown) + (f" and {hidden_count} more" if hidden_count > 0 else "")
+
+
+def format_waiting_for(names: Sequence[str]) -> str:
+    """An agent cuts the list of the operators that a change waits for, and does not count the others."""
+    return format_names(names) + (", at least" if len(names) >= limits.MAX_WAITING_FOR_COUNT else "")
 
 
 def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
@@ -76,6 +85,10 @@ def _print_wrapped_table(lines: Sequence[Sequence[str]]) -> None:
 
 
 def _describe_verdict(result: Result) -> str:
+    if result.status == "unconfirmed":
+        return (
+            f"Unconfirmed: epoch {result.epoch} is the last known, and a later one may have moved your cells."
+        )
     if result.status == "pending" and not result.saved_revision:
         return "Pending: no document is saved yet. Load one with `chanmesh apply`."
     if result.status == "pending":
@@ -87,14 +100,19 @@ def _describe_verdict(result: Result) -> str:
     return summary
 
 
-def describe_result(result: Result) -> str:
+def describe_unbound(causes: UnboundCauses) -> list[str]:
+    return [f"{format_names(names)} ({UNBOUND_CAUSES[cause]})" for cause, names in causes.items()]
+
+
+def describe_result(result: Result, causes: UnboundCauses | None = None) -> str:
     sentences = [_describe_verdict(result)]
     if result.unbound:
-        sentences.append(f"Constraints that wait for a neighbour's consent: {format_names(result.unbound)}.")
-    if result.excluded:
+        groups = describe_unbound(causes) if causes else [format_names(result.unbound)]
+        sentences.append(f"Unbound, so not enforced: {'; '.join(groups)}.")
+    if excluded := sorted(set(result.excluded).difference(result.unbound if causes else ())):
         sentences.append(
             f"Constraints that are not enforced, because they are part of an unsatisfiable change: "
-            f"{format_names(result.excluded)}."
+            f"{format_names(excluded)}."
         )
     if result.unverified:
         sentences.append(
@@ -119,11 +137,13 @@ def format_channel(channel: int | None, plan: BandPlan | None) -> int | str | No
     return channel if channel is None or plan is None else plan.format_channel(channel)
 
 
-def print_result(result: Result, is_json: bool, plan: BandPlan | None) -> None:
+def print_result(
+    result: Result, is_json: bool, plan: BandPlan | None, causes: UnboundCauses | None = None
+) -> None:
     if is_json:
         print_json(result)
         return
-    print_line(describe_result(result))
+    print_line(describe_result(result, causes))
     if result.channels and plan is not None:
         rows = ((*item, plan.format_channel(item[1])) for item in sorted(result.channels.items()))
         print_table(("cell", "channel", "frequency"), rows)
@@ -171,7 +191,7 @@ def _describe_request(item: ConsentRequest | IncomingConstraint, plan: BandPlan 
         item.operator,
         item.name,
         item.constraint.cells[0],
-        item.cell,
+        f"{item.cell} ({CONSENT_STATES[item.consent]})" if item.consent == "unknown_cell" else item.cell,
         describe_relation(item.constraint, plan),
     )
 
@@ -181,12 +201,10 @@ def print_requests(requests: Iterable[ConsentRequest | IncomingConstraint], plan
 
 
 def _describe_consent(item: IncomingConstraint, plan: BandPlan | None) -> str:
-    if item.consent == "withdrawing":
-        return "still binds; its withdrawal is not in force"
     if item.bound is None or item.bound == item.constraint:
-        return item.consent
+        return CONSENT_STATES[item.consent]
     terms = f"{describe_relation(item.bound, plan)} ({', '.join(item.bound.cells)})"
-    return f"{item.consent}; the accepted terms bind: {terms}"
+    return f"{CONSENT_STATES[item.consent]}; the accepted terms bind: {terms}"
 
 
 def print_neighbour_constraints(constraints: Iterable[IncomingConstraint], plan: BandPlan | None) -> None:
@@ -201,6 +219,10 @@ def format_time(timestamp: float | None) -> str | None:
     return None if timestamp is None else f"{datetime.fromtimestamp(timestamp, UTC):%Y-%m-%d %H:%M:%S} UTC"
 
 
+def describe_cause(retuning: Retuning) -> str:
+    return f"{RETUNING_CAUSES[retuning.cause]} {format_names(retuning.causes + retuning.rules)}".rstrip()
+
+
 def print_retunings(retunings: Iterable[Retuning], plan: BandPlan | None) -> None:
     print_table(
         ("epoch", "time", "cell", "from", "to", "caused by"),
@@ -211,7 +233,7 @@ def print_retunings(retunings: Iterable[Retuning], plan: BandPlan | None) -> Non
                 item.cell,
                 format_channel(item.previous_channel, plan),
                 format_channel(item.channel, plan),
-                format_names(item.causes) or "your own document",
+                describe_cause(item),
             )
             for item in retunings
         ),

@@ -14,9 +14,14 @@ from chanmesh.model.what_if import WhatIfResult
 
 WHAT_IF_EXIT_CODES = {
     "fits": ExitCode.DONE,
+    "fits_alone": ExitCode.DONE,
     "retunes_neighbours": ExitCode.DONE,
     "unsatisfiable": ExitCode.UNSATISFIABLE,
     "undecided": ExitCode.UNDECIDED,
+}
+_FIT_CONDITIONS = {
+    "fits": "as things are",
+    "fits_alone": "by itself; the neighbours' channels and consent are known after the first save",
 }
 
 
@@ -48,7 +53,7 @@ def print_involved_entries(explanation: Explanation, plan: BandPlan | None) -> N
         *explanation.constraints.items(),
         *((f"{item.name} of {item.operator}", item.constraint) for item in explanation.neighbour_constraints),
     ]
-    if not (explanation.cells or explanation.rules or constraints or explanation.neighbours):
+    if not explanation.has_entries:
         click.echo(f"None of your entries {'takes' if explanation.is_complete else 'is known to take'} part.")
         return
     click.echo("These entries take part in the contradiction:")
@@ -70,26 +75,44 @@ def print_involved_entries(explanation: Explanation, plan: BandPlan | None) -> N
 
 
 def print_what_if(answer: WhatIfResult, added_cells: Iterable[str], plan: BandPlan | None) -> None:
+    """The requests come first, because a hub's would push the verdict off the screen."""
+    if answer.requests:
+        click.echo(f"Saving it asks this of {output.format_count(len(answer.requests), 'neighbour')}:")
+        output.print_table(
+            ("neighbour", "consent to", "sees the channel of"),
+            (
+                (
+                    peer,
+                    output.format_names(request.constraints) or None,
+                    output.format_names(request.cells) or None,
+                )
+                for peer, request in answer.requests.items()
+            ),
+        )
     if answer.status == "undecided":
         output.print_line(f"Undecided: {answer.reason}.")
         if answer.disclosures:
             shown = "; ".join(answer.disclosures)
-            output.print_line(f"Asking the neighbours shows {shown}. Pass --disclose to ask them.")
+            output.print_line(f"Asking the neighbours shows {shown}. --dry-run --disclose asks them.")
     elif answer.status == "unsatisfiable":
         click.echo(f"Unsatisfiable{': the document contradicts itself' if answer.is_local else ''}.")
-        if answer.explanation is not None:
-            print_involved_entries(answer.explanation, plan)
     else:
         count = answer.retuned_neighbour_count
         condition = f"if {output.format_count(count, 'neighbour')} retune{'s' * (count == 1)}"
         moves = f"{len(answer.retuned) or 'None'} of your cells would be retuned."
-        click.echo(f"Fits {'as things are' if answer.status == 'fits' else condition}. {moves}")
+        click.echo(f"Fits {_FIT_CONDITIONS.get(answer.status, condition)}. {moves}")
         assignment = answer.assignment or {}
         output.print_channel_changes(
             {cell: (None, assignment.get(cell)) for cell in added_cells} | answer.retuned, plan
         )
+    if answer.explanation is not None:
+        print_involved_entries(answer.explanation, plan)
     if answer.declarers:
-        declarers = output.format_names(answer.declarers)
-        output.print_line(f"Whoever declares a constraint moves first, so {declarers} may move instead.")
+        neighbours = output.format_count(len(set().union(*answer.declarers.values())), "neighbour")
+        click.echo(
+            f"Conflicts with {neighbours}. A neighbour moves first if it can, and your cell then stays:"
+        )
+        rows = ((cell, output.format_names(names)) for cell, names in answer.declarers.items())
+        output.print_table(("your cell", "conflicts with"), rows)
     if answer.unbound:
         output.print_line(f"Left out until a neighbour consents: {output.format_names(answer.unbound)}.")

@@ -32,7 +32,7 @@ export function renderHistory({ history, decided_at: decidedAt }) {
       emptyText: "None yet.",
       maxRowCount: MAX_ROW_COUNT,
     });
-  const runs = history.filter(({ kind }) => kind !== "change");
+  const runs = history.filter(({ kind }) => ["nightly", "cold"].includes(kind));
   renderSection("runs", "Nightly runs and cold solves", [createEpochTable(runs, "Run")]);
   renderSection("history", "Recent epochs", [createEpochTable(history, "Kind")]);
 }

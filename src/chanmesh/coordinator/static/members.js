@@ -1,67 +1,64 @@
 // The members that need attention, and the replicas.
 
 import { createElement, createNote, createText, renderSection } from "./common/dom.js";
-import { compareNames, formatNumber, formatTime } from "./common/format.js";
-import { createTable } from "./common/table.js";
+import { compareNames, formatCount, formatNumber, formatTime } from "./common/format.js";
+import { MEMBER_CONDITIONS } from "./common/glossary.js";
+import { createTable, getQuery } from "./common/table.js";
 
-// In order of urgency.
-const CONDITION_TEXTS = {
-  unavailable: "cannot write to its disk, or has lost its data",
-  outside_band_plan: "transmits on a channel outside the band plan",
-  expired: "certificate expired: invite it with --replace",
-  outdated: "agent too old: it must upgrade",
-  expiring: "certificate expires soon",
-  old_authority: "certificate not renewed in this rotation",
-  never_started: "joined but never started",
-  old_band_plan: "has not received the band plan, so may transmit outside it",
-  offline: "offline",
-};
+export const MAX_FOUND_COUNT = 100;
 
-// Return [name, texts of its conditions] of each member that has any.
-function listConditions({ conditions, offline, unavailable }) {
+// Return [name, texts of its conditions] of each member that has any, and then of the others in `found`.
+function listConditions({ conditions, offline, unavailable, unbound, found }) {
   const namesByCondition = { ...conditions, offline, unavailable };
   const members = new Map();
-  for (const [condition, text] of Object.entries(CONDITION_TEXTS)) {
-    for (const name of (namesByCondition[condition] ?? []).toSorted(compareNames)) {
-      members.set(name, [...(members.get(name) ?? []), text]);
-    }
+  const addText = (name, text) => members.set(name, [...(members.get(name) ?? []), text]);
+  for (const [condition, text] of Object.entries(MEMBER_CONDITIONS)) {
+    for (const name of (namesByCondition[condition] ?? []).toSorted(compareNames)) addText(name, text);
   }
-  return [...members];
+  for (const [name, count] of Object.entries(unbound).sort(([, a], [, b]) => b - a)) {
+    addText(name, formatCount(count, "unbound constraint"));
+  }
+  const others = (getQuery() ? found : []).filter(({ operator }) => !members.has(operator));
+  return [...members, ...others.map(({ operator, state, version }) => [operator, [state, version], state])];
 }
 
 export function renderMembers(status) {
   const versions = Object.entries(status.versions).map(
     ([version, count]) => `${formatNumber(count)} on ${version}`,
   );
-  renderSection("members", "Offline and unhealthy members", [
+  renderSection("members", getQuery() ? "Members" : "Members that need attention", [
     createTable(listConditions(status), {
       header: ["Member", "Condition"],
       getKey: ([name]) => name,
       getNames: (member) => member.flat(),
-      buildRow: ([name, texts]) => [name, createText(texts.join("; "), "warning")],
-      emptyText: "None.",
+      buildRow: ([name, texts, className = "warning"]) => [
+        name,
+        createText(texts.filter(Boolean).join("; "), className),
+      ],
+      emptyText: getQuery() ? "No member matches the search." : "None. The search field finds any member.",
     }),
+    status.found.length === MAX_FOUND_COUNT && createNote("More members match. Type more of the name."),
     versions.length > 0 && createNote(`Agents: ${versions.join(", ")}.`),
   ]);
 }
 
 export function renderReplicas({
   replicas,
+  down_replicas: down,
   leader,
   authority,
   feature_level: level,
   max_feature_level: maxLevel,
 }) {
-  const buildRow = ({ address, version, operator_count: operatorCount }) => {
-    const role = createElement(
-      "small",
-      "",
-      `${address === leader ? "leader" : "follower"}, version ${version}`,
-    );
+  const buildRow = ({ address, version, operator_count: operatorCount = 0, downAt }) => {
+    const role = downAt
+      ? createElement("small", "failure", `down since ${formatTime(downAt)}`)
+      : createElement("small", "", `${address === leader ? "leader" : "follower"}, version ${version}`);
     return [createElement("span", "", address, role), formatNumber(operatorCount)];
   };
+  const rows = [...Object.entries(down).map(([address, downAt]) => ({ address, downAt })), ...replicas];
   renderSection("replicas", "Replicas", [
-    createTable(replicas, { header: ["Address", "Operators"], getKey: ({ address }) => [address], buildRow }),
+    createTable(rows, { header: ["Address", "Operators"], getKey: ({ address }) => [address], buildRow }),
     createNote(`Feature level ${level}${maxLevel > level ? `, which can be raised to ${maxLevel}` : ""}.`),
     authority.phase === "finished"
       ? createNote(`The certificate authority expires on ${formatTime(authority.expires_at)}.`)

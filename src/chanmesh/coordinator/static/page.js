@@ -2,15 +2,26 @@
 
 import { ApiClient } from "./common/api.js";
 import { startPage } from "./common/session.js";
+import { getQuery } from "./common/table.js";
 import { renderHistory } from "./history.js";
-import { renderMembers, renderReplicas } from "./members.js";
+import { MAX_FOUND_COUNT, renderMembers, renderReplicas } from "./members.js";
 import { renderAttempts, renderChanges } from "./progress.js";
 import { renderSummary } from "./summary.js";
+
+// The status names only the members that need attention, so the search asks for the others.
+async function loadState(client) {
+  const query = new URLSearchParams({ name: getQuery(), limit: MAX_FOUND_COUNT });
+  const [status, found] = await Promise.all([
+    client.readResource("status"),
+    getQuery() ? client.readResource(`members?${query}`) : [],
+  ]);
+  return { ...status, found };
+}
 
 startPage({
   serverName: "coordinator",
   createClient: ({ token }) => new ApiClient("v1/", token),
-  loadState: (client) => client.readResource("status"),
+  loadState,
   renderState(status, isStale, session) {
     renderSummary(status, isStale);
     renderChanges(status);

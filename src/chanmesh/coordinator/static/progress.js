@@ -1,7 +1,13 @@
 // The saved revisions that are not in force, and the attempts that work on them.
 
-import { createButton, createText, renderSection } from "./common/dom.js";
-import { compareNames, formatDuration, formatNames, formatNumber } from "./common/format.js";
+import { createButton, createElement, createShape, createText, renderSection } from "./common/dom.js";
+import {
+  compareNames,
+  formatDuration,
+  formatNames,
+  formatNumber,
+  formatWaitingFor,
+} from "./common/format.js";
 import { createTable } from "./common/table.js";
 
 export function renderChanges({ changes }) {
@@ -16,7 +22,7 @@ export function renderChanges({ changes }) {
         createText(change.revision, "value"),
         createText(change.state, `${change.state} value`),
         createText(formatDuration(change.age_s), "value"),
-        formatNames(change.waiting_for),
+        formatWaitingFor(change.waiting_for),
       ],
       emptyText: "Every saved revision that the coordinator knows of is in force.",
     }),
@@ -34,20 +40,56 @@ function cancelAttempt(session, attempt) {
   });
 }
 
-export function renderAttempts({ attempts }, session) {
+const TREND_WIDTH = 120;
+const TREND_HEIGHT = 26;
+
+function drawTrend(counts) {
+  const peak = Math.max(...counts, 1);
+  const points = counts.map((count, index) => [
+    (index / (counts.length - 1)) * TREND_WIDTH,
+    1 + (1 - count / peak) * (TREND_HEIGHT - 2),
+  ]);
+  const title = createShape("title", {}, `Operators in conflict, oldest first: ${counts.join(", ")}`);
+  return createShape("svg", { class: "trend" }, title, createShape("path", { d: `M${points.join("L")}` }));
+}
+
+function createConflicts({ conflict_count: count }, trend) {
+  if (!trend) return createText(formatNumber(count), "value");
+  const counts = [...trend.conflict_counts, count];
+  return createElement(
+    "div",
+    "",
+    createText(`${formatNumber(count)}, peak ${formatNumber(Math.max(...counts))}`, "value"),
+    counts.length > 1 && drawTrend(counts),
+    trend.stalled_s > 0 && createText(`stalled for ${formatDuration(trend.stalled_s)}`, "warning value"),
+  );
+}
+
+function createParticipants(attempt) {
+  const counts = `${formatNumber(attempt.searching_count)} searching, ${formatNumber(attempt.voter_count)} voted`;
+  const names = formatNames(attempt.participants, attempt.participant_count);
+  return createElement("span", "", names, createElement("small", "", counts));
+}
+
+export function renderAttempts({ attempts, trends }, session) {
   const sorted = attempts.toSorted((a, b) => b.age_s - a.age_s);
   renderSection("attempts", "Open attempts", [
     createTable(sorted, {
-      header: ["Initiators", "Kind", "Age", "Voters", "Searching", "Waiting for", ""],
+      header: ["Initiators", "Kind", "Age", "Participants", "In conflict", "Lacks the votes of", ""],
       getKey: ({ id }) => id,
-      getNames: (attempt) => [attempt.id, ...attempt.initiators, ...attempt.waiting_for],
+      getNames: (attempt) => [
+        attempt.id,
+        ...attempt.initiators,
+        ...attempt.participants,
+        ...attempt.waiting_for,
+      ],
       buildRow: (attempt) => [
         describeOwners(attempt),
         createText(attempt.kind, "value"),
         createText(formatDuration(attempt.age_s), "value"),
-        createText(formatNumber(attempt.voter_count), "value"),
-        createText(formatNumber(attempt.searching_count), "value"),
-        formatNames(attempt.waiting_for),
+        createParticipants(attempt),
+        createConflicts(attempt, trends[attempt.id]),
+        formatNames(attempt.waiting_for, attempt.waiting_count),
         createButton("Cancel", () => cancelAttempt(session, attempt)),
       ],
       emptyText: "None.",

@@ -1,31 +1,46 @@
 // The latest verdict, and a sentence for everything that qualifies it.
 
 import { createFigures, createNote, renderContent } from "./common/dom.js";
-import { describeBandPlan, formatCount, formatNames, formatNumber } from "./common/format.js";
+import { describeBandPlan, formatCount, formatNames, formatNumber, formatTime } from "./common/format.js";
 
-function listWarnings({ refuted, audit, nightly_waiting_for: awaited }) {
+const countUnbound = ({ unbound }) => Object.values(unbound).reduce((sum, count) => sum + count, 0);
+
+function listWarnings(status) {
+  const { refuted, audit, nightly_waiting_for: awaited, nightly_waiting_count: awaitedCount } = status;
+  const owners = Object.keys(status.unbound);
   return [
+    owners.length &&
+      `The verdict does not cover ${formatCount(countUnbound(status), "unbound constraint")} of ${formatNames(owners)}.`,
     refuted.length &&
       `This epoch is no solution of everything that is saved. It leaves out the unsatisfiable changes of ` +
         `${formatCount(refuted.length, "operator")}: ${formatNames(refuted)}.`,
     audit &&
       `Audit of epoch ${audit.epoch}: ${audit.state}${audit.failed_at ? ` at ${audit.failed_at}` : ""}.`,
     awaited &&
-      `A nightly run is in progress${awaited.length ? `, and waits for ${formatNames(awaited)}` : ""}.`,
+      `A nightly run is in progress${awaited.length ? `, and waits for ${formatNames(awaited, awaitedCount)}` : ""}.`,
   ].filter(Boolean);
 }
 
+function describeSchedule({ settings, next_nightly_at: nextAt }) {
+  if (!settings.nightly_time) return ["off"];
+  if (!nextAt) return ["off", "", "The leader runs with --no-nightly."];
+  return [`${settings.nightly_time} ${settings.timezone}`, "", `Next: ${formatTime(nextAt)}`];
+}
+
 export function renderSummary(status, isStale) {
-  const { settings, changes, band_plan: plan } = status;
+  const { changes, replicas, band_plan: plan } = status;
+  const [unboundCount, downCount] = [countUnbound(status), Object.keys(status.down_replicas).length];
   const verdict = isStale ? "unknown" : (status.verdict ?? "none");
   renderContent(
     "summary",
     createFigures([
-      ["Verdict", verdict, verdict],
+      ["Verdict", verdict, verdict === "solved" && unboundCount ? "warning" : verdict],
       ["Epoch", status.verdict ? status.epoch : "none"],
       ["Members online", formatNumber(status.online_count), "", `of ${formatNumber(status.member_count)}`],
       ["Changes not in force", formatNumber(changes.length)],
-      ["Nightly run", settings.nightly_time ?? "off", "", settings.nightly_time && settings.timezone],
+      ["Unbound constraints", formatNumber(unboundCount), unboundCount ? "warning" : ""],
+      ["Replicas up", replicas.length, downCount ? "failure" : "", `of ${replicas.length + downCount}`],
+      ["Nightly run", ...describeSchedule(status)],
       [
         "Band plan",
         plan ? formatCount(plan.bands.length, "band") : "none",
@@ -33,6 +48,8 @@ export function renderSummary(status, isStale) {
         plan && describeBandPlan(plan),
       ],
     ]),
+    downCount > 0 &&
+      createNote(`Replicas that are down: ${formatNames(Object.keys(status.down_replicas))}.`, "failure"),
     ...listWarnings(status).map((warning) => createNote(warning, "warning")),
   );
 }

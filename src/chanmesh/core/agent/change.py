@@ -32,19 +32,21 @@ class Event(Enum):
     START = auto()
     ABORT = auto()
     BLOCK = auto()
-    """It needs an operator that cannot take part, or another's saved revision, or it was cancelled."""
+    """It needs an operator that cannot take part, or another's saved revision."""
+    CANCEL = auto()
     RETRY = auto()
     """What blocked or refuted it may have ended."""
     REFUTE = auto()
     COMMIT = auto()
 
 
-_QUEUED, _SEARCHING, _BLOCKED, _REFUTED, _COMMITTED = ChangeState
+_QUEUED, _SEARCHING, _BLOCKED, _CANCELLED, _REFUTED, _COMMITTED = ChangeState
 _VERDICTS = {Event.SAVE: _QUEUED, Event.REFUTE: _REFUTED, Event.COMMIT: _COMMITTED}
 TRANSITIONS = {
-    _QUEUED: {**_VERDICTS, Event.START: _SEARCHING, Event.BLOCK: _BLOCKED},
-    _SEARCHING: {**_VERDICTS, Event.ABORT: _QUEUED, Event.BLOCK: _BLOCKED},
+    _QUEUED: {**_VERDICTS, Event.START: _SEARCHING, Event.BLOCK: _BLOCKED, Event.CANCEL: _CANCELLED},
+    _SEARCHING: {**_VERDICTS, Event.ABORT: _QUEUED, Event.BLOCK: _BLOCKED, Event.CANCEL: _CANCELLED},
     _BLOCKED: {**_VERDICTS, Event.RETRY: _QUEUED},
+    _CANCELLED: {**_VERDICTS, Event.RETRY: _QUEUED, Event.BLOCK: _BLOCKED},
     _REFUTED: {**_VERDICTS, Event.RETRY: _QUEUED, Event.BLOCK: _BLOCKED},
     _COMMITTED: {Event.SAVE: _QUEUED},
 }
@@ -99,7 +101,8 @@ class ChangeScheduler:
         if attempt is self._repair or not self._is_own(attempt) or not self._is_latest(attempt):
             return
         if closure.outcome is Outcome.CANCELLED:
-            self._block_change((), inf)
+            self._apply_event(Event.CANCEL)
+            self._retry_at = inf
         elif closure.waiting_for:
             self._block_count += 1
             self._block_change(closure.waiting_for, now + _BLOCKED_BACKOFF.get_delay_s(self._block_count))
@@ -139,11 +142,11 @@ class ChangeScheduler:
 
     def _schedule_change(self, now: float) -> float:
         options, own = self._context.options, self._withdraw_outdated(now)
-        if self.state is _BLOCKED and now >= self._retry_at:
+        if self.state in (_BLOCKED, _CANCELLED) and now >= self._retry_at:
             self._apply_event(Event.RETRY)
         self._apply_event(Event.START if any(map(self._is_latest, own)) else Event.ABORT)
         if self.state is not _QUEUED:
-            return self._retry_at if self.state is _BLOCKED else inf
+            return self._retry_at if self.state in (_BLOCKED, _CANCELLED) else inf
         start_at = max(self._retry_at, own[-1].started_at + options.overtake_delay_s if own else -inf)
         if now < start_at:
             return start_at

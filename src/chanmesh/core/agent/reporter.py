@@ -8,6 +8,7 @@ from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.recovery import StoreRecovery
+from chanmesh.core.agent.storage.history import History
 from chanmesh.core.io import AgentOutput
 from chanmesh.protocol.control import ChangeState, Sync, Update
 
@@ -21,6 +22,7 @@ class StateReporter:
         auditor: Auditor,
         change: ChangeScheduler,
         recovery: StoreRecovery,
+        history: History,
     ) -> None:
         self._context = context
         self._session = session
@@ -28,6 +30,7 @@ class StateReporter:
         self._auditor = auditor
         self._change = change
         self._recovery = recovery
+        self._history = history
         self._durable_epoch = context.committed.header.applied_epoch
         self._log_ack_at = inf
         self._reported: object = None
@@ -46,14 +49,14 @@ class StateReporter:
         """Request a sync if the leader lacks something that it acts on."""
         context, auditor, header = self._context, self._auditor, self._context.committed.header
         reports = auditor.list_reports() if auditor.proofs else ()
-        is_blocked = self._change.state is ChangeState.BLOCKED
+        is_stopped = self._change.state in (ChangeState.BLOCKED, ChangeState.CANCELLED)
         state = (
             context.committed.restrictions.plan_version,
             self._was_outside_band_plan and header.state_epoch,
-            (header.standing, context.revisions.saved, is_available),
+            (header.standing, context.revisions.saved, is_available, self._history.unbound_count),
             header.state_epoch if context.committed.link_digests else None,
             (
-                is_blocked,
+                is_stopped and self._change.state,
                 self._change.waiting_for,
                 reports,
                 (header.refuted, header.state_epoch) if reports else None,
@@ -133,4 +136,5 @@ class StateReporter:
             () if session.is_answered else tuple(context.committed.candidates),
             summary=self._recovery.build_summary(),
             link_digests=context.committed.link_digests.copy(),
+            unbound_count=self._history.unbound_count,
         )

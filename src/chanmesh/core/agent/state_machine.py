@@ -11,6 +11,8 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from math import inf
 
+from msgspec.structs import replace
+
 from chanmesh.core.agent.attempt.pacing import LoadMeter
 from chanmesh.core.agent.attempt.search_pool import SearchPool
 from chanmesh.core.agent.attempt.table import AttemptTable
@@ -104,7 +106,7 @@ class Agent:
         self._what_ifs = WhatIfTable(context, attempts)
         self._session = LeaderSession(int.from_bytes(random_bytes(7)), options)
         self._reporter = StateReporter(
-            context, self._session, attempts, self._auditor, self._change, recovery
+            context, self._session, attempts, self._auditor, self._change, recovery, history
         )
         self._view = OperatorView(context, history, attempts, self._auditor, self._change)
         self._is_held = False
@@ -168,7 +170,11 @@ class Agent:
 
     @property
     def document_in_force(self) -> Document:
-        return self._revisions.find_document(self._committed.header.in_force) or Document(self.operator, {})
+        """It has its entries for deferred members, which are unbound, unless those are refuted."""
+        header = self._committed.header
+        is_whole = header.refuted.number != header.in_force.number
+        revision = replace(header.in_force, deferred=()) if is_whole else header.in_force
+        return self._revisions.find_document(revision) or Document(self.operator, {})
 
     @property
     def has_unconfirmed_lock(self) -> bool:

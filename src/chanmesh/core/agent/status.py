@@ -17,6 +17,7 @@ _STATE_NAMES: dict[ChangeState, AgentState] = {
     ChangeState.QUEUED: "queued",
     ChangeState.SEARCHING: "searching",
     ChangeState.BLOCKED: "blocked",
+    ChangeState.CANCELLED: "cancelled",
     ChangeState.REFUTED: "refuted",
     ChangeState.COMMITTED: "idle",
 }
@@ -114,5 +115,7 @@ class OperatorView:
             retuned={each.cell: (each.previous_channel, each.channel) for each in last},
             retuned_epoch=last[0].epoch if last else None,
             counters=counters,
+            excluded=committed.list_excluded(),
+            unverified=committed.list_unverified(),
             what_ifs=tuple(self._attempts.what_ifs),
         )

@@ -10,7 +10,7 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.options import MAX_RETRY_COUNT
 from chanmesh.errors import ConflictError
 from chanmesh.model.document import Document
-from chanmesh.model.what_if import WhatIfResult
+from chanmesh.model.what_if import WhatIfResult, describe_swap
 from chanmesh.protocol.control import Closure, Outcome
 from chanmesh.protocol.peer import AttemptKind
 
@@ -76,7 +76,11 @@ class WhatIfTable:
         if closure.outcome is Outcome.REFUTED:
             numbers = (context.committed.header.applied_epoch, context.revisions.saved.number + 1)
             explanation = build_explanation(context.operator, *numbers, [core] if core else [])
-            return WhatIfResult("unsatisfiable", explanation=explanation)
+            if not closure.waiting_for:
+                return WhatIfResult("unsatisfiable", explanation=explanation)
+            return WhatIfResult(
+                "undecided", explanation=explanation, reason=describe_swap(closure.waiting_for)
+            )
         if closure.outcome is Outcome.CANCELLED:
             return WhatIfResult("undecided", reason="the cooperative cancelled the attempt")
         if closure.waiting_for:

@@ -85,7 +85,8 @@ class OpenAttempt:
                         stack.append(peer)
 
     def get_status(self, now: float) -> AttemptStatus:
-        missing = self.missing or (name for name in self._iterate_needed() if name not in self.votes)
+        missing = self.missing or [name for name in self._iterate_needed() if name not in self.votes]
+        recent_at = self.active_at - _SEARCHING_INTERVAL_S
         return AttemptStatus(
             format_attempt_id(self.id.number),
             _KIND_NAMES[self.id.kind],
@@ -94,6 +95,10 @@ class OpenAttempt:
             len(self.votes),
             sum(now - time < _SEARCHING_INTERVAL_S for time in self.progress.values()),
             tuple(sorted(islice(missing, MAX_LISTED_NAME_COUNT))),
+            len(missing),
+            tuple(sorted(islice(self.listeners, MAX_LISTED_NAME_COUNT))),
+            len(self.listeners),
+            sum(self.progress.get(name, recent_at) > recent_at for name in self.conflicted),
         )
 
 

@@ -7,8 +7,13 @@ from msgspec.msgpack import decode, encode
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import PendingChange
 from chanmesh.core.leader.sessions import SessionTable
-from chanmesh.core.leader.status import ChangeStatus
+from chanmesh.core.leader.status import ChangeStateName, ChangeStatus
 from chanmesh.protocol.control import NO_REVISION, ChangeState, Revision
+
+_STATE_NAMES: dict[ChangeState, ChangeStateName] = {
+    ChangeState.SEARCHING: "searching",
+    ChangeState.CANCELLED: "cancelled",
+}
 
 
 class ChangeTable:
@@ -75,6 +80,5 @@ class ChangeTable:
                 waiting_for = tuple(sorted({*dependencies.get(operator, ()), *sync.waiting_for}))
                 statuses.append(ChangeStatus(*fields, "blocked", age_s, waiting_for))
             else:
-                is_searching = sync.state is ChangeState.SEARCHING
-                statuses.append(ChangeStatus(*fields, "searching" if is_searching else "queued", age_s))
+                statuses.append(ChangeStatus(*fields, _STATE_NAMES.get(sync.state, "queued"), age_s))
         return statuses

@@ -129,7 +129,9 @@ class AttemptDecider:
             self.ownerless_proofs.append(self._proofs.build_proof(attempt.id, finished.participants, 0))
         name = "proof" if is_proved else "failed_audit" if finished.failed_at else "outdated_proof"
         self._counters[f"{name}_count"] += 1
-        self.close_attempt(attempt, Outcome.REFUTED if is_proved else Outcome.ABORTED)
+        is_what_if = is_proved and attempt.id.kind is AttemptKind.WHAT_IF
+        relaxations = self._proofs.list_relaxations(attempt.id, finished.participants) if is_what_if else ()
+        self.close_attempt(attempt, Outcome.REFUTED if is_proved else Outcome.ABORTED, relaxations)
 
     def close_attempt(
         self,

@@ -68,6 +68,11 @@ class ProofTable:
             attempt, depth, {name: self._get_role(name, attempt.number) for name in participants}
         )
 
+    def list_relaxations(self, attempt: AttemptId, participants: Iterable[str]) -> tuple[str, ...]:
+        """Return the other participants whose saved revisions may end the contradiction of `attempt`."""
+        proof = self.build_proof(attempt, sorted(set(participants).difference(attempt.initiators)), 0)
+        return tuple(verdicts.list_relaxations(proof, ())[:MAX_WAITING_FOR_COUNT])
+
     def add_proof(self, attempt: AttemptId, participants: Iterable[str], depth: int) -> bool:
         """Return False if the proof is about no saved revision any more."""
         proof = self.build_proof(attempt, participants, depth)

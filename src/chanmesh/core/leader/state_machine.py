@@ -24,7 +24,13 @@ from chanmesh.core.leader.repeated_audit import RepeatedAudit
 from chanmesh.core.leader.rows import HEADER_KEY, RESTORED_KEY, ProofRecord
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.solves import SolveScheduler
-from chanmesh.core.leader.status import AuditStatus, EpochSummary, LeaderStatus, format_attempt_id
+from chanmesh.core.leader.status import (
+    AttemptStatus,
+    AuditStatus,
+    EpochSummary,
+    LeaderStatus,
+    format_attempt_id,
+)
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.core.timeline import UNSATISFIABLE
@@ -155,13 +161,16 @@ class Leader:
         """Return `get_status().history`, at a cost that does not grow with the members."""
         return tuple(self._registry.list_summaries())
 
+    def list_attempts(self, now: float) -> tuple[AttemptStatus, ...]:
+        return tuple(attempt.get_status(now) for attempt in self._attempts.open.values())
+
     def get_status(self, now: float) -> LeaderStatus:
         registry, sessions, nightly = self._registry, self._sessions, self._nightly
         return LeaderStatus(
             epoch=self.epoch,
             verdict=registry.verdict,
             history=self.list_summaries(),
-            attempts=tuple(attempt.get_status(now) for attempt in self._attempts.open.values()),
+            attempts=self.list_attempts(now),
             changes=tuple(self._changes.list_statuses(sessions, self._proofs.list_dependencies())),
             online_count=len(sessions.sessions),
             offline=tuple(sessions.list_offline()),
@@ -169,6 +178,7 @@ class Leader:
             refuted=tuple(sorted(registry.refuted)),
             audit=self._get_audit_status(),
             nightly_waiting_for=tuple(islice(nightly.missing, MAX_LISTED_NAME_COUNT)) if nightly else None,
+            nightly_waiting_count=len(nightly.missing) if nightly else 0,
         )
 
     def _get_audit_status(self) -> AuditStatus | None:

@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 EpochKind = Literal["change", "nightly", "cold", "recovery"]
+ChangeStateName = Literal["queued", "searching", "blocked", "cancelled", "refuted", "offline"]
 Verdict = Literal["solved", "partial", "unsatisfiable"]
 """A partial epoch leaves out refuted revisions. In an unsatisfiable one, no revision is in force."""
 
@@ -31,7 +32,13 @@ class AttemptStatus(Struct, frozen=True):
     searching_count: int
     """Agents that have reported a continuing search in the last few seconds."""
     waiting_for: tuple[str, ...]
-    """Some of the operators whose votes are missing."""
+    """Some of the operators whose votes are missing, out of `waiting_count`."""
+    waiting_count: int
+    participants: tuple[str, ...]
+    """Some of the operators that have reported or voted in it, out of `participant_count`."""
+    participant_count: int
+    conflict_count: int
+    """The participants whose last report, if it is recent, says that they violate a constraint."""
 
 
 class ChangeStatus(Struct, frozen=True):
@@ -39,7 +46,7 @@ class ChangeStatus(Struct, frozen=True):
 
     operator: str
     revision: int
-    state: Literal["queued", "searching", "blocked", "refuted", "offline"]
+    state: ChangeStateName
     age_s: float
     waiting_for: tuple[str, ...] = ()
 
@@ -72,6 +79,7 @@ class LeaderStatus(Struct, frozen=True):
     audit: AuditStatus | None = None
     nightly_waiting_for: tuple[str, ...] | None = None
     """Some of the members that the nightly run waits for, or None unless one is running."""
+    nightly_waiting_count: int = 0
 
 
 def format_attempt_id(number: int) -> str:

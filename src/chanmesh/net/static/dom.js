@@ -10,6 +10,13 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+export function createShape(tag, attributes, ...children) {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
+  shape.append(...children);
+  return shape;
+}
+
 // A button that has just moved under the pointer is not the one that the user aimed at.
 const CLICK_DELAY_MS = 700;
 const arrivalTimes = new WeakMap();

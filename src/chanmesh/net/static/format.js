@@ -1,8 +1,10 @@
 // Text for names, counts, times and frequencies.
 
+import { MAX_WAITING_FOR_COUNT } from "./glossary.js";
+
 const MAX_LISTED_NAME_COUNT = 8;
 const UNIT_EXPONENTS = { GHz: 9, MHz: 6, kHz: 3, Hz: 0 };
-const TIME_FORMAT = new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "medium" });
+const TIME_FORMAT = new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "long" });
 
 // Orders op1, op12, op100.
 export const compareNames = new Intl.Collator(undefined, { numeric: true }).compare;
@@ -11,12 +13,17 @@ export const formatNumber = (value) => value.toLocaleString("en");
 export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatTime = (seconds) => (seconds == null ? "–" : TIME_FORMAT.format(seconds * 1000));
 
-export function formatNames(names) {
+// `totalCount` is the length of the list that `names` was cut from.
+export function formatNames(names, totalCount = 0) {
   const sorted = [...names].sort(compareNames);
-  const hiddenCount = sorted.length - MAX_LISTED_NAME_COUNT;
+  const hiddenCount = Math.max(sorted.length, totalCount) - Math.min(sorted.length, MAX_LISTED_NAME_COUNT);
   const suffix = hiddenCount > 0 ? ` and ${formatNumber(hiddenCount)} more` : "";
   return sorted.slice(0, MAX_LISTED_NAME_COUNT).join(", ") + suffix;
 }
+
+// An agent cuts the list of the operators that a change waits for, and does not count the others.
+export const formatWaitingFor = (names) =>
+  formatNames(names) + (names.length >= MAX_WAITING_FOR_COUNT ? ", at least" : "");
 
 export function formatDuration(seconds) {
   if (seconds < 120) return `${seconds.toFixed(seconds < 10 ? 2 : 0)} s`;

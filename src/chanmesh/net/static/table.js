@@ -12,8 +12,15 @@ const foldText = (text) => text.normalize("NFKC").toLowerCase();
 // Render the page again from its last state.
 export const requestRender = () => document.dispatchEvent(new Event("viewchange"));
 
+export const getQuery = () => foldText(findElement("#search").value.trim());
+
+export function filterItems(items, getNames) {
+  const query = getQuery();
+  return query ? items.filter((item) => foldText(getNames(item).join("\n")).includes(query)) : items;
+}
+
 // `getKey(item)` returns a JSON value that identifies the row, and `buildRow(item)` one value for each column.
-// `getNames(item)` returns the names that the search matches, and defaults to the key.
+// `getNames(item)` returns the names that the search matches, and defaults to the key. With null, every row stays.
 export function createTable(items, options) {
   const {
     header,
@@ -23,8 +30,7 @@ export function createTable(items, options) {
     emptyText,
     maxRowCount = DEFAULT_MAX_ROW_COUNT,
   } = options;
-  const query = foldText(findElement("#search").value.trim());
-  const matches = query ? items.filter((item) => foldText(getNames(item).join("\n")).includes(query)) : items;
+  const matches = getNames ? filterItems(items, getNames) : items;
   if (!matches.length) return createNote(items.length ? "No row matches the search." : emptyText);
 
   const tableKey = header.join();

@@ -2,16 +2,17 @@
 
 import { createElement, createNote, createText, renderSection } from "./common/dom.js";
 import { compareNames, formatChannel, formatNames, formatTime } from "./common/format.js";
+import { RETUNING_CAUSES } from "./common/glossary.js";
 import { createTable } from "./common/table.js";
 import { describeCell, formatChannels, getEntry } from "./entries.js";
 
 const MAX_CELL_ROW_COUNT = 100;
 
-const getChannelsInForce = (result) => result?.assignment ?? result?.in_force?.assignment ?? {};
+const getChannelsInForce = ({ result, status }) =>
+  (result ? (result.assignment ?? result.in_force?.assignment) : status.last_known?.assignment) ?? {};
 
 // A cell that the saved revision removes keeps its channel until that revision is in force.
-const listCellNames = ({ saved, result }) =>
-  Object.keys({ ...getChannelsInForce(result), ...saved.body.cells });
+const listCellNames = (state) => Object.keys({ ...getChannelsInForce(state), ...state.saved.body.cells });
 
 export const createChannel = (channel, plan) =>
   createText(channel == null ? "–" : formatChannel(channel, plan), "value");
@@ -29,7 +30,7 @@ export function renderCells(state) {
   const { saved, result, plan } = state;
   const audiences = findAudiences(saved.body);
   const buildRow = (name) => {
-    const [cell, channel] = [getEntry(saved.body.cells, name), getEntry(getChannelsInForce(result), name)];
+    const [cell, channel] = [getEntry(saved.body.cells, name), getEntry(getChannelsInForce(state), name)];
     const number = plan && channel !== undefined && createElement("small", "value", `channel ${channel}`);
     const value = createElement("strong", "", createChannel(channel, plan), number);
     if (!cell) return [name, value, createText("removed in the saved revision", "muted"), ""];
@@ -44,7 +45,7 @@ export function renderCells(state) {
   };
   renderSection("cells", "Cells and channels", [
     createTable(listCellNames(state).sort(compareNames), {
-      header: ["Cell", "In force", "Can use", "Shared with"],
+      header: ["Cell", result ? "In force" : "Last known", "Can use", "Shared with"],
       getKey: (name) => name,
       getNames: (name) => [name, ...(audiences.get(name) ?? [])],
       buildRow,
@@ -64,14 +65,14 @@ export function renderRetunings(state) {
     createTable(retunings, {
       header: ["Cell", "From", "To", "Epoch", "Time", "Caused by"],
       getKey: ({ epoch, cell }) => [epoch, cell],
-      getNames: ({ cell, causes }) => [cell, ...causes],
+      getNames: ({ cell, causes, rules }) => [cell, ...causes, ...rules],
       buildRow: (retuning) => [
         retuning.cell,
         createChannel(retuning.previous_channel, state.plan),
         createChannel(retuning.channel, state.plan),
         createText(retuning.epoch, "value"),
         createText(formatTime(retuning.time), "phrase"),
-        formatNames(retuning.causes) || createText("your own document", "muted"),
+        `${RETUNING_CAUSES[retuning.cause]} ${formatNames([...retuning.causes, ...retuning.rules])}`,
       ],
       emptyText: "No cell has been retuned.",
     }),

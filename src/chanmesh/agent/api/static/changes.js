@@ -1,5 +1,6 @@
 // Saves changes. The agent enforces the guards on consent, and the user confirms what it reports.
 
+import { formatCount } from "./common/format.js";
 import { showNotice } from "./common/notices.js";
 import { LARGE_REQUEST } from "./state.js";
 
@@ -27,12 +28,18 @@ export function saveChange(session, change, handleSave) {
 }
 
 // The decision carries the terms that the page shows, so it cannot apply to a later edit by the neighbour.
-export function buildConsentChange(decision, { operator, name, constraint }) {
+export function buildConsentChange(decision, items) {
+  const constraints = items.map(({ operator, name, constraint }) => ({ operator, name, constraint }));
+  const operatorCount = new Set(items.map(({ operator }) => operator)).size;
+  const subject =
+    items.length === 1
+      ? `${items[0].name} of ${items[0].operator}`
+      : `${formatCount(items.length, "constraint")} of ${formatCount(operatorCount, "neighbour")}`;
   return {
-    description: `${decision === "accept" ? "Accepting" : "Declining"} ${name} of ${operator}`,
+    description: `${decision === "accept" ? "Accepting" : "Declining"} ${subject}`,
     method: "POST",
     resource: "consent",
-    body: JSON.stringify({ decision, constraints: [{ operator, name, constraint }] }),
+    body: JSON.stringify({ decision, constraints }),
   };
 }
 

@@ -34,6 +34,7 @@ export function createExplanation(explanation, plan) {
     createTable(listRows(explanation, plan), {
       header: ["Entry", "Name", "Requirement"],
       getKey: (row) => row,
+      getNames: null,
       buildRow: ([kind, name, terms]) => [createText(kind, "value"), name, createText(terms, "phrase")],
       emptyText: `None of your entries ${explanation.is_complete ? "takes" : "is known to take"} part.`,
     }),
@@ -42,10 +43,11 @@ export function createExplanation(explanation, plan) {
 }
 
 export function renderExplanation({ result, explanation, plan }) {
-  const title = `Why revision ${result?.revision} is unsatisfiable`;
-  renderSection(
-    "explanation",
-    title,
-    result?.status === "unsatisfiable" && createExplanation(explanation, plan),
-  );
+  const isOwner = result?.status === "unsatisfiable";
+  const isInvolved =
+    result && explanation && listRows(explanation, plan).length + explanation.neighbours.length > 0;
+  const title = isOwner
+    ? `Why revision ${result.revision} is unsatisfiable`
+    : "Your part in another operator's unsatisfiable change";
+  renderSection("explanation", title, Boolean(isOwner || isInvolved) && createExplanation(explanation, plan));
 }

@@ -1,5 +1,6 @@
 // Draws an explanation as a layered graph: rules, own cells, constraints, neighbours' cells.
 
+import { createShape } from "./common/dom.js";
 import { describeCell, describeRelation, listConstraints } from "./entries.js";
 
 const LAYERS = [
@@ -17,13 +18,6 @@ const MAX_LABEL_LENGTH = 48;
 const MAX_ROW_COUNT = 12;
 
 const textContext = document.createElement("canvas").getContext("2d");
-
-function createShape(tag, attributes, ...children) {
-  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
-  shape.append(...children);
-  return shape;
-}
 
 // Shorten `text` in the middle to the width of a node, because names often differ only at the end.
 function truncateText(text, fontSize) {

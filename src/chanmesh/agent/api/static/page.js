@@ -32,7 +32,8 @@ startPage({
   renderState(state, isStale, session) {
     renderContent("operator", state.status.operator);
     // A stale result is dropped, because its channels may belong to a neighbour by now.
-    const shown = { ...state, isStale, result: isStale ? null : state.result };
+    const dropped = isStale && { result: null, status: { ...state.status, last_known: null } };
+    const shown = { ...state, isStale, ...dropped };
     for (const render of RENDERERS) render(shown, session);
   },
 });

@@ -22,10 +22,11 @@ export async function loadState(client, previous) {
   const result = await client.readOptional("assignment?timeout=2");
   const status = await client.readResource("status");
   const isDocumentCurrent = previous?.saved.revision === status.saved_revision;
+  const hasRefutation = result?.refuted_count || result?.status === "unsatisfiable";
   const [saved, listings, explanation] = await Promise.all([
     isDocumentCurrent ? previous.saved : client.sendRequest("GET", "document", LARGE_REQUEST),
     loadListings(client, status, previous?.listings),
-    result?.status === "unsatisfiable" ? client.readOptional("explanation", LARGE_REQUEST) : null,
+    hasRefutation ? client.readOptional("explanation", LARGE_REQUEST) : null,
   ]);
   const key = JSON.stringify([result, { ...status, counters: null }, explanation]);
   const isUnchanged = previous?.key === key && previous.saved === saved && previous.listings === listings;

@@ -2,22 +2,33 @@
 
 import { saveChange } from "./changes.js";
 import { createButton, createFigures, createNote, renderContent } from "./common/dom.js";
-import { formatCount, formatNames } from "./common/format.js";
+import { formatCount, formatNames, formatWaitingFor } from "./common/format.js";
+import { AGENT_STATES, UNBOUND_CAUSES } from "./common/glossary.js";
 import { LARGE_REQUEST } from "./state.js";
 
-function describeResult(result) {
-  if (!result)
-    return ["The agent cannot establish the latest epoch with the coordinator, so no channels are shown."];
-  const { in_force: inForce, excluded, unbound, unverified, refuted_count: refutedCount } = result;
+function describeResult(result, status) {
+  if (!result) {
+    return [
+      status.state !== "revoked" && "The agent cannot establish the latest epoch with the coordinator.",
+      status.last_known &&
+        `Epoch ${status.epoch} is the last known, and a later one may have moved your cells.`,
+    ];
+  }
+  const { in_force: inForce, unverified, refuted_count: refutedCount } = result;
+  const unbound = new Set(status.unbound);
+  const excluded = (result.excluded ?? []).filter((name) => !unbound.has(name));
   return [
     result.saved_revision && `Revision ${result.saved_revision} is saved and waits for an epoch.`,
     result.status === "unsatisfiable" && `Revision ${result.revision} is unsatisfiable.`,
     inForce && `Use the channels of revision ${inForce.revision}, which stay in force.`,
     !inForce && !result.assignment && "No channels are in force.",
-    unbound && `Not enforced until a neighbour consents: ${formatNames(unbound)}.`,
+    ...Object.entries(status.unbound_causes).map(
+      ([cause, names]) => `Unbound, so not enforced: ${formatNames(names)} (${UNBOUND_CAUSES[cause]}).`,
+    ),
     unverified &&
       `Constraints and consent are not confirmed for neighbours that are offline: ${formatNames(unverified)}.`,
-    excluded && `Not enforced, because they are part of an unsatisfiable change: ${formatNames(excluded)}.`,
+    excluded.length &&
+      `Not enforced, because they are part of an unsatisfiable change: ${formatNames(excluded)}.`,
     refutedCount &&
       `This epoch leaves out the unsatisfiable changes of ${formatCount(refutedCount, "operator")}.`,
   ];
@@ -28,8 +39,7 @@ function describeAgent(status) {
   return [
     coordinator !== "connected" &&
       `No session with the coordinator (${coordinator.replace("_", " ")})${reason ? `: ${reason}` : ""}.`,
-    status.state === "unavailable" && "The agent cannot write to its disk.",
-    status.waiting_for.length && `Waiting for ${formatNames(status.waiting_for)}.`,
+    status.waiting_for.length && `Waiting for ${formatWaitingFor(status.waiting_for)}.`,
     status.lost_revisions &&
       `Revisions ${status.lost_revisions.join(" to ")} are lost. Restore a backup, or apply the whole document.`,
     ...status.pending_protections,
@@ -54,11 +64,12 @@ function createRevertButton(session, savedRevision, revisionInForce) {
 }
 
 export function renderSummary({ status, result, isStale }, session) {
-  const verdict = result?.status ?? "unknown";
+  const verdict = result?.status ?? (status.last_known ? "unconfirmed" : "unknown");
   const revisionInForce = result?.assignment ? result.revision : result?.in_force?.revision;
+  const meaning = AGENT_STATES[status.state].replaceAll("`", "");
   const notes = isStale
     ? ["No channels are shown, because they may have changed. The rest of this page may be out of date."]
-    : [...describeResult(result), ...describeAgent(status)];
+    : [...describeResult(result, status), ...describeAgent(status)];
   renderContent(
     "summary",
     createFigures([
@@ -66,7 +77,7 @@ export function renderSummary({ status, result, isStale }, session) {
       ["Epoch", result?.epoch ?? "unknown"],
       ["Saved revision", status.saved_revision],
       ["Revision in force", result ? (revisionInForce ?? "none") : "unknown"],
-      ["Agent", isStale ? "no answer" : status.state],
+      isStale ? ["Agent", "no answer"] : ["Agent", status.state, "", meaning],
     ]),
     ...notes.filter(Boolean).map((note) => createNote(note, "warning")),
     result?.in_force && createRevertButton(session, status.saved_revision, revisionInForce),

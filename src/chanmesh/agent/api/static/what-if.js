@@ -43,16 +43,26 @@ export async function tryChange(session, change, isLocal = true, isDisclosing = 
   findElement("#what-if-answer").scrollIntoView({ block: "nearest" });
 }
 
-async function readForm(form, client) {
-  const [cell, text, patch] = ["cell", "channels", "patch"].map((name) => form.elements[name].value.trim());
-  if (patch ? cell || text : !cell || !text)
-    throw new Error("expected either a cell and its channels, or a patch");
+// The agent converts the texts of channels and distances.
+async function readForm(form) {
+  const fields = [...new FormData(form)].map(([name, value]) => [name, value.trim()]);
+  const { cell, channels, neighbour, requirement, distance, constraint, patch } = Object.fromEntries(fields);
+  const hasConstraint = neighbour || distance || constraint;
+  if (patch ? cell || channels || hasConstraint : !cell || !(channels || hasConstraint))
+    throw new Error("expected either a cell with its channels or a constraint, or a patch");
+  if (hasConstraint && !(neighbour && distance && constraint))
+    throw new Error("a constraint needs the neighbour's cell, a distance and a name");
   // The patch is sent as typed, so that the agent refuses a duplicate key.
   if (patch) return buildPatchChange("The patch", patch);
-  const { body } = await client.sendRequest("POST", "channels", { body: JSON.stringify({ text }) });
+  const terms = { type: requirement ? "offset" : "separation", direction: requirement || null, tuples: null };
+  const sections = {
+    cells: channels ? { [cell]: { channels } } : {},
+    constraints: hasConstraint ? { [constraint]: { ...terms, cells: [cell, neighbour], distance } } : {},
+  };
+  const parts = [channels && `the channels ${channels}`, hasConstraint && `the constraint ${constraint}`];
   return buildPatchChange(
-    `Cell ${cell} with the channels ${text}`,
-    JSON.stringify({ cells: { [cell]: body } }),
+    `Cell ${cell} with ${parts.filter(Boolean).join(" and ")}`,
+    JSON.stringify(sections),
   );
 }
 
@@ -61,6 +71,10 @@ function createVerdict({ change, answer }) {
   const neighbours = formatCount(answer.retuned_neighbour_count ?? 0, "neighbour");
   const [text, className] = {
     fits: [`fits as things are. ${moves}`, "success"],
+    fits_alone: [
+      `fits by itself; the neighbours' channels and consent are known after the first save. ${moves}`,
+      "success",
+    ],
     retunes_neighbours: [`fits, but retunes ${neighbours}. ${moves}`, "warning"],
     unsatisfiable: ["is unsatisfiable.", "failure"],
     undecided: [`is undecided: ${answer.reason}.`, "warning"],
@@ -76,12 +90,21 @@ function createMoves({ assignment = {}, retuned }, { saved, plan }) {
   return createTable(names.sort(compareNames), {
     header: ["Cell", "From", "To"],
     getKey: (name) => [name],
+    getNames: null,
     buildRow: (name) => [
       name,
       createChannel(getEntry(retuned, name)?.[0], plan),
       createChannel(assignment[name], plan),
     ],
   });
+}
+
+// `getLists(value)` returns the names in each column after the first.
+function createNameTable(note, header, entries, getLists) {
+  const buildRow = ([name, value]) => [name, ...getLists(value).map((names) => formatNames(names) || "–")];
+  const rows = Object.entries(entries ?? {}).sort(([a], [b]) => compareNames(a, b));
+  const options = { header, getKey: ([name]) => name, getNames: null, buildRow };
+  return rows.length ? [createNote(note), createTable(rows, options)] : [];
 }
 
 function createAnswer(whatIf, state, session) {
@@ -91,6 +114,7 @@ function createAnswer(whatIf, state, session) {
   if (whatIf.basis.key !== bases.get(session).key || Date.now() - whatIf.answeredAt >= MAX_ANSWER_AGE_MS) {
     return [createNote(`${change.description}: the answer is out of date. Try the change again.`, "warning")];
   }
+  const declarers = formatCount(new Set(Object.values(answer.declarers ?? {}).flat()).size, "neighbour");
   const discardAnswer = () => setWhatIf(session, null);
   const saveTriedChange = () => {
     if (answer.assignment || confirm(`This change is ${answer.status}. Save it?`)) {
@@ -108,8 +132,18 @@ function createAnswer(whatIf, state, session) {
     ...(answer.explanation
       ? createExplanation(answer.explanation, state.plan)
       : [createMoves(answer, state)]),
-    answer.declarers &&
-      createNote(`Whoever declares a constraint moves first, so ${formatNames(answer.declarers)} may move instead.`),
+    ...createNameTable(
+      `Conflicts with ${declarers}. A neighbour moves first if it can, and your cell then stays:`,
+      ["Your cell", "Conflicts with"],
+      answer.declarers,
+      (names) => [names],
+    ),
+    ...createNameTable(
+      "Saving it asks this of the neighbours:",
+      ["Neighbour", "Consent to", "Sees the channel of"],
+      answer.requests,
+      ({ constraints, cells }) => [constraints, cells],
+    ),
     answer.unbound &&
       createNote(`Left out until a neighbour consents: ${formatNames(answer.unbound)}.`, "warning"),
     ...(answer.consent_changes ?? []).map(({ message }) => createNote(`This change ${message}.`, "warning")),
@@ -131,7 +165,7 @@ export function renderWhatIf(state, session) {
   const form = findElement("#what-if form");
   form.onsubmit = (event) => {
     event.preventDefault();
-    tryChange(session, readForm(form, session.client));
+    tryChange(session, readForm(form));
   };
   form.oninput = () => whatIfs.get(session) && setWhatIf(session, null);
   const whatIf = whatIfs.get(session);

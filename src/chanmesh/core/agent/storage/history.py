@@ -10,9 +10,7 @@ from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import format_number
 from chanmesh.core.timeline import UNKNOWN, UNSATISFIABLE, VerdictTimeline
 from chanmesh.model.result import InForce, Result, Retuning
-
-Move = tuple[str, int, tuple[str, ...]]
-"""(cell, previous channel, causes)."""
+from chanmesh.model.retuning import Move
 
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):
@@ -65,6 +63,10 @@ class History:
     def add_verdicts(self, changes: Iterable[tuple[int, int]]) -> None:
         if sum(self._timeline.set_verdict(epoch, verdict) for epoch, verdict in changes):
             self._transaction.put("timeline", self._timeline.changes)
+
+    @property
+    def unbound_count(self) -> int:
+        return len(self._entries[-1].unbound) if self._entries else 0
 
     def get_refuted_count(self, epoch: int) -> int:
         return max(self._timeline.get_verdict(epoch), 0)
@@ -119,11 +121,8 @@ class History:
             moves = entry.moves
             if moves is None:
                 moves = tuple(
-                    (cell, old, ()) for cell, old in previous.items() if values.get(cell, old) != old
+                    Move(cell, old) for cell, old in previous.items() if values.get(cell, old) != old
                 )
-            retunings += [
-                Retuning(entry.epoch, entry.time, cell, old, values[cell], causes)
-                for cell, old, causes in moves
-            ]
+            retunings += [move.build_retuning(entry.epoch, entry.time, values[move.cell]) for move in moves]
             previous = values
         return retunings

@@ -11,9 +11,10 @@ from chanmesh.core.agent.link.sealing import open_exclusion, open_link_update
 from chanmesh.core.agent.link.state import Link, LinkState, map_values
 from chanmesh.core.agent.link.upgrade import add_implied_consent
 from chanmesh.core.agent.recovery import StoreRecovery
-from chanmesh.core.agent.storage.history import Entry, History, Move
+from chanmesh.core.agent.storage.history import Entry, History
 from chanmesh.core.agent.storage.rows import Candidate, LinkChange
 from chanmesh.errors import PeerProtocolError
+from chanmesh.model.retuning import Move, explain_moves
 from chanmesh.protocol.control import ALL_MEMBERS, NO_REVISION, LogEntry, Standing, Update
 
 
@@ -160,11 +161,8 @@ class LogReplayer:
             elif values[cell] != channel:
                 for peer in previous_index.peers_by_cell.get(cell, ()):
                     self._context.disclosure.add_channel(peer, cell, channel)
-        moves = [
-            (name, old, tuple(self._iterate_causes(name, old)))
-            for name, cell in committed.index.document.cells.items()
-            if (old := previous.get(name, cell.current)) is not None and old != values[name]
-        ]
+        plan = committed.restrictions.plan
+        moves = explain_moves(committed.index.document, previous, values, plan, self._iterate_causes)
         self._counters["retuned_cell_count"] += len(moves)
         return moves
 

@@ -1,0 +1,56 @@
+"""How the conflicts of each open attempt have developed, from the counts that the leader has anyway."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from chanmesh.coordinator.admin import SearchTrend
+from chanmesh.core.leader.status import AttemptStatus
+
+MAX_SAMPLE_COUNT = 32
+STALL_TIMEOUT_S = 60.0
+
+
+@dataclass(slots=True)
+class _Series:
+    samples: list[int] = field(default_factory=list)
+    interval_s: float = 1.0
+    sampled_s: float = 0.0
+    spread_count: int = 0
+    """The count when it last doubled. Until then, the search was still spreading."""
+    lowest_count: int = 0
+    """The fewest conflicts since then."""
+    improved_s: float = 0.0
+
+    def add_sample(self, age_s: float, count: int) -> None:
+        if count > 2 * self.spread_count:
+            self.spread_count, self.lowest_count, self.improved_s = count, count, age_s
+        elif count < self.lowest_count:
+            self.lowest_count, self.improved_s = count, age_s
+        # Before the first report of a conflict, the count is unknown.
+        if self.spread_count and age_s >= self.sampled_s + self.interval_s:
+            self.samples.append(count)
+            self.sampled_s = age_s
+        if len(self.samples) > MAX_SAMPLE_COUNT:
+            self.samples, self.interval_s = self.samples[::2], 2 * self.interval_s
+
+
+class TrendTable:
+    def __init__(self) -> None:
+        self._series: dict[str, _Series] = {}
+
+    def add_samples(self, attempts: Iterable[AttemptStatus]) -> None:
+        """Call it about every second, with all open attempts."""
+        previous, self._series = self._series, {}
+        for attempt in attempts:
+            series = self._series[attempt.id] = previous.get(attempt.id) or _Series()
+            series.add_sample(attempt.age_s, attempt.conflict_count)
+
+    def list_trends(self, attempts: Iterable[AttemptStatus]) -> dict[str, SearchTrend]:
+        trends = {}
+        for attempt in attempts:
+            if (series := self._series.get(attempt.id)) is not None:
+                stalled_s = attempt.age_s - series.improved_s
+                trends[attempt.id] = SearchTrend(
+                    tuple(series.samples), stalled_s if stalled_s >= STALL_TIMEOUT_S else 0.0
+                )
+        return trends

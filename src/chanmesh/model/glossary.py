@@ -1,0 +1,63 @@
+"""The meaning of each state and cause that users meet. The commands and both pages print these texts."""
+
+AGENT_STATES = {
+    "connecting": "no session with a coordinator; changes are saved and solved later",
+    "idle": "no change is waiting",
+    "queued": "a saved change waits for an attempt",
+    "searching": "an attempt is in progress",
+    "blocked": "the change needs other operators, who are offline or have an undecided change",
+    "cancelled": "the cooperative cancelled the attempt; the next save or nightly run retries the change",
+    "refuted": "the saved revision is unsatisfiable; run `chanmesh explain` or `chanmesh revert`",
+    "unavailable": "the agent cannot write to its disk",
+    "recovering": "the store is behind the registry",
+    "revoked": "this operator has left or its key was revoked, so no channels are in force here",
+}
+
+UNBOUND_CAUSES = {
+    "waiting": "the neighbour has not consented yet",
+    "declined": "the neighbour has declined these terms",
+    "refuted": "the neighbour has consented, but in an unsatisfiable change",
+    "unverified": "the neighbour is offline, so its consent is unknown",
+    "absent": "the operator is not a member (check the spelling), or is offline without channels",
+}
+
+CONSENT_STATES = {
+    "waiting": "waiting",
+    "accepted": "accepted",
+    "declined": "declined",
+    "standing": "standing (shared_with)",
+    "mirrored": "mirrored (you declare it too)",
+    "withdrawing": "still binds; its withdrawal is not in force",
+    "unknown_cell": "you have no such cell",
+}
+
+RETUNING_CAUSES = {
+    "edit": "your edit of its channels or lock",
+    "band_plan": "the band plan",
+    "rule": "your rule",
+    "constraint": "constraint",
+    "search": "the search; no entry excludes the old channel",
+    "unknown": "an unrecorded cause",
+}
+
+MEMBER_CONDITIONS = {
+    "unavailable": "cannot write to its disk, or has lost its data",
+    "outside_band_plan": "transmits on a channel outside the band plan",
+    "expired": "certificate expired: invite it with --replace",
+    "outdated": "agent too old: it must upgrade",
+    "expiring": "certificate expires soon",
+    "old_authority": "certificate not renewed in this rotation",
+    "never_started": "joined but never started",
+    "old_band_plan": "has not received the band plan, so may transmit outside it",
+    "offline": "offline",
+}
+"""In order of urgency."""
+
+GLOSSARY = {
+    "AGENT_STATES": AGENT_STATES,
+    "UNBOUND_CAUSES": UNBOUND_CAUSES,
+    "CONSENT_STATES": CONSENT_STATES,
+    "RETUNING_CAUSES": RETUNING_CAUSES,
+    "MEMBER_CONDITIONS": MEMBER_CONDITIONS,
+}
+"""The exports of the pages' module /common/glossary.js."""

@@ -1,0 +1,71 @@
+"""Why a cell moved in an epoch, as far as its own agent can tell.
+
+After a swap, every old channel conflicts with another cell's new one, so such a conflict proves no cause. An
+own edit is therefore looked for first, then a constraint, and last a rule with a cell that moved too.
+"""
+
+from collections.abc import Callable, Iterable, Mapping
+
+from msgspec import Struct
+
+from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.document import Document
+from chanmesh.model.feasibility import find_start_values
+from chanmesh.model.result import Retuning, RetuningCause
+
+
+class Move(Struct, frozen=True, array_like=True, gc=False):
+    """It is stored. Releases before 0.4.0 recorded only constraints, and no `cause`."""
+
+    cell: str
+    previous_channel: int
+    names: tuple[str, ...] = ()
+    """The violated rules with `cause` "rule", and otherwise the violated constraints."""
+    cause: RetuningCause = "unknown"
+
+    def build_retuning(self, epoch: int, time: float | None, channel: int) -> Retuning:
+        cause = "constraint" if self.cause == "unknown" and self.names else self.cause
+        constraints, rules = ((), self.names) if cause == "rule" else (self.names, ())
+        return Retuning(epoch, time, self.cell, self.previous_channel, channel, constraints, rules, cause)
+
+
+def _find_violated_rules(
+    document: Document, old: Mapping[str, int], values: Mapping[str, int]
+) -> dict[str, list[str]]:
+    """Return the rules that each cell violates on its channel in `old`, with the others on `values`."""
+    violated: dict[str, list[str]] = {}
+    for name, rule in document.rules.items() if old else ():
+        for cell in filter(old.__contains__, rule.cells):
+            if not rule.holds([old[cell] if each == cell else values[each] for each in rule.cells]):
+                violated.setdefault(cell, []).append(name)
+    return violated
+
+
+def explain_moves(
+    document: Document,
+    previous: Mapping[str, int],
+    values: Mapping[str, int],
+    plan: BandPlan | None,
+    find_constraints: Callable[[str, int], Iterable[str]],
+) -> list[Move]:
+    """Return the moves from `previous`, or from `current`, to `values`, which solve `document`.
+
+    `find_constraints(cell, channel)` yields the bound constraints that `channel` violates.
+    """
+    old = {cell: each for cell, each in find_start_values(document, previous).items() if each != values[cell]}
+    moves: dict[str, Move] = {}
+    for cell, channel in old.items():
+        if plan is not None and not plan.has_channel(channel):
+            moves[cell] = Move(cell, channel, cause="band_plan")
+        elif channel not in document.cells[cell].domain:
+            moves[cell] = Move(cell, channel, cause="edit")
+    unexplained = {cell: channel for cell, channel in old.items() if cell not in moves}
+    edited = _find_violated_rules(document, unexplained, {**values, **unexplained})
+    followed = _find_violated_rules(document, unexplained, values)
+    for cell, channel in unexplained.items():
+        if cell not in edited and (names := tuple(find_constraints(cell, channel))):
+            moves[cell] = Move(cell, channel, names, "constraint")
+        else:
+            names = tuple(edited.get(cell) or followed.get(cell, ()))
+            moves[cell] = Move(cell, channel, names, "rule" if names else "search")
+    return [moves[cell] for cell in old]

@@ -1,0 +1,29 @@
+"""When a search counts as stalled."""
+
+import pytest
+
+from chanmesh.coordinator.trends import MAX_SAMPLE_COUNT, TrendTable
+from chanmesh.core.leader.status import AttemptStatus
+
+
+@pytest.mark.parametrize(
+    ("get_count", "stalled_s"),
+    [
+        (lambda age_s: 0 if age_s < 5 else 1000 - age_s, 0),
+        (lambda age_s: 2 ** (age_s // 40), 0),
+        (lambda age_s: 100 + age_s // 10 + age_s % 7, 292),
+        (lambda age_s: max(200 - age_s, 50), 149),
+        (lambda age_s: 0, 299),
+    ],
+    ids=["falling", "spreading", "noisy", "plateau", "silent"],
+)
+def test_search_is_stalled_if_its_conflicts_neither_fall_nor_double(get_count, stalled_s):
+    table = TrendTable()
+    for age_s in range(1, 300):
+        attempts = [AttemptStatus("a", "cold", (), age_s, 0, 0, (), 0, (), 0, get_count(age_s))]
+        table.add_samples(attempts)
+    trend = table.list_trends(attempts)["a"]
+    assert trend.stalled_s == stalled_s
+    assert len(trend.conflict_counts) <= MAX_SAMPLE_COUNT and 0 not in trend.conflict_counts
+    table.add_samples([])
+    assert table.list_trends(attempts) == {}
