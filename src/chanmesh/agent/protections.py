@@ -1,13 +1,40 @@
 """Names the protections that a write drops, and those that are saved but not in force."""
 
+import asyncio
+import contextlib
 from collections.abc import Iterator, Mapping
 
 from chanmesh.agent.consent import subtract_grants
-from chanmesh.core.agent import Link
+from chanmesh.core.agent import Agent, Link
+from chanmesh.core.agent.link.state import UNKNOWN_END
 from chanmesh.model.band_plan import BandPlan, find_violations
 from chanmesh.model.consent import ConsentChange
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document, split_reference
+
+COPY_TIMEOUT_S = 5.0
+COPY_POLL_INTERVAL_S = 0.1
+
+
+def _list_uncopied(links: Mapping[str, Link]) -> list[str]:
+    return sorted(peer for peer, link in links.items() if link.own == UNKNOWN_END)
+
+
+def _format_peers(peers: list[str]) -> str:
+    return min(peers) + (f" and {len(peers) - 1} more" if len(peers) > 1 else "")
+
+
+def _awaits_copy(core: Agent) -> bool:
+    presence = core.get_status().neighbours
+    return any(presence.get(peer) in ("online", "unknown") for peer in _list_uncopied(core.links))
+
+
+async def wait_for_copies(core: Agent) -> None:
+    """Wait until the online neighbours have told an agent that lost its state which cells it shares."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(COPY_TIMEOUT_S):
+            while not core.is_ready or _awaits_copy(core):
+                await asyncio.sleep(COPY_POLL_INTERVAL_S)
 
 
 def find_dropped(saved: Document, new: Document) -> Iterator[ConsentChange]:
@@ -42,11 +69,13 @@ def find_removed_cells(
             if cell not in new.cells:
                 peers_by_cell.setdefault(cell, []).append(peer)
     for cell, peers in sorted(peers_by_cell.items()):
-        others = f" and {len(peers) - 1} more" if len(peers) > 1 else ""
         yield ConsentChange(
             "drop" if unknown_to is None or cell in unknown_to.cells else "unbind",
-            f"removes cell {cell!r}, which is in force and shared with {min(peers)}{others}",
+            f"removes cell {cell!r}, which is in force and shared with {_format_peers(peers)}",
         )
+    if unknown_to is not None and (peers := _list_uncopied(links)):
+        message = f"may remove a cell that is shared with {_format_peers(peers)}, who cannot be asked now"
+        yield ConsentChange("drop", message)
 
 
 def describe_withdrawals(in_force: Document, saved: Document) -> Iterator[str]:

@@ -203,12 +203,12 @@ class AgentService:
         runner = self._runner
         earlier = _list_pending_withdrawals(runner.get_core())
         try:
-            reply = self._save_edit(edit, if_match, idempotency)
+            reply = await self._save_edit(edit, if_match, idempotency)
         except UndecidedError:
             # A restored store saves nothing until it has caught up.
             with contextlib.suppress(UndecidedError):
                 await establish_read(runner)
-            reply = self._save_edit(edit, if_match, idempotency)
+            reply = await self._save_edit(edit, if_match, idempotency)
         core = runner.get_core()
         await runner.wait_until_durable()
         if core.has_unconfirmed_lock:
@@ -229,7 +229,11 @@ class AgentService:
                 "locked cell before the lock; read the assignment once it answers"
             ) from None
 
-    def _save_edit(self, edit: Edit, if_match: int | None, idempotency: Idempotency | None) -> WriteReply:
+    async def _save_edit(
+        self, edit: Edit, if_match: int | None, idempotency: Idempotency | None
+    ) -> WriteReply:
+        if edit.is_replacement and self.has_lost_revisions:
+            await protections.wait_for_copies(self._runner.get_core())
         core = self._runner.get_core()
         if idempotency is not None and (revision := core.find_idempotent_revision(*idempotency)) is not None:
             return WriteReply(self.operator, revision)
