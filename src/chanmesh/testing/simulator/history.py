@@ -33,7 +33,7 @@ class Epoch(NamedTuple):
 
     number: int
     history_id: tuple[int, int]
-    """(cluster id, how often the registry has lost state)."""
+    """(the epoch of the last recovery, how often the registry has lost state)."""
     time: float
     in_force: dict[str, SavedRevision]
     refuted: dict[str, SavedRevision]

@@ -273,7 +273,7 @@ class Recorder(Observer):
         self.history.epochs.append(
             Epoch(
                 header.epoch,
-                (header.cluster_id, len(self.history.registry_losses)),
+                (header.base_epoch, len(self.history.registry_losses)),
                 self._scheduler.now,
                 in_force,
                 refuted,
