@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from functools import partial
+from math import inf
 from random import Random
 
 from msgspec import msgpack
@@ -138,10 +139,9 @@ class SeedRun:
         leader = self.cluster.leader
         status = leader.leader.get_status(leader.read_clock())
         states = {
-            operator: state
-            for operator in self.cluster.agents
-            for epoch in self.history.epochs[-1:]
-            if (state := next(self.history.iterate_states(operator, epoch), None))
+            name: state
+            for name in self.cluster.agents
+            if (state := self._find_state(name, results.get(name)))
         }
         lost = [
             name for name, state in states.items() if self._has_lost_rules(name, state, results.get(name))
@@ -163,6 +163,15 @@ class SeedRun:
             self.history.band_plans[-1][1],
             frozenset(filter(self._is_doubtful, saved)),
         )
+
+    def _find_state(self, operator: str, result: Result | None) -> OperatorState | None:
+        """A lost registry forgets a revocation, and then takes the member's empty disk for a lost one."""
+        history = self.history
+        epochs = history.epochs[-1:]
+        is_erased = operator in history.lost_disks and not (result and result.channels)
+        if is_erased and history.was_registry_lost(min(history.revocations.get(operator, [inf])), inf):
+            epochs = [each for each in history.epochs if operator in each.in_force][-1:]
+        return next((state for epoch in epochs for state in history.iterate_states(operator, epoch)), None)
 
     def _has_lost_rules(self, operator: str, state: OperatorState, result: Result | None) -> bool:
         """An old disk's document is of no use if nobody knows that it was in force, or on which channels."""
