@@ -102,7 +102,7 @@ class EventPlan:
             self._clients.supply_lost_document(operator)
             if operator in self._cancelled:
                 status = driver.agent.get_status()
-                if driver.is_running and status.state == "blocked" and not status.waiting_for:
+                if driver.is_running and status.state == "cancelled":
                     self.request_solve(is_cold=False)
             if self._recorder.history.registry_losses and driver.is_running and driver.agent.in_force is None:
                 self._remove_names(driver.agent.get_status().waiting_for)
