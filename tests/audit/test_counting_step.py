@@ -1,17 +1,24 @@
 """The audit's check of counting claims and certificates."""
 
-import lzma
-from pathlib import Path
 from random import Random
 
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 from chanmesh.model.parsing import apply_patch
-from chanmesh.search.derivation import LOG_PREFIX, Certificate, CountedCell, Derivation, decode_derivation
-from chanmesh.search.wire_types import Footprint, Nogood
+from chanmesh.search.counting.local_counting import LocalCounting
+from chanmesh.search.derivation import (
+    LOG_PREFIX,
+    Certificate,
+    CountedCell,
+    Derivation,
+    Footprint,
+    decode_derivation,
+)
+from chanmesh.search.options import SearchOptions
+from chanmesh.search.problem import LocalProblem
+from chanmesh.search.wire_types import Nogood
 from tests.search.network import ATTEMPT_TAG, SearchNetwork
 from tests.search.overfull_instances import (
     COUNTABLE_BUILDERS,
@@ -21,9 +28,6 @@ from tests.search.overfull_instances import (
 )
 from tests.search.random_instances import DIFFERENT, build_clique, build_documents, solve_centrally
 from tests.search.test_counting import EAGER
-
-STORED_PROOFS = Path(__file__).with_name("counting-proofs-0.3.0.msgpack.xz")
-"""By builder: the log rows of `refute_instance(builder(6, Random(1)))` under version 0.3.0."""
 
 
 def verify_step(network, derivation, premises):
@@ -51,22 +55,20 @@ def refute_instance(instance):
     return network, [(each, [log[premise.id].nogood for premise in each.premises]) for each in proof]
 
 
-def assert_proof_is_exact(instance, proof):
-    network = SearchNetwork(build_documents(*instance))
-    assert all(verify_step(network, *step) for step in proof)
-    satisfiable_count = 0
-    for seed in range(25):
-        documents = build_documents(*relax_instance(instance, Random(seed)))
-        if solve_centrally(documents) == "solved":
-            satisfiable_count += 1
-            assert not all(verify_step(SearchNetwork(documents), *step) for step in proof), seed
-    assert satisfiable_count
+def iterate_satisfiable_relaxations(instance):
+    relaxations = (build_documents(*relax_instance(instance, Random(seed))) for seed in range(25))
+    satisfiable = [documents for documents in relaxations if solve_centrally(documents) == "solved"]
+    assert satisfiable
+    return map(SearchNetwork, satisfiable)
 
 
 @pytest.mark.parametrize("build_instance", COUNTABLE_BUILDERS)
 def test_proof_fails_against_every_satisfiable_relaxation(build_instance):
     instance = build_instance(6, Random(1))
-    assert_proof_is_exact(instance, refute_instance(instance)[1])
+    network, proof = refute_instance(instance)
+    assert all(verify_step(network, *step) for step in proof)
+    for network in iterate_satisfiable_relaxations(instance):
+        assert not all(verify_step(network, *step) for step in proof)
 
 
 @pytest.mark.parametrize("build_instance", COUNTABLE_BUILDERS)
@@ -104,31 +106,23 @@ def test_claim_with_a_false_range_exclusion_or_equality_is_refused():
         assert verify_step(network, replace(derivation, nogood=forged), premises) is None
 
 
-@pytest.fixture(scope="module", params=OVERFULL_BUILDERS)
-def stored_proof(request):
-    """The instance, and the (derivation, premises) of the proof by counting that 0.3.0 logged for it."""
-    with lzma.open(STORED_PROOFS) as file:
-        proof = list(map(decode_derivation, msgpack.decode(file.read())[request.param.__name__]))
-    nogoods = {each.nogood.id: each.nogood for each in proof}
-    steps = [(each, [nogoods[premise.id] for premise in each.premises]) for each in proof]
-    return request.param(6, Random(1)), steps
-
-
-def test_stored_proof_keeps_its_ids_and_fails_against_every_satisfiable_relaxation(stored_proof):
-    instance, proof = stored_proof
-    assert all(derivation.compute_id(ATTEMPT_TAG) == derivation.nogood.id for derivation, _ in proof)
-    assert_proof_is_exact(instance, proof)
-
-
-def test_certificate_needs_every_member_and_every_premise(stored_proof):
-    instance, [(derivation, premises), *_] = stored_proof
-    network, (certificate,) = SearchNetwork(build_documents(*instance)), derivation.certificates
+@pytest.mark.parametrize("build_instance", OVERFULL_BUILDERS)
+def test_certificate_and_its_forgeries_fail_against_every_satisfiable_relaxation(build_instance):
+    owners, domains, edges = build_instance(6, Random(1))
+    instance = (["a"] * len(owners), domains, edges)
+    documents, problem = build_documents(*instance), LocalProblem()
+    problem.set_document(documents[0])
+    counting = LocalCounting(problem, SearchOptions())
+    lemmas = (lemma for _ in owners for lemma in counting.find_lemmas({}))
+    certificate = next(lemma.certificate for lemma in lemmas if lemma.clauses == [0])
+    derivation = Derivation(Nogood(bytes(16), "a", ()), (), (), (certificate,))
+    assert verify_step(SearchNetwork(documents), derivation, [])
     *others, last = certificate.cells
-    wider = replace(last, footprint=Footprint(99))
-    for cells in (others, [*others, others[0]], [*others, wider], [*others, replace(last, channels=(999,))]):
-        forged = replace(derivation, certificates=(replace(certificate, cells=tuple(cells)),))
-        assert verify_step(network, forged, premises) is None
-    assert verify_step(network, derivation, premises[1:]) is None
+    forgeries = ([others[0]], [replace(last, footprint=Footprint(99))], [], [replace(last, channels=(999,))])
+    for network in iterate_satisfiable_relaxations(instance):
+        for cells in ([last], *forgeries):
+            forged = replace(derivation, certificates=(replace(certificate, cells=(*others, *cells)),))
+            assert verify_step(network, forged, []) is None
 
 
 def test_each_member_is_told_exactly_its_entries_in_the_clique():

@@ -16,6 +16,7 @@ import sqlite3
 import sys
 import tarfile
 import tempfile
+from itertools import product
 from pathlib import Path
 
 import msgspec
@@ -259,6 +260,29 @@ async def record_refuted(recording):
     recording.copy_data_files()
 
 
+async def record_counted(recording):
+    """Fifteen cells exclude each other, and the last revision of a leaves them fourteen channels."""
+    names = ["w0", "w1", "w2"]
+    for index, operator in enumerate(OPERATORS):
+        cell = {"channels": list(range(14 + (operator == "a"))), "shared_with": list(OPERATORS[index + 1 :])}
+        pairs = [[own, f"{peer}/{other}"] for own, peer, other in product(names, OPERATORS[:index], names)]
+        patch = {
+            "cells": dict.fromkeys(names, cell),
+            "rules": {"w": {"type": "separation", "cells": names, "distance": 1}},
+            "constraints": {
+                f"w{number}": {"type": "separation", "cells": pair, "distance": 1}
+                for number, pair in enumerate(pairs)
+            },
+        }
+        await recording.solve_patch(operator, patch)
+    patch = {"cells": {name: {"channels": list(range(14))} for name in names}}
+    await recording.solve_patch("a", patch, "unsatisfiable")
+    await recording.wait_for_status(lambda status: status.audit.state == "verified")
+    assert recording.host.get_metrics()["counting_request_count"]
+    await recording.aclose()
+    recording.copy_data_files()
+
+
 async def record_mail(recording):
     async with recording.stop_operator("e"):
         await recording.solve_patch("a", {"cells": {"x": {"channels": [5]}}})
@@ -356,6 +380,7 @@ async def create_fixtures(output_directory):
     for name, record in {
         "solved": record_solved,
         "refuted": record_refuted,
+        "counted": record_counted,
         "mail": record_mail,
         "open-change": record_open_change,
         "open-cold-solve": record_open_cold_solve,

@@ -205,6 +205,25 @@ async def test_stored_refutation_is_explained_and_audited(tmp_path, release, nam
         await cooperative.check_new_epochs()
 
 
+@parametrize_fixtures("counted")
+@run_async
+async def test_unreadable_proof_is_derived_again(tmp_path, release, name):
+    """Its claims list channels, and have a format that no message of this release has."""
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
+
+        async def is_refuted_again():
+            status = await cooperative.client.get_status()
+            return (status.history[-1].kind, status.verdict) == ("change", "partial")
+
+        await wait_until(is_refuted_again)
+        for operator, service in cooperative.services.items():
+            result, stored = await service.read_assignment(), cooperative.expected["results"][operator][-1]
+            assert (result.status, result.revision) == (stored["status"], stored["revision"])
+            assert result.assignment == stored.get("assignment")
+        assert (await cooperative.client.audit_refutation()).state == "verified"
+        assert (await cooperative.solve_channels("a", "w0", [14])).status == "solved"
+
+
 @parametrize_fixtures("mail")
 @run_async
 async def test_offline_operator_opens_its_stored_mail(tmp_path, release, name):

@@ -12,9 +12,9 @@ from chanmesh.checkers.central_sat import Encoder
 from chanmesh.checkers.problem import build_problem
 from chanmesh.search.counting.full_cliques import Candidate, iterate_full_cliques
 from chanmesh.search.counting.local_counting import LocalCounting
+from chanmesh.search.derivation import Footprint
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import LocalProblem
-from chanmesh.search.wire_types import Footprint
 from tests.search.network import SearchNetwork
 from tests.search.overfull_instances import OVERFULL_BUILDERS, relax_instance
 from tests.search.random_instances import DIFFERENT, build_documents, check_derivations

@@ -107,11 +107,9 @@ def test_every_message_names_only_held_values_and_nothing_of_a_rule(audit, monke
     expected = {"SealedEnd", "interval literal"} | {
         name
         for name, wire_type in list_wire_types().items()
-        if CONTENTS[name] is not Content.STORED
-        and (getattr(wire_type, "tag", None) is not None or CONTENTS[name] is not Content.METADATA)
+        if getattr(wire_type, "tag", None) is not None or CONTENTS[name] is not Content.METADATA
     }
     assert {name for name in expected if not audit.counts[name]} == set()
-    assert [name for name in audit.counts if CONTENTS.get(name) is Content.STORED] == []
 
 
 def test_each_operator_records_every_value_that_a_neighbour_receives(audit):

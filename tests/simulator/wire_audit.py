@@ -43,8 +43,6 @@ class Content(Enum):
     """Intervals between values that the receiver's cells, or the cells shared with it, have held."""
     LITERALS = auto()
     """Sealed intervals between values that the literal's owner has sent to its author, or codes."""
-    STORED = auto()
-    """Part of a proof of an earlier release. This release creates none."""
 
 
 CONTENTS = {
@@ -55,7 +53,6 @@ CONTENTS = {
         Content.RECEIVER_VALUES: "Codebook CopyReply",
         Content.INTERVALS: "BlockClaim",
         Content.LITERALS: "Nogood",
-        Content.STORED: "Footprint LegacyCell LegacyClaim",
         Content.METADATA: """
             AttemptId CopyRequest Declaration LinkHandshake
             NonceMessage TraceReply TraceRequest UsedConstraint

@@ -1,6 +1,6 @@
 """Reduces a counting claim or certificate to ordinary nogoods for `StepChecker`.
 
-What one premise, rule or constraint states outright is checked here, which usually leaves no nogood.
+What one rule or constraint states outright is checked here, which usually leaves no nogood.
 This module restates footprints on purpose, and searches for nothing: it shares no logic with the agents.
 """
 
@@ -36,7 +36,7 @@ class CellFacts(NamedTuple):
     occupant: Occupant
     copies: Sequence[str]
     excluded: Sequence[Occupant]
-    boundaries: tuple[int, ...] | None
+    boundaries: tuple[int, ...]
     """Those of the intervals of its possible channels, in increasing order."""
 
 
@@ -106,11 +106,9 @@ def _expand_equalities(cell: str, copies: Sequence[str], channels: Iterable[int]
 
 
 class CountingReduction:
-    """What its `add_` methods accept or return holds if `goals` follow, given `list_premises`."""
+    """What its `add_` methods accept or return holds if `goals` follow."""
 
-    def __init__(
-        self, domains: Mapping[str, Sequence[int]], entries: Iterable[Entry], premises: Sequence[CellFacts]
-    ) -> None:
+    def __init__(self, domains: Mapping[str, Sequence[int]], entries: Iterable[Entry]) -> None:
         """`domains` has the operator's own cells."""
         self.goals: list[Terms] = []
         self.used_keys: dict[Hashable, None] = {}
@@ -118,27 +116,10 @@ class CountingReduction:
         self.named_cells: set[str] = set()
         """The own cells whose domains were used."""
         self._domains = domains
-        self._premises = premises
-        self._channels: set[int] = set()
         self._entries: dict[str, dict[Hashable, Entry]] = {}
         for entry in entries:
             for cell in entry.cells:
                 self._entries.setdefault(cell, {})[entry.key] = entry
-        self._stated = {
-            (facts.occupant._replace(cell=cell), other)
-            for facts in premises
-            for cell in (facts.occupant.cell, *facts.copies)
-            for other in facts.excluded
-        }
-
-    def list_premises(self) -> list[Terms]:
-        """Return the equalities among the premises, as nogoods over the channels that `goals` name."""
-        channels = sorted(self._channels)
-        return [
-            nogood
-            for occupant, copies, _, _ in self._premises
-            for nogood in _expand_equalities(occupant.cell, copies, channels)
-        ]
 
     def add_claim(self, facts: CellFacts) -> bool:
         """Return whether `facts` are well formed and about an own cell."""
@@ -149,7 +130,7 @@ class CountingReduction:
         self.named_cells.add(occupant.cell)
         self.goals += _expand_equalities(occupant.cell, copies, domain)
         self._add_exclusions(occupant, copies, excluded, domain)
-        if boundaries is not None and not all(bisect_right(boundaries, each) % 2 for each in domain):
+        if not all(bisect_right(boundaries, each) % 2 for each in domain):
             self.goals.append([[Membership(occupant.cell, (0, *boundaries, CHANNEL_LIMIT))]])
         return True
 
@@ -182,35 +163,23 @@ class CountingReduction:
         ]
 
     def _list_outside(self, cell: str, channels: Sequence[int]) -> list[Membership]:
-        """Return the atom "`cell` has none of `channels`", unless its domain or a premise makes it false."""
-        counted = unite_channels(channels)
-        is_false = any(
-            facts.occupant.cell == cell
-            and facts.boundaries is not None
-            and counted == unite_slots(counted, facts.boundaries)
-            for facts in self._premises
-        )
+        """Return the atom "`cell` has none of `channels`", unless its domain makes it false."""
         if cell in self._domains:
             self.named_cells.add(cell)
-            is_false |= set(self._domains[cell]) <= set(channels)
+        is_false = cell in self._domains and set(self._domains[cell]) <= set(channels)
         return [] if is_false else [_exclude_channels(cell, channels)]
 
     def _add_exclusions(
         self, occupant: Occupant, copies: Sequence[str], excluded: Sequence[Occupant], channels: Sequence[int]
     ) -> None:
         """Require that `occupant`, which equals `copies`, overlaps none of `excluded` on `channels`."""
-        self._channels.update(channels)
         twins = [occupant._replace(cell=cell) for cell in (occupant.cell, *copies)]
         overlaps: dict[Hashable, dict[int, list[tuple[int, ...]]]] = {}
         for other in excluded:
             if other[1:] not in overlaps:
                 overlaps[other[1:]] = {each: _list_overlaps(occupant, each, other) for each in channels}
             rows = overlaps[other[1:]]
-            if not any(
-                self._use_entry(twin, other, rows)
-                or not self._stated.isdisjoint([(twin, other), (other, twin)])
-                for twin in twins
-            ):
+            if not any(self._use_entry(twin, other, rows) for twin in twins):
                 self.goals += [
                     [[Membership(occupant.cell, (each, each + 1))], [Membership(other.cell, boundaries)]]
                     for each, row in rows.items()

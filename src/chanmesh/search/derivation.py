@@ -19,8 +19,6 @@ from chanmesh.search.wire_types import (
     NOGOOD_ID_BYTES,
     BlockClaim,
     Codebook,
-    Footprint,
-    LegacyClaim,
     Nogood,
     SealedLiteral,
     SealedTerm,
@@ -32,6 +30,15 @@ LOG_PREFIX = "log/"
 class Premise(Struct, frozen=True, array_like=True, gc=False):
     id: bytes
     author: str
+
+
+class Footprint(Struct, frozen=True, array_like=True, gc=False, cache_hash=True):
+    """The units of spectrum that a cell occupies, as a function of its channel."""
+
+    width: int = 0
+    """Unless 0: channel c occupies the units from 2c - width up to, but excluding, 2c + width."""
+    slots: tuple[ChannelSet, ...] = ()
+    """Otherwise: the channels in the set `slots[i]` occupy unit i."""
 
 
 class CountedCell(Struct, frozen=True, array_like=True, gc=False):
@@ -81,7 +88,7 @@ def compute_nogood_id(
     author: str,
     terms: tuple[SealedTerm, ...],
     premises: tuple[Premise, ...],
-    claim: BlockClaim | LegacyClaim | None = None,
+    claim: BlockClaim | None = None,
 ) -> bytes:
     content = msgspec.msgpack.encode((attempt_tag, author, terms, premises, claim))
     return blake2b(content, digest_size=NOGOOD_ID_BYTES).digest()

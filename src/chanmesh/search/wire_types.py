@@ -1,6 +1,6 @@
 """The bounded field types of search items, and the nogood."""
 
-from typing import Annotated, NamedTuple
+from typing import Annotated
 
 from msgspec import Meta, Struct
 
@@ -51,15 +51,6 @@ class Codebook(Struct, frozen=True, array_like=True, gc=False):
     channels: Annotated[tuple[Channel, ...], Meta(max_length=MAX_CODE_COUNT)]
 
 
-class Footprint(Struct, frozen=True, array_like=True, gc=False, cache_hash=True):
-    """The units of spectrum that a cell occupies, as a function of its channel. No search item has one."""
-
-    width: Channel = 0
-    """Unless 0: channel c occupies the units from 2c - width up to, but excluding, 2c + width."""
-    slots: Annotated[tuple[tuple[Boundary, ...], ...], Meta(max_length=limits.MAX_CHANNEL_COUNT)] = ()
-    """Otherwise: the channels in the set `slots[i]` occupy unit i."""
-
-
 class ClaimedCell(Struct, frozen=True, array_like=True, gc=False):
     aliases: Annotated[tuple[Alias, ...], Meta(min_length=1)]
     """These cells have the same channel."""
@@ -68,9 +59,9 @@ class ClaimedCell(Struct, frozen=True, array_like=True, gc=False):
 
 
 class BlockClaim(Struct, frozen=True, gc=False):
-    """One operator's part of a counting argument: in every solution, each of `cells` is in one of `blocks`.
+    """One operator's part of a count: in every solution, each of `cells` is in one of `blocks`.
 
-    It is encoded as a map, which distinguishes it from a `LegacyClaim`.
+    It is encoded as a map, so that the claims that version 0.3.0 stored as arrays are not read as one.
     """
 
     blocks: tuple[tuple[Boundary, ...], ...]
@@ -83,23 +74,6 @@ class BlockClaim(Struct, frozen=True, gc=False):
                 raise ValueError("a block is not an even number of increasing boundaries")
 
 
-class LegacyCell(Struct, frozen=True, array_like=True, gc=False):
-    """Its footprints are indices into the claim's."""
-
-    aliases: Annotated[tuple[Alias, ...], Meta(min_length=1)]
-    footprint: Counter
-    exclusions: tuple[tuple[Alias, Counter], ...]
-    channels: tuple[Channel, ...] | None = None
-    clique_demand: Counter | None = None
-
-
-class LegacyClaim(NamedTuple):
-    """A claim in a proof that 0.3.0 stored. Only the audit reads it. A nogood's id covers its encoding."""
-
-    footprints: tuple[Footprint, ...]
-    cells: tuple[LegacyCell, ...]
-
-
 class Nogood(Struct, frozen=True, array_like=True, gc=False):
     """No solution makes all `terms` true. With a `claim` it has no terms, and no solution violates that."""
 
@@ -109,7 +83,7 @@ class Nogood(Struct, frozen=True, array_like=True, gc=False):
     terms: Annotated[tuple[SealedTerm, ...], Meta(max_length=limits.MAX_NOGOOD_TERM_COUNT)]
     offline: OperatorNames = ()
     """The claim holds only while these operators keep their values."""
-    claim: BlockClaim | LegacyClaim | None = None
+    claim: BlockClaim | None = None
 
     @property
     def is_empty(self) -> bool:

@@ -22,9 +22,9 @@ from chanmesh.model.channel_sets import (
 )
 from chanmesh.model.rules import Allowed, BaseRule, Forbidden, MaxDistinct, Offset, Separation
 from chanmesh.search.counting.footprints import compute_overlaps
+from chanmesh.search.derivation import Footprint
 from chanmesh.search.local_solver.arc_consistency import compute_mask
 from chanmesh.search.problem import Cell, LocalProblem
-from chanmesh.search.wire_types import Footprint
 
 
 class Vertex:

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from functools import lru_cache
 
 from chanmesh.model.channel_sets import ChannelSet, build_interval, build_set, has_channel, unite_sets
-from chanmesh.search.wire_types import Footprint
+from chanmesh.search.derivation import Footprint
 
 Units = tuple[int, ...]
 """A set of units, as the increasing boundaries of its intervals."""

@@ -9,8 +9,8 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from chanmesh.search.counting.footprints import compute_units, count_units
+from chanmesh.search.derivation import Footprint
 from chanmesh.search.problem import iterate_bits
-from chanmesh.search.wire_types import Footprint
 
 UnitWeights = tuple[tuple[int, int], ...]
 """(unit, weight) pairs."""

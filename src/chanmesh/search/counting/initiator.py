@@ -13,10 +13,10 @@ from chanmesh.search.counting.conflict_graph import Edge, Vertex
 from chanmesh.search.counting.footprints import compute_capacity, compute_max_demand
 from chanmesh.search.counting.full_cliques import Candidate, iterate_full_cliques
 from chanmesh.search.counting.messages import CountingReply
-from chanmesh.search.derivation import Premise
+from chanmesh.search.derivation import Footprint, Premise
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.wire_types import BlockClaim, ClaimedCell, Footprint
+from chanmesh.search.wire_types import BlockClaim, ClaimedCell
 
 Owner = Peer | None
 """None is this agent."""

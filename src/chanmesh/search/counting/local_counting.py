@@ -14,10 +14,9 @@ from chanmesh.search.counting.conflict_graph import Vertex, build_vertices
 from chanmesh.search.counting.conjectures import NO_FOOTPRINT, guess_further_slots, iterate_conjectures
 from chanmesh.search.counting.footprints import compute_capacity, compute_max_demand, compute_units
 from chanmesh.search.counting.full_cliques import Candidate, FullClique, iterate_full_cliques
-from chanmesh.search.derivation import Certificate, CountedCell
+from chanmesh.search.derivation import Certificate, CountedCell, Footprint
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import Cell, LocalProblem
-from chanmesh.search.wire_types import Footprint
 
 
 class Lemma(NamedTuple):

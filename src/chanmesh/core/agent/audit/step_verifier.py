@@ -13,7 +13,6 @@ from chanmesh.checkers.counting_step import (
     Entry,
     Occupant,
     are_claims_contradictory,
-    unite_channels,
     unite_slots,
 )
 from chanmesh.checkers.derivation_step import Atom, Membership, StepChecker, Terms
@@ -26,7 +25,6 @@ from chanmesh.search.derivation import Derivation, open_literal
 from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym
 from chanmesh.search.wire_types import (
     BlockClaim,
-    LegacyClaim,
     Nogood,
     SealedLiteral,
     SealedTerm,
@@ -34,28 +32,18 @@ from chanmesh.search.wire_types import (
 )
 
 
-def _open_claim(claim: BlockClaim | LegacyClaim, names: Mapping[bytes, str]) -> Iterator[CellFacts]:
+def _open_claim(claim: BlockClaim, names: Mapping[bytes, str]) -> Iterator[CellFacts]:
     """Yield the facts of `claim`. An alias that is not in `names` is a cell of its own."""
 
     def open_aliases(aliases: Iterable[bytes]) -> list[str]:
         return list(dict.fromkeys(names.get(alias) or f"/{alias.hex()}" for alias in aliases))
 
-    if isinstance(claim, BlockClaim):
-        for cell in claim.cells:
-            name, *copies = open_aliases(cell.aliases)
-            occupant, *excluded = (
-                Occupant(each, 0, claim.blocks) for each in (name, *open_aliases(cell.excluded))
-            )
-            yield CellFacts(occupant, copies, excluded, unite_slots(*claim.blocks))
-        return
-    footprints = {index: (each.width, each.slots) for index, each in enumerate(claim.footprints)}
-    for legacy in claim.cells:
+    for cell in claim.cells:
+        name, *copies = open_aliases(cell.aliases)
         occupant, *excluded = (
-            Occupant(open_aliases([alias])[0], *footprints.get(index, (0, ())))
-            for alias, index in ((legacy.aliases[0], legacy.footprint), *legacy.exclusions)
+            Occupant(each, 0, claim.blocks) for each in (name, *open_aliases(cell.excluded))
         )
-        boundaries = None if legacy.channels is None else unite_channels(legacy.channels)
-        yield CellFacts(occupant, open_aliases(legacy.aliases)[1:], excluded, boundaries)
+        yield CellFacts(occupant, copies, excluded, unite_slots(*claim.blocks))
 
 
 def _open_codes(nogood: Nogood) -> CodedNogood:
@@ -122,10 +110,8 @@ class ProofStepVerifier:
                 self._atoms[literal] = self._open_literal(literal)
         return [[self._atoms[literal] for literal in term] for term in nogood.terms]
 
-    def _open_aliases(
-        self, peers: Iterable[str], claims: Iterable[BlockClaim | LegacyClaim]
-    ) -> dict[bytes, str]:
-        """Return the cells of the aliases on the links to `peers`, and of those that `claims` equate."""
+    def _open_aliases(self, peers: Iterable[str]) -> dict[bytes, str]:
+        """Return the cells of the aliases on the links to `peers`."""
         names = {}
         for peer in peers:
             key = self._derive_key(peer)
@@ -133,9 +119,6 @@ class ProofStepVerifier:
                 names[derive_cell_alias(key, self._tag, self._operator, cell)] = cell
             for cell in self.declarations[peer].cells:
                 names[derive_cell_alias(key, self._tag, peer, cell)] = f"{peer}/{cell}"
-        for first, *copies in (cell.aliases for claim in claims for cell in claim.cells):
-            for alias in copies if first in names else ():
-                names.setdefault(alias, names[first])
         return names
 
     def _list_constraints(self, peer: str) -> list[Entry]:
@@ -169,18 +152,16 @@ class ProofStepVerifier:
         goals: list[Terms] = [goal]
         self._is_well_formed, self._direct_keys = True, []
         is_count = derivation.nogood.claim is not None or bool(derivation.certificates)
-        claims = [premise.claim for premise in premises if isinstance(premise.claim, BlockClaim)]
+        claims = [premise.claim for premise in premises if premise.claim is not None]
         if claims:
             goals = []
             self._is_well_formed = are_claims_contradictory(
                 [each for claim in claims for each in _open_claim(claim, {})]
             )
         elif is_count:
-            reduction, self._is_well_formed = self._reduce_count(derivation, premises, peers)
+            reduction, self._is_well_formed = self._reduce_count(derivation, peers)
             goals, self._direct_keys = reduction.goals, list(reduction.used_keys)
             self.used.cells |= reduction.named_cells
-            keys.append(("equalities", derivation.nogood.id))
-            checker.add_premise(keys[-1], reduction.list_premises())
         for key, (first, second), definition in chain(*map(self._list_constraints, peers)) if goals else ():
             is_own_first = first in checker.domains
             own_cell, peer_cell = (first, second) if is_own_first else (second, first)
@@ -201,21 +182,13 @@ class ProofStepVerifier:
         coded = [_open_codes(premise) for premise in premises if premise.claim is None]
         return reduce_coded_step(_open_codes(derivation.nogood), coded, codebooks)
 
-    def _reduce_count(
-        self, derivation: Derivation, premises: Sequence[Nogood], peers: Sequence[str]
-    ) -> tuple[CountingReduction, bool]:
+    def _reduce_count(self, derivation: Derivation, peers: Sequence[str]) -> tuple[CountingReduction, bool]:
         """Return what remains of the claim or certificates in `derivation`, and whether the rest is valid."""
-        claims = [premise.claim for premise in premises if premise.claim is not None]
-        names = self._open_aliases(peers, claims)
-        if claims or derivation.nogood.claim is not None:
+        entries = chain(self._rules, *map(self._list_constraints, peers))
+        reduction = CountingReduction(self._checker.domains, entries)
+        if (claim := derivation.nogood.claim) is not None:
             self.used.links.update(peers)  # A repeated audit needs their keys to open the aliases.
-        reduction = CountingReduction(
-            self._checker.domains,
-            chain(self._rules, *map(self._list_constraints, peers)),
-            [facts for claim in claims for facts in _open_claim(claim, names)],
-        )
-        if derivation.nogood.claim is not None:
-            return reduction, all(map(reduction.add_claim, _open_claim(derivation.nogood.claim, names)))
+            return reduction, all(map(reduction.add_claim, _open_claim(claim, self._open_aliases(peers))))
         clauses = []
         for certificate in derivation.certificates:
             members = [

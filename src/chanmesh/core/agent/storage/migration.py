@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, ValidationError
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
@@ -16,6 +16,7 @@ from chanmesh.core.io import StoreReader
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.document import Document
 from chanmesh.protocol.control import NO_REVISION, Revision, Standing
+from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 
 _REBUILD_KIND = 4
 
@@ -72,6 +73,9 @@ def migrate_store(transaction: Transaction) -> StoreReader:
 
     The rows of an open attempt are dropped, so its search starts again. Votes are kept, because an epoch that
     this agent has yet to apply may have committed one.
+
+    A proof whose log this release cannot read is dropped too. The leader then finds it void, so its revision
+    is tried and refuted again.
     """
     store = transaction.store
     if (data := store.get(HEADER_KEY)) is None:
@@ -82,12 +86,22 @@ def migrate_store(transaction: Transaction) -> StoreReader:
     if version == FORMAT_VERSION:
         return store
     rows = _convert_format_1(transaction, data) if version == 1 else _convert_format_2(transaction, data)
-    proved = {key.removeprefix("proof/") for key, _ in store.scan("proof/")}
-    for prefix in ("attempt/", "joined/", "consent/"):
+    names = [key.removeprefix("proof/") for key, _ in store.scan("proof/")]
+    proved = {name for name in names if _is_log_readable(store, name)}
+    for prefix in ("attempt/", "joined/", "consent/", "proof/"):
         rows |= {key: None for key, _ in store.scan(prefix) if key.split("/")[1] not in proved}
     for key, row in rows.items():
         transaction.put_bytes(key, row)
     return _ConvertedStore(store, rows)
+
+
+def _is_log_readable(store: StoreReader, attempt_name: str) -> bool:
+    try:
+        for _, row in store.scan(f"attempt/{attempt_name}/{LOG_PREFIX}"):
+            decode_derivation(row)
+    except ValidationError:
+        return False
+    return True
 
 
 def _convert_header(header: Header, is_rejoining: bool, recorded: Revision) -> bytes:

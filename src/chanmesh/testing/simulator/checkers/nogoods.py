@@ -17,7 +17,7 @@ from chanmesh.checkers.central_sat import Encoder
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_domain
 from chanmesh.search.derivation import open_literal
 from chanmesh.search.messages import Nogood, SealedLiteral
-from chanmesh.search.wire_types import BlockClaim, decode_coded_token
+from chanmesh.search.wire_types import decode_coded_token
 from chanmesh.testing.simulator.checkers.counting_claims import (
     Variables,
     index_variables_by_alias,
@@ -106,9 +106,7 @@ def _check_attempt(tag: bytes, attempt: Attempt, epochs: Sequence[Epoch], histor
             if all(
                 any(
                     solver.solve(premise + each)
-                    for each in (
-                        iterate_violations(claim, aliases) if isinstance(claim, BlockClaim) else [[selector]]
-                    )
+                    for each in (iterate_violations(claim, aliases) if claim else [[selector]])
                 )
                 for premise in _iterate_premises(nogood, attempt, variables)
             ):
