@@ -225,7 +225,9 @@ class HistoryIndex:
                 answer.revision
                 for answer in answers.values()
                 if lost_at < answer.at
-                and not self.has_lost_registry(min(answer.at, decided_by), max(answer.at, decided_by))
+                and not self.has_lost_registry(
+                    min(answer.at, self.get_earliest_decision(epoch)), max(answer.at, decided_by)
+                )
                 and not log.has_lost_disk(min(later), answer.at)
             ]
             decided_by, highest = min(decided_by, lost_at), min(highest, *covered, math.inf)
