@@ -128,7 +128,7 @@ def test_correct_history_is_accepted(history):
             "1 of 2 results are unsatisfiable",
         ),
         ("pending", {"assignment": {"x": 2, "y": 3}}, "P2", "has an assignment"),
-        ("b3", {"in_force": None}, "P8", "has no in_force"),
+        ("b3", {"in_force": None}, "P12", "has no in_force"),
         ("a2", {"status": "incomplete", "unverified": ["b"]}, "P1", "neither lost its disk"),
         ("a3", {"revision": 1}, "P3", "a central solver found a solution"),
         ("pending", {"saved_revision": 1}, "P4", "revision 2 was acknowledged before"),
@@ -248,18 +248,15 @@ def test_unread_contradictory_neighbour_does_not_confirm_a_false_refutation(hist
 def test_lost_disk_excuses_missing_channels_until_the_recovery(history, at, epoch, is_excused):
     history["no_channels"] = build_read("b", at, epoch, 0, status="pending", saved_revision=4)
     promises = [violation.promise for violation in check_history(history.values()).violations]
-    assert promises == ([] if is_excused else ["P8"])
+    assert promises == ([] if is_excused else ["P12"])
 
 
-@pytest.mark.parametrize(
-    ("lost_at", "has_channels", "is_excused"), [(18.6, True, True), (18.6, False, False), (2, True, False)]
-)
-def test_lost_registry_excuses_only_uncovered_channels(history, lost_at, has_channels, is_excused):
+@pytest.mark.parametrize("has_channels", [True, False])
+def test_lost_registry_takes_no_revision_out_of_force(history, has_channels):
     in_force = {"revision": 2, "assignment": {"x": 1, "y": 3}} if has_channels else None
     history["uncovered"] = build_read("a", 19, 7, 0, status="pending", saved_revision=2, in_force=in_force)
-    history["registry_loss"] = Fault(lost_at, "registry_loss", is_registry_lost=True)
-    promises = [violation.promise for violation in check_history(history.values()).violations]
-    assert promises == ([] if is_excused else ["P8"])
+    history["registry_loss"] = Fault(18.6, "registry_loss", is_registry_lost=True)
+    assert [violation.promise for violation in check_history(history.values()).violations] == ["P12"]
 
 
 @pytest.fixture

@@ -40,11 +40,6 @@ class Report(NamedTuple):
         """The refuted version or else the one in force. None if the result is pending, which hides it."""
         return None if self.result["status"] == "pending" else self.refuted or self.in_force
 
-    @property
-    def is_covered(self) -> bool:
-        """False if the epoch lacks the channels that the agent has in force, as after a lost registry."""
-        return self.in_force is None or self.result["revision"] >= self.in_force.revision
-
 
 def check_solution(
     problem: Problem,
@@ -96,7 +91,7 @@ def check_solution(
                 *unverified,
                 *inexact,
             }:
-                if neighbour in recovering or (name in unbound and not reports[neighbour].is_covered):
+                if neighbour in recovering:
                     continue
                 state = (
                     "binds, but is reported as unbound" if name in unbound else "is unbound, but not listed"

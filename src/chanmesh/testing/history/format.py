@@ -140,7 +140,7 @@ Event = (
 
 
 class Violation(Struct, frozen=True):
-    promise: Literal["P1", "P2", "P3", "P4", "P6", "P8", "P9", "P10", "P11", "P12"]
+    promise: Literal["P1", "P2", "P3", "P4", "P6", "P9", "P10", "P11", "P12"]
     message: str
 
 

@@ -156,7 +156,7 @@ class HistoryIndex:
         epochs = [
             number
             for number, report in reports.items()
-            if report.in_force and report.is_covered and (number, report.completed_at) <= (epoch, until)
+            if report.in_force and (number, report.completed_at) <= (epoch, until)
         ]
         return reports[max(epochs)] if epochs else None
 
@@ -195,7 +195,7 @@ class HistoryIndex:
     def list_possible_documents(self, operator: str, epoch: int, decided_by: float) -> list[JsonObject]:
         """Return the documents that `epoch` may have in force. Revisions in force never decrease."""
         log, reports = self.logs[operator], self.by_operator[operator]
-        if (report := reports.get(epoch)) and report.in_force and report.is_covered:
+        if (report := reports.get(epoch)) and report.in_force:
             # After a loss, a link that no read has shown looks like a deferred one.
             is_unclear = report.deferred and self.has_lost_link(
                 [operator, *report.deferred], report.completed_at

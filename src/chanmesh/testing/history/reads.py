@@ -1,4 +1,4 @@
-"""Checks what each reply owes to earlier writes and replies (P2, P4, P8), and the answers to what-ifs."""
+"""Checks what each reply owes to earlier writes and replies (P2, P4, P12), and the answers to what-ifs."""
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
@@ -59,22 +59,19 @@ def check_covered_revisions(history: HistoryIndex) -> Iterator[Violation]:
 
 
 def check_retained_channels(history: HistoryIndex) -> Iterator[Violation]:
-    """Only a lost disk excuses missing channels, and a lost registry uncovered ones, until recovery."""
+    """Only a lost disk excuses missing channels, until a later revision is in force."""
     for read, result in history.reads:
         operator, epoch, until = read.operator, result["epoch"], read.completed_at
         prefix = f"{operator}: the read at {read.invoked_at:.3f} s"
         in_force = get_in_force(result)
-        if (
-            (in_force is None or result["revision"] < in_force["revision"])
+        if in_force and result["revision"] < in_force["revision"]:
+            yield Violation("P12", f"{prefix} has an in_force that its epoch lacks")
+        elif (
+            in_force is None
             and (solved := history.find_last_solved(operator, epoch, until))
             and not history.is_recovering(operator, epoch, until)
-            and not (
-                in_force
-                and history.has_lost_registry(history.get_earliest_decision(solved.result["epoch"]), until)
-            )
         ):
-            defect = "an in_force that its epoch lacks" if in_force else "no in_force"
-            yield Violation("P8", f"{prefix} has {defect}, but epoch {solved.result['epoch']} was solved")
+            yield Violation("P12", f"{prefix} has no in_force, but epoch {solved.result['epoch']} was solved")
         report = history.by_operator[operator].get(epoch)
         for neighbour in set(result.get("unverified", ())) - (report.deferred if report else set()):
             if not history.has_lost_link((operator, neighbour), until):
