@@ -8,7 +8,7 @@ from functools import cached_property
 from itertools import accumulate
 from typing import NamedTuple
 
-from chanmesh.checkers.neighbours import list_named_neighbours, remove_neighbours
+from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.checkers.refuted import check_fields, get_in_force
 from chanmesh.errors import InputError
@@ -185,60 +185,3 @@ class HistoryIndex:
     def has_lost_both(self, operator: str, since: float, until: float) -> bool:
         """Only the operator's store and the registry know which revision was covered."""
         return self.logs[operator].has_lost_disk(since, until) and self.has_lost_registry(since, until)
-
-    def _may_have_restarted(self, operator: str, since: float, until: float) -> bool:
-        """Return whether the revision numbers can have restarted, which takes the later of two losses."""
-        return self.has_lost_both(operator, -math.inf, until) and (
-            self.has_lost_registry(since, until) or self.logs[operator].has_lost_disk(since, until)
-        )
-
-    def list_possible_documents(self, operator: str, epoch: int, decided_by: float) -> list[JsonObject]:
-        """Return the documents that `epoch` may have in force. Revisions in force never decrease."""
-        log, reports = self.logs[operator], self.by_operator[operator]
-        if (report := reports.get(epoch)) and report.in_force:
-            # After a loss, a link that no read has shown looks like a deferred one.
-            is_unclear = report.deferred and self.has_lost_link(
-                [operator, *report.deferred], report.completed_at
-            )
-            return [report.document or {}, *([report.in_force.document] if is_unclear else [])]
-        revisions = {
-            number: report.in_force.revision
-            for number, report in reports.items()
-            if report.in_force
-            and not (
-                self.has_lost_both(operator, report.in_force.invoked_at, decided_by)
-                if number < epoch
-                else self._may_have_restarted(
-                    operator, self.get_earliest_decision(epoch), report.completed_at
-                )
-            )
-        }
-        lowest = max((revision for number, revision in revisions.items() if number <= epoch), default=0)
-        highest = min(
-            (revision for number, revision in revisions.items() if number >= epoch), default=math.inf
-        )
-        answers = self.epochs_without_channels[operator]
-        if later := [answers[number].at for number in answers if number >= epoch]:
-            # It has had no channels since it last lost its disk, so nothing has come into force since.
-            lost_at = max((at for at in log.loss_times if at < min(later)), default=math.inf)
-            covered = [
-                answer.revision
-                for answer in answers.values()
-                if lost_at < answer.at
-                and not self.has_lost_registry(
-                    min(answer.at, self.get_earliest_decision(epoch)), max(answer.at, decided_by)
-                )
-                and not log.has_lost_disk(min(later), answer.at)
-            ]
-            decided_by, highest = min(decided_by, lost_at), min(highest, *covered, math.inf)
-        documents = [
-            version.document
-            for version in log.versions
-            if lowest <= version.revision <= highest and version.invoked_at <= decided_by
-        ]
-        around = [
-            max((each for each in revisions if each < epoch), default=0),
-            min((each for each in revisions if each > epoch), default=0),
-        ]
-        deferred = {name for number in around if number for name in reports[number].deferred}
-        return documents + [remove_neighbours(document, deferred) for document in documents if deferred]

@@ -8,6 +8,7 @@ from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import JsonObject, build_problem
 from chanmesh.checkers.refuted import get_in_force
 from chanmesh.checkers.verify import check_relations
+from chanmesh.testing.history.candidates import list_possible_documents
 from chanmesh.testing.history.epochs import Report
 from chanmesh.testing.history.format import Violation
 from chanmesh.testing.history.index import HistoryIndex
@@ -60,7 +61,7 @@ def _check_neighbours(
     if not neighbours or not (channels := _list_held_channels(history, epoch, operator, earlier, later)):
         return
     decided_by = min(report.completed_at for report in reports.values())
-    candidates = history.list_possible_documents(operator, epoch, decided_by)
+    candidates = list_possible_documents(history, operator, epoch, decided_by)
     document = intersect_documents([earlier.document or {}, *candidates])
     assignments = {name: get_channels(reports[name]) for name in neighbours} | {operator: channels}
     problem = build_problem(

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from chanmesh.checkers.problem import JsonObject, merge_patch
+from chanmesh.testing.history.candidates import list_possible_documents
 from chanmesh.testing.history.documents import Version
 from chanmesh.testing.history.format import Violation
 from chanmesh.testing.history.index import HistoryIndex
@@ -37,7 +38,7 @@ def list_restricted_documents(
         for name, channel in _get_locks(version).items()
         if channels.get(name, channel) == channel
     }
-    documents = history.list_possible_documents(operator, epoch, decided_by)
+    documents = list_possible_documents(history, operator, epoch, decided_by)
     if locks:
         documents = [
             merge_patch(

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Iterable
 from functools import partial
-from math import inf
 from random import Random
 
 from msgspec import msgpack
@@ -14,17 +13,18 @@ from chanmesh.model.what_if import WhatIfBudget
 from chanmesh.testing.simulator.checkers.audit import check_audit
 from chanmesh.testing.simulator.checkers.availability import check_progress
 from chanmesh.testing.simulator.checkers.completeness import check_snapshot
-from chanmesh.testing.simulator.clients import Clients, get_saved_revision
+from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster, Timing
 from chanmesh.testing.simulator.counters import collect_counters
 from chanmesh.testing.simulator.events import EventPlan, LossEventPlan
 from chanmesh.testing.simulator.faults import FaultInjector, LossInjector
-from chanmesh.testing.simulator.history import OperatorState, Probe, Snapshot, WhatIf
+from chanmesh.testing.simulator.history import Probe, Snapshot, WhatIf
 from chanmesh.testing.simulator.instances import InstanceGenerator
 from chanmesh.testing.simulator.network import LossyNetwork
 from chanmesh.testing.simulator.oracle import fix_channels, is_satisfiable, restrict_document
 from chanmesh.testing.simulator.recorder import Recorder, Trace
 from chanmesh.testing.simulator.scheduler import Scheduler
+from chanmesh.testing.simulator.snapshots import build_snapshot
 from chanmesh.testing.simulator.tuning import draw_options
 
 SETTLE_TIMEOUT_S = 600.0
@@ -135,60 +135,7 @@ class SeedRun:
         for driver in drivers:
             self._clients.read_latest(driver.operator, partial(results.__setitem__, driver.operator))
         self._run_for(QUIET_PERIOD_S, lambda: len(results) == len(drivers))
-        saved = {driver.operator: get_saved_revision(driver) for driver in drivers}
-        leader = self.cluster.leader
-        status = leader.leader.get_status(leader.read_clock())
-        states = {
-            name: state
-            for name in self.cluster.agents
-            if (state := self._find_state(name, results.get(name)))
-        }
-        lost = [
-            name for name, state in states.items() if self._has_lost_rules(name, state, results.get(name))
-        ]
-        return Snapshot(
-            dict(results),
-            saved,
-            status.audit.state if status.audit else None,
-            {driver.operator: driver.agent.get_status() for driver in drivers},
-            states,
-            frozenset(lost),
-            [
-                (operator, state)
-                for operator in lost
-                if any(operator in result.unverified for result in results.values())
-                for state in self.history.iterate_states(operator, states[operator].epoch)
-                if operator in state.epoch.committed
-            ],
-            self.history.band_plans[-1][1],
-            frozenset(filter(self._is_doubtful, saved)),
-        )
-
-    def _find_state(self, operator: str, result: Result | None) -> OperatorState | None:
-        """A lost registry forgets a revocation, and then takes the member's empty disk for a lost one."""
-        history = self.history
-        epochs = history.epochs[-1:]
-        is_erased = operator in history.lost_disks and not (result and result.channels)
-        if is_erased and history.was_registry_lost(min(history.revocations.get(operator, [inf])), inf):
-            epochs = [each for each in history.epochs if operator in each.in_force][-1:]
-        return next((state for epoch in epochs for state in history.iterate_states(operator, epoch)), None)
-
-    def _has_lost_rules(self, operator: str, state: OperatorState, result: Result | None) -> bool:
-        """An old disk's document is of no use if nobody knows that it was in force, or on which channels."""
-        history = self.history
-        is_unusable = operator not in history.epochs[-1].in_force or not history.band_plans[-1][1].isdisjoint(
-            state.channels.values()
-        )
-        if is_unusable and operator in history.lost_disks and not (result and result.channels):
-            return True
-        return self.recorder.has_lost_revision(self.cluster.agents[operator], state.revision)
-
-    def _is_doubtful(self, operator: str) -> bool:
-        history, now = self.history, self._scheduler.now
-        numbers = [read.result.epoch for read in history.reads if read.result.operator == operator]
-        applied_at = min((each.time for each in history.epochs if each.number in numbers), default=now)
-        is_new = history.was_registry_lost(0.0, applied_at)
-        return is_new or (operator in history.lost_disks and history.was_registry_lost(0.0, now))
+        return build_snapshot(self.cluster, self.recorder, dict(results))
 
     def _wait_for_snapshot(
         self, find_violations: Callable[[Snapshot], Iterable[str]]

@@ -1,0 +1,60 @@
+"""Adds to the latest results what the oracles need: each member's true state, and what it has lost."""
+
+from math import inf
+
+from chanmesh.model.result import Result
+from chanmesh.testing.simulator.clients import get_saved_revision
+from chanmesh.testing.simulator.cluster import Cluster
+from chanmesh.testing.simulator.history import History, OperatorState, Snapshot
+from chanmesh.testing.simulator.recorder import Recorder
+
+
+def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Result]) -> Snapshot:
+    history, leader = recorder.history, cluster.leader
+    running = {name: driver for name, driver in cluster.agents.items() if driver.is_running}
+    audit = leader.leader.get_status(leader.read_clock()).audit
+    erased = {name for name in history.lost_disks if not (name in results and results[name].channels)}
+    states = {name: state for name in cluster.agents if (state := _find_state(history, name, name in erased))}
+    lost = [
+        name
+        for name, state in states.items()
+        if recorder.has_lost_revision(cluster.agents[name], state.revision)
+        or (name in erased and not _can_regain_state(history, name, state))
+    ]
+    return Snapshot(
+        results,
+        {name: get_saved_revision(driver) for name, driver in running.items()},
+        audit.state if audit else None,
+        {name: driver.agent.get_status() for name, driver in running.items()},
+        states,
+        frozenset(lost),
+        [
+            (name, state)
+            for name in lost
+            if any(name in result.unverified for result in results.values())
+            for state in history.iterate_states(name, states[name].epoch)
+            if name in state.epoch.committed
+        ],
+        history.band_plans[-1][1],
+        frozenset(name for name in running if _is_doubtful(history, name)),
+    )
+
+
+def _find_state(history: History, operator: str, is_erased: bool) -> OperatorState | None:
+    """A lost registry forgets a revocation, and then takes the member's empty disk for a lost one."""
+    epochs = history.epochs[-1:]
+    if is_erased and history.was_registry_lost(min(history.revocations.get(operator, [inf])), inf):
+        epochs = [each for each in history.epochs if operator in each.in_force][-1:]
+    return next((state for epoch in epochs for state in history.iterate_states(operator, epoch)), None)
+
+
+def _can_regain_state(history: History, operator: str, state: OperatorState) -> bool:
+    """A stored document is of no use if the registry forgot it, or if it needs a withdrawn channel."""
+    withdrawn = history.band_plans[-1][1]
+    return operator in history.epochs[-1].in_force and withdrawn.isdisjoint(state.channels.values())
+
+
+def _is_doubtful(history: History, operator: str) -> bool:
+    numbers = {read.result.epoch for read in history.reads if read.result.operator == operator}
+    applied_at = min((each.time for each in history.epochs if each.number in numbers), default=inf)
+    return history.was_registry_lost(0.0, inf if operator in history.lost_disks else applied_at)
