@@ -36,11 +36,7 @@ def check_coverage(snapshot: Snapshot) -> Iterator[str]:
         if result is None:
             yield f"{operator} does not answer"
         elif result.status == "pending" and _names_lost_member(snapshot, operator):
-            views = (
-                snapshot._replace(states=snapshot.states | dict([each])) for each in snapshot.earlier_states
-            )
-            owners = _find_committable_set(snapshot, operator)
-            if owners and all(_find_committable_set(view, operator) for view in views):
+            if owners := _find_committable_set(snapshot, operator):
                 yield f"{operator} is blocked, but the revisions of {owners} fit the fixed channels"
         elif result.status == "pending" or result.revision != saved.number:
             yield f"no epoch covers revision {saved.number} of {operator}"
@@ -76,6 +72,13 @@ def _list_documents_in_force(snapshot: Snapshot) -> dict[str, JsonObject]:
 
 
 def _find_committable_set(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
+    """Return nothing if any state that the neighbours may hold of a lost member blocks `operator`."""
+    views = (snapshot._replace(states=snapshot.states | dict([each])) for each in snapshot.earlier_states)
+    owners = _solve_pending_sets(snapshot, operator)
+    return owners if owners and all(_solve_pending_sets(view, operator) for view in views) else ()
+
+
+def _solve_pending_sets(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
     """Return the owners of pending revisions that have a solution together with that of `operator`."""
     documents = _list_documents_in_force(snapshot)
     for name in snapshot.lost_documents:
@@ -108,7 +111,9 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
         if withdrawn := snapshot.withdrawn.intersection((result.assignment or {}).values()):
             yield f"{operator} is {result.status} on the withdrawn channels {sorted(withdrawn)}"
         state = snapshot.states.get(operator)
-        deferred = state.revision.deferred if state and operator in left_out else ()
+        # The deferred links of a revision in force can be refuted or blocked like any change.
+        is_blocked = _names_lost_member(snapshot, operator) and not _find_committable_set(snapshot, operator)
+        deferred = state.revision.deferred if state and (operator in left_out or is_blocked) else ()
         if online := [
             name
             for name in result.unverified
