@@ -33,7 +33,7 @@ class Epoch(NamedTuple):
 
     number: int
     history_id: tuple[int, int]
-    """(cluster id, how often the registry has lost state)."""
+    """(the epoch of the last recovery, how often the registry has lost state)."""
     time: float
     in_force: dict[str, SavedRevision]
     refuted: dict[str, SavedRevision]
@@ -223,6 +223,7 @@ class History:
     registry_losses: list[float] = field(default_factory=list)
     rollbacks: list[Rollback] = field(default_factory=list)
     revocations: dict[str, list[float]] = field(default_factory=dict)
+    """When each operator was revoked, and when an epoch then took it out of force."""
 
     @property
     def has_lost_disk(self) -> bool:
