@@ -111,7 +111,8 @@ class HistoryIndex:
             if report.in_force is None or earlier.in_force is None:
                 continue
             if unverified := frozenset(report.result.get("unverified", ())):
-                linked = set(unverified - earlier.deferred)
+                is_forgotten = self.has_lost_both(operator, earlier.in_force.invoked_at, report.completed_at)
+                linked = set() if is_forgotten else set(unverified - earlier.deferred)
                 for version in versions:
                     if earlier.in_force.invoked_at <= version.invoked_at <= report.in_force.invoked_at:
                         linked &= list_named_neighbours(version.document)
