@@ -117,7 +117,6 @@ class Population:
         blocking_cells = []
         for member in self.cells.values():
             member.refresh_edges(self._values, self._wave, self._sources)
-            member.lanes.costs *= self._scope.options.lanes.cost_decay_factor
             if member.idle_tick_count:
                 member.idle_tick_count -= 1
             elif member.lanes.has_work and not (self._has_imported and self._has_late_neighbour(member)):

@@ -44,7 +44,7 @@ class NogoodRouter:
         self._scope.counters["space_nogood_count"] += 1
         self._scope.disclosure.record_cell_nogoods(member.cell, 1)
         weight = self._scope.options.spaces.activity_base ** len(literals)
-        member.variable.activity += 2 * weight * member.period
+        member.variable.activity += 2 * weight
         for literal in literals:
             literal.variable.activity += weight
             literal.variable.nogood_count += 1

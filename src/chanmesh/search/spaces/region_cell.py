@@ -47,9 +47,6 @@ class RegionCell:
         self._frozen_mask = 0
         """The channels that conflict with frozen cells. It takes one only where no other is free."""
         self.round_count = 0
-        self.period = 1
-        """The least number of ticks between two updates."""
-        self.next_tick = 0
         self.is_outdated = True
         self.stable = 0
         """The spaces in which the last update kept its value."""
@@ -66,7 +63,6 @@ class RegionCell:
         """Whether all spaces choose anew once the cell may take a further channel."""
         self._masks: dict[int, int] = {}
         variable.codebook = Codebook(variable.owner, variable.handle, cell.name, ())
-        self._restart_count = 0
         self._update_rank(self._draw_initial_activity())
 
     def set_space_count(self, space_count: int) -> None:
@@ -93,11 +89,6 @@ class RegionCell:
         """Take a new rank, evict unused reasons, and derive again the nogoods that a holder may have lost."""
         options = self._options
         self.round_count += 1
-        if (restart_count := round_number // options.restart_round_count) > self._restart_count:
-            self._restart_count, self._code_limit = restart_count, 0
-            self.variable.activity = self._draw_initial_activity()
-            for other in self.relations:
-                other.score = self.variable.activity
         self._update_rank(self.variable.activity)
         self._outstanding, self._derived, self._masks = [], set(), {}
         self.reasons = [

@@ -31,7 +31,7 @@ class SpaceSearch:
         self._rules = OwnRules(scope, {})
         self._has_input = False
         """Whether values or reasons have changed since the last tick."""
-        self._tick = self._round_number = 0
+        self._round_number = 0
         self._space_count = scope.options.spaces.count
 
     def set_members(
@@ -70,7 +70,6 @@ class SpaceSearch:
 
     def run_tick(self, round_number: int) -> None:
         table, members = self._table, self._members.values()
-        self._tick += 1
         if table.has_new_neighbours:
             self._link_members()
         if round_number > self._round_number:
@@ -83,8 +82,8 @@ class SpaceSearch:
             return
         self._has_input = self._router.route_nogoods(members, self._round_number)
         self._has_input |= self._rules.check_spaces(self._round_number)
-        has_unsent_values = table.send_items(changed_members, self._tick)
-        self.has_work = bool(self._has_input or has_unsent_values or self._rules.unchecked) or any(
+        table.send_items(changed_members)
+        self.has_work = bool(self._has_input or self._rules.unchecked) or any(
             member.is_outdated for member in members
         )
 
@@ -101,7 +100,6 @@ class SpaceSearch:
         self._round_number, self._has_input = round_number, True
         exponent = min(max(0, round_number - options.narrow_round_count) / 2, 32)
         self._space_count = max(options.count, min(int(options.count * 2**exponent), options.max_count))
-        self._table.max_update_period = 1 if self._space_count > options.count else options.max_update_period
         for member in self._members.values():
             member.set_space_count(self._space_count)
             member.begin_round(round_number)
@@ -131,8 +129,7 @@ class SpaceSearch:
         changed_members: list[RegionCell] = []
         for cell, member in self._members.items():
             member.is_outdated |= self._has_input or bool(changed_members)
-            if member.is_outdated and self._tick >= member.next_tick:
-                member.next_tick = self._tick + member.period
+            if member.is_outdated:
                 scope.disclosure.record_cell_nogoods(cell, member.variable.nogood_count)
                 member.variable.nogood_count = 0
                 code_limit = scope.disclosure.get_value_limit(cell, member.round_count)

@@ -25,7 +25,6 @@ from chanmesh.search.wire_types import Codebook, SealedTerm, decode_bitmap, deco
 class VariableTable:
     def __init__(self, scope: AttemptScope, region: int) -> None:
         self.region = region
-        self.max_update_period = scope.options.spaces.max_update_period
         self.neighbours: dict[tuple[str, str], Variable] = {}
         """The other operators' member cells that are shared with this one, by (owner, cell)."""
         self.has_new_neighbours = False
@@ -41,8 +40,8 @@ class VariableTable:
         self._unsent_owners: dict[str, None] = {}
         self._members: dict[bytes, RegionCell] = {}
         self._followers: dict[RegionCell, dict[Peer, FollowedCell]] = {}
-        self._outdated: dict[RegionCell, dict[Peer, int]] = {}
-        """The agents that must be sent a member's values, each with the tick at which that is due."""
+        self._outdated: dict[RegionCell, dict[Peer, None]] = {}
+        """The agents that must be sent a member's values."""
         self._sent_code_counts: dict[tuple[RegionCell, Peer], int] = {}
 
     def get_or_create_variable(self, owner: str, handle: bytes) -> Variable:
@@ -69,7 +68,7 @@ class VariableTable:
         self._members[member.variable.handle] = member
         self.removed.discard(member.variable)
         self._followers[member], self.has_new_neighbours = {}, True
-        self._outdated[member] = dict.fromkeys(neighbours, 0)
+        self._outdated[member] = dict.fromkeys(neighbours)
 
     def remove_member(self, member: RegionCell) -> None:
         del self._members[member.variable.handle], self._followers[member], self._outdated[member]
@@ -80,7 +79,7 @@ class VariableTable:
         """Send `peer` the members that it has constraints with."""
         members = [member for member in self._outdated if any(arc.cell is member.cell for arc in peer.arcs)]
         for member in members:
-            self._outdated[member][peer] = 0
+            self._outdated[member][peer] = None
 
     def receive_values(self, sender: Peer, item: SpaceValues) -> None:
         variable = self.get_or_create_variable(sender.name, item.handle)
@@ -113,10 +112,6 @@ class VariableTable:
         for variable, item in self._received.items():
             variable.set_values(list(map(int.from_bytes, item.values)), int.from_bytes(item.dead_ends))
         self._received = {}
-        if self.has_new_ranks:
-            highest_rank = max([variable.rank for variable in self._variables.values()])
-            for member in self._followers:
-                member.period = self._compute_period(member.variable.rank, highest_rank)
 
     def receive_subscription(self, sender: Peer, item: SpaceSubscription) -> None:
         previous = {member: followers.pop(sender, None) for member, followers in self._followers.items()}
@@ -132,7 +127,7 @@ class VariableTable:
                 or entry.rank < member.variable.rank <= old.rank
                 or decode_bitmap(entry.codes) & ~decode_bitmap(old.codes)
             ):
-                self._outdated[member][sender] = 0
+                self._outdated[member][sender] = None
 
     def follow_variable(self, variable: Variable, rank: int, codes: int = 0) -> None:
         """An own member of `rank` depends on `variable`: on `codes` of it, unless it is a neighbour."""
@@ -166,14 +161,10 @@ class VariableTable:
     def announce_ranks(self) -> None:
         self.has_new_ranks = True
         for member, followers in self._followers.items():
-            self._outdated[member].update(dict.fromkeys(followers, 0))
+            self._outdated[member].update(dict.fromkeys(followers))
 
-    def _compute_period(self, rank: int, higher_rank: int) -> int:
-        """Return the ticks between two updates of a cell of `rank`: an inactive cell rarely has a use."""
-        return max(1, min(self.max_update_period, higher_rank // (3 * rank + 1)))
-
-    def send_items(self, changed_members: Iterable[RegionCell], tick: int) -> bool:
-        """Send the subscriptions and values that are due. Return whether any values have to wait."""
+    def send_items(self, changed_members: Iterable[RegionCell]) -> None:
+        """Send the subscriptions and values that have changed."""
         scope = self._scope
         for owner in self._unsent_owners:
             followed = self._followed.get(owner, {})
@@ -197,14 +188,12 @@ class VariableTable:
         for member in changed_members:
             rank, outdated = member.variable.rank, self._outdated[member]
             for peer, entry in self._followers[member].items():
-                if entry.rank < rank and peer not in outdated:
-                    outdated[peer] = tick + self._compute_period(entry.rank, rank) - 1
+                if entry.rank < rank:
+                    outdated[peer] = None
         for member, outdated in self._outdated.items():
-            if due := [peer for peer, due_tick in outdated.items() if due_tick <= tick]:
-                self._send_values(member, due)
-                for peer in due:
-                    del outdated[peer]
-        return any(self._outdated.values())
+            if outdated:
+                self._send_values(member, outdated)
+                outdated.clear()
 
     def _send_values(self, member: RegionCell, receivers: Iterable[Peer]) -> None:
         scope, variable, codebook = self._scope, member.variable, member.variable.codebook
