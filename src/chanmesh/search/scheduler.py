@@ -178,7 +178,9 @@ class Scheduler:
     def _is_suspended(self, now: float) -> bool:
         """Return whether another search has this agent's conflicts, in place of backtracking."""
         regions, problem = self._list_regions(), self.scope.problem
-        if any(region.plan.is_dense or now < self._resting_until for region in regions):
+        if any(
+            region.plan.is_dense or region.plan.pause_s or now < self._resting_until for region in regions
+        ):
             self._resting_until = now + self._options.rest_s
         if now < self._resting_until:
             return bool(
@@ -272,9 +274,7 @@ class Scheduler:
             self._start_counting(violated_cells, now)
         for region in regions:
             region.send_probes()
-            scope.outbox.request_step(
-                region.ticker.request_tick(max(region.plan.tick_s, options.tick_s), now)
-            )
+            scope.outbox.request_step(region.request_tick(now))
         if is_suspended and not all(map(self._find_region, violated_cells)):
             interval_s = options.tick_s + options.lateness_factor * self._ticker.lateness_s
             scope.outbox.request_step(self._ticker.request_tick(interval_s, now))

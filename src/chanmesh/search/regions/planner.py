@@ -18,8 +18,11 @@ _MIN_PROBE_COUNT = 200
 
 
 class Planner:
-    def __init__(self, options: SearchOptions, random: Random, now: float) -> None:
+    def __init__(self, options: SearchOptions, random: Random, now: float, clock_offset_s: float) -> None:
         self._options = options
+        self._wall_start = now + clock_offset_s
+        self._paused_s = 0.0
+        """The times below exclude the pauses."""
         self._random = random
         self._size_factor = 1.0
         """It multiplies the size limits, and grows with each failure."""
@@ -43,17 +46,28 @@ class Planner:
             bytes(4),
             growth=self._get_size_limit(False),
             tick_s=self._options.scheduler.tick_s,
+            virtual_time=self._wall_start,
         )
 
     def plan_retry(self, plan: Plan, duration_s: float) -> Plan:
         """Return the plan that follows `plan`, whose wave timed out after `duration_s`."""
-        return replace(plan, wave=plan.wave + 1, duration_s=min(duration_s / 3, MAX_DURATION_S))
+        duration_s = min((duration_s - plan.pause_s) / 3, MAX_DURATION_S)
+        return replace(plan, wave=plan.wave + 1, duration_s=duration_s, pause_s=0.0)
 
     def plan_wave(self, plan: Plan, total: Echo, duration_s: float, now: float) -> Plan:
         """Return the plan that follows `plan`, whose wave took `duration_s` and had the echo `total`."""
         options, cell_count = self._options.regions, max(total.cell_count, 1)
+        if plan.pause_s:
+            self._paused_s += duration_s
+            duration_s, total = plan.duration_s, replace(total, probe_count=0)
+        now -= self._paused_s
         best_lane, best_cost = find_best_lane(total.costs, total.retunings)
         phase = self._choose_phase(plan, total, best_cost, now)
+        slice_s, run_s = self._options.scheduler.time_slice_s, now - self._started_at
+        if phase is Phase.SEARCH and 2 * total.busy_cell_count > cell_count and run_s > options.space_delay_s:
+            return replace(
+                plan, wave=plan.wave + 1, sources=bytes(4), phase=phase, growth=0.0, pause_s=slice_s
+            )
         sources = best_lane
         if phase is not Phase.ADOPT:
             sources = select_lanes(total.costs, total.retunings, total.max_lane_count, self._options.lanes)
@@ -74,6 +88,7 @@ class Planner:
             self._select_space(total, now) if is_growing else None,
             min(max(duration_s, plan.duration_s / 2), MAX_DURATION_S),
             tick_s,
+            self._wall_start + 4 * slice_s * (run_s // slice_s),
         )
 
     def _adapt_tick(self, tick_s: float, total: Echo) -> float:

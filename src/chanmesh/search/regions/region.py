@@ -25,13 +25,13 @@ class Region:
         self._random = random
         self._planner: Planner | None = None
         if plan is None:
-            self._planner = Planner(scope.options, random, now)
+            self._planner = Planner(scope.options, random, now, scope.context.clock_offset_s)
             plan = self._planner.plan_first_wave()
         self._invitation_count = plan.growth if self._planner else 0.0
         """The cells that this agent may still invite in this wave: its share of the room."""
         if self._planner is None:
             plan = replace(plan, growth=plan.growth / 3)  # The retuned neighbours' joins must not cascade.
-        self.ticker = Ticker(scope.context.clock_offset_s + plan.region % 1_000 / 1_000)
+        self._ticker = Ticker(scope.context.clock_offset_s + plan.region % 1_000 / 1_000)
         self._wave = Wave(plan, self._planner is not None, scope.options.regions, now)
         self.lanes = Population(scope, plan.region, random.getrandbits(64))
         self.lanes.enter_wave(plan.wave, plan.sources, {})
@@ -56,6 +56,15 @@ class Region:
     @property
     def is_root(self) -> bool:
         return self._planner is not None
+
+    def request_tick(self, now: float) -> float:
+        """Return the time of the next tick, or of the end of a pause."""
+        if now < self._wave.resumes_at:
+            return self._wave.resumes_at
+        return self._ticker.request_tick(max(self.plan.tick_s, self._scope.options.scheduler.tick_s), now)
+
+    def take_tick(self, now: float) -> bool:
+        return self._ticker.take_tick(now) and not self.is_over
 
     def has_probe(self, sender: Peer, probe: Probe) -> bool:
         """Return whether `sender` is already linked by the members that `probe` lists."""
@@ -143,6 +152,8 @@ class Region:
 
     def run_searches(self) -> list[Cell]:
         """Run a tick of the lanes and the spaces. Return the own cells that are to join."""
+        if self.plan.pause_s:
+            return []
         own_cells = self._run_lanes() if self.plan.phase is Phase.SEARCH else []
         if self.spaces.is_due(self.plan.round_number):
             self.send_probes()
@@ -220,13 +231,20 @@ class Region:
             self.is_over = True
             self.result = self.lanes.get_lane(plan.sources) if plan.phase is Phase.ADOPT else {}
             return
+        scope = self._scope
+        if plan.pause_s:
+            scope.counters["region_pause_count"] += self.is_root
+            scope.run_queue.remove_region(scope.context.tag, plan.region)
+            return
+        names = [cell.name for cell in self.cells]
+        scope.run_queue.set_region(scope.context.tag, plan.region, plan.virtual_time, names)
         if self._has_new_links:
             self._update_links()
         imported = {} if plan.solved_space is None else self.spaces.get_solution(plan.solved_space)
         self.lanes.enter_wave(plan.wave, plan.sources, imported)
 
     def _take_echo(self) -> Echo:
-        plan, problem, links = self.plan, self._scope.problem, self._wave.links
+        scope, plan, problem, links = self._scope, self.plan, self._scope.problem, self._wave.links
         conflict_count = 2 * sum(cell in self.cells for cell in problem.unchecked_cells)
         for arc in problem.violated_arcs:
             if arc.cell in self.cells:
@@ -242,6 +260,12 @@ class Region:
             conflict_count,
             self.is_contested or conflict_count > 0,
             self._is_changing,
+            busy_cell_count=scope.run_queue.count_busy_cells(
+                scope.context.tag,
+                plan.virtual_time,
+                [cell.name for cell in self.cells],
+                scope.options.scheduler.max_running_region_count,
+            ),
         )
         self.is_contested = self._is_changing = False
         return echo

@@ -63,7 +63,7 @@ class RegionTable:
         for number in [number for number in self._inboxes if number not in self.regions]:
             self._apply_items(number, now)
         for number, region in list(self.regions.items()):
-            if region.ticker.take_tick(now) and not region.is_over:
+            if region.take_tick(now):
                 self._apply_items(number, now)
                 if not region.is_over:
                     region.advance_wave(now)
@@ -98,6 +98,7 @@ class RegionTable:
         ended = [region for region in self.regions.values() if region.is_over]
         for region in ended:
             del self.regions[region.plan.region]
+            self._scope.run_queue.remove_region(self._scope.context.tag, region.plan.region)
             self.cell_regions = {cell: each for cell, each in self.cell_regions.items() if each is not region}
             last_wave = inf if region.is_root else region.plan.wave
             self._left_waves[region.plan.region] = max(last_wave, self._left_waves.get(region.plan.region, 0))

@@ -11,6 +11,7 @@ from chanmesh.model.rules import Allowed
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import BoundConstraint, Search
+from chanmesh.search.run_queue import RunQueue
 
 MAX_IDLE_COUNT = 2
 _PLACEHOLDER_CELL = "(unknown)"
@@ -69,7 +70,15 @@ class SearchAdapter:
 
 
 class SearchPool:
-    __slots__ = ("_busy", "_idle", "_operator", "_options", "_random_bytes", "_retired_counters")
+    __slots__ = (
+        "_busy",
+        "_idle",
+        "_operator",
+        "_options",
+        "_random_bytes",
+        "_retired_counters",
+        "_run_queue",
+    )
 
     def __init__(self, operator: str, options: AgentOptions, random_bytes: Callable[[int], bytes]) -> None:
         self._operator = operator
@@ -78,6 +87,7 @@ class SearchPool:
         self._idle: list[SearchAdapter] = []
         self._busy: list[SearchAdapter] = []
         self._retired_counters: Counter[str] = Counter()
+        self._run_queue = RunQueue()
 
     def sum_counters(self) -> Counter[str]:
         counters = self._retired_counters.copy()
@@ -90,7 +100,8 @@ class SearchPool:
         if len(self._busy) >= self._options.max_search_count:
             return None
         if not self._idle:
-            engine = SearchEngine(self._operator, self._options.search, int.from_bytes(self._random_bytes(8)))
+            seed = int.from_bytes(self._random_bytes(8))
+            engine = SearchEngine(self._operator, self._options.search, seed, self._run_queue)
             self._idle.append(SearchAdapter(engine, linked_peers))
         self._busy.append(self._idle.pop())
         return self._busy[-1]
