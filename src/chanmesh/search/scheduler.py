@@ -256,7 +256,7 @@ class Scheduler:
         if backtracking.is_propagating:
             moved_cells = []  # That is no thrashing, and a local search would show the neighbour's list.
         was_stalled = self._stall.is_stalled
-        self._stall.record_activity(moved_cells, failed_cells)
+        self._stall.record_activity(moved_cells, failed_cells, now)
         self.scope.counters["stall_count"] += self._stall.is_stalled > was_stalled
         self._start_counting(list(filter(self._stall.should_count, failed_cells)), now)
         for cell in failed_cells + moved_cells if self._stall.is_stalled else ():
