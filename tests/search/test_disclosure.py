@@ -59,6 +59,7 @@ def test_one_constraint_and_one_change_reveal_no_channel_of_a_list(constraint, i
 def test_literals_of_a_separation_are_bounded_by_sent_values():
     network, literals = probe_list(Separation(("x", "owner/x"), 150), range(150, 300))
     assert literals[0] == (150, 151) and any(stop - start > 1 for start, stop in literals)
+    assert len(literals) <= 3
     sent = network.shown["prober", "owner", "x"]
     assert all(start in sent and stop - 1 in sent for start, stop in literals)
     assert network.shown["owner", "prober", "x"] <= {228}
