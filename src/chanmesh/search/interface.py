@@ -66,6 +66,8 @@ class SearchOutput:
     refutation: Refutation | None = None
     wake_at: float | None = None
     """When to step again without new input. `now` continues a bounded slice of local solving."""
+    values_due_at: float | None = None
+    """From now on, a neighbour that has earlier values, and gets no item, may get the new ones this late."""
     is_batching: bool = False
     """Input needs no step before `wake_at`, which is a tick. That saves a step for each frame."""
 

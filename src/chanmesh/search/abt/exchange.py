@@ -47,7 +47,7 @@ class NogoodExchange:
         self._subscriber = Subscriber(scope.seed)
         self._publisher = Publisher(scope.keyring)
         self.store = NogoodStore(self._subscriber.follow_literal)
-        self._nogood_peers: dict[Peer, None] = {}
+        self.nogood_peers: dict[Peer, None] = {}
         """The agents that sent a nogood or subscribed. They are told of a restart and of an eviction."""
         self.has_stale_masks = False
         """Whether cells or links have changed since the tokens about this agent were opened."""
@@ -62,7 +62,7 @@ class NogoodExchange:
             self._store_nogood(item, None)
         for peer in self._load_nogood_peers(context.saved):
             # The frame shows the restart, so the peer subscribes again. Its eviction may be lost too.
-            self._nogood_peers[peer] = None
+            self.nogood_peers[peer] = None
             self._send_eviction(peer)
 
     def _load_nogood_peers(self, rows: Mapping[str, bytes]) -> list[Peer]:
@@ -78,8 +78,8 @@ class NogoodExchange:
         self._rows.write_row()
 
     def _add_nogood_peer(self, peer: Peer) -> None:
-        if peer not in self._nogood_peers:
-            self._nogood_peers[peer] = None
+        if peer not in self.nogood_peers:
+            self.nogood_peers[peer] = None
             self._outbox.output.writes[NOGOOD_PEER_PREFIX + peer.name] = b""
 
     def _send_eviction(self, peer: Peer) -> None:
@@ -194,7 +194,7 @@ class NogoodExchange:
         """An eviction costs a frame for each nogood peer, so an agent with many evicts less often."""
         store = self.store
         quota = self._scope.options.max_unpinned_nogoods * (
-            1 + len(self._nogood_peers) // PEERS_PER_NOGOOD_QUOTA
+            1 + len(self.nogood_peers) // PEERS_PER_NOGOOD_QUOTA
         )
         if len(store.nogoods) <= self._pinned_count + quota:
             return
@@ -202,7 +202,7 @@ class NogoodExchange:
         self._pinned_count = max(0, len(store.nogoods) - quota // 2)
         self._scope.counters["evicted_nogood_count"] += len(evicted_ids)
         self._remove_rows(evicted_ids)
-        for peer in self._nogood_peers if evicted_ids else ():
+        for peer in self.nogood_peers if evicted_ids else ():
             self._send_eviction(peer)
         for owner, literals in store.literals.items():
             if 2 * len(literals) < self._subscriber.get_count(owner):

@@ -36,7 +36,10 @@ class Exchange:
     ) -> None:
         self.sessions: dict[str, PeerSession] = {}
         self.wake_at = inf
-        """When `take_frames` has a paced frame to send."""
+        """When `take_frames` has a paced or deferred frame to send."""
+        self.values_due_at = -inf
+        """Until then, a frame that would only replace earlier values is deferred."""
+        self._deferred: dict[str, None] = {}
         self._context = context
         self._attempt = attempt
         self._incarnation = incarnation
@@ -57,7 +60,7 @@ class Exchange:
 
     @property
     def has_outgoing(self) -> bool:
-        return bool(self._outgoing)
+        return bool(self._outgoing or self._deferred)
 
     def open_session(self, peer: str) -> PeerSession:
         session = self.sessions.get(peer)
@@ -156,12 +159,18 @@ class Exchange:
         frames: list[tuple[str, PeerMessage]] = []
         paced: dict[str, float] = {}
         overlay, pace_ms = self._overlay, self._context.load.pace_ms
+        is_deferring = now < self.values_due_at
+        if self._deferred and not is_deferring:
+            self._outgoing, self._deferred = self._deferred | self._outgoing, {}
         for peer in self._outgoing:
             link, session = overlay.links[peer], self.sessions.get(peer)
             if peer in fixed or (session is None and not self._needs_session(peer, link)):
                 continue
             session = session or self.open_session(peer)
             stream = session.stream
+            if is_deferring and stream.is_idle and session.sent_values and session.sent_handshake is not None:
+                self._deferred[peer] = None
+                continue
             self._enqueue_end(peer, link, session)
             taken = stream.take_frame(now)
             if stream.paced_until > now and stream.has_queued:
@@ -178,6 +187,8 @@ class Exchange:
             session.is_paced = pace_ms > 0
         self._outgoing = dict.fromkeys(paced)
         self.wake_at = min(paced.values()) if paced else inf
+        if self._deferred:
+            self.wake_at = min(self.wake_at, self.values_due_at)
         return frames
 
     def _needs_session(self, peer: str, link: TentativeLink) -> bool:

@@ -304,6 +304,8 @@ class AttemptState:
             if self._overlay.values is not None or not self._vote_count:
                 self._disturbed_at = now  # A rebase is no disturbance: the vote that it voided is overdue.
             self._overlay.set_values(values)
+        if result.values_due_at is not None:
+            self._exchange.values_due_at = result.values_due_at
         for peer, key, item in result.items:
             self._exchange.send_item(peer, key, item)
         self._propagate_changes(is_own_move=True)

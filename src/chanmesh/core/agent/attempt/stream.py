@@ -61,6 +61,11 @@ class ReliableStream(Struct, eq=False, gc=False):
     def has_queued(self) -> bool:
         return bool(self._queued)
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether nothing has to be sent or sent again."""
+        return not (self._queued or self.is_frame_due or self._is_resending)
+
     def enqueue(self, key: Hashable, entry: object) -> None:
         self._queued.pop(key, None)
         self._queued[key] = entry
