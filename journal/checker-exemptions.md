@@ -1,0 +1,86 @@
+# What the checkers excuse, and why
+
+## Problem
+
+In 0.3.0, seven commits made a failing fault test pass by changing the test. Each change had a plausible comment, and together they hid
+false refutations, unchecked nogoods and stranded changes. Nobody had a list of what the checkers skipped. This file is that list. A new
+exemption needs a row here, a commit of its own, and a reader who did not write it.
+
+The checkers were rewritten from the promises by a reader who wrote none of the recovery code, and before that code existed. On 0.3.0's
+recovery, they failed 14 of 400 seeds of `--faults`, all of which had passed, and 59 of 200 seeds of the new loss mix.
+
+## The weakened tests
+
+| Commit | It did | Now |
+| --- | --- | --- |
+| 8068018 | Confirmed a refutation together with unread refuted revisions, and solved nothing above 2,000 operators. | Each refuted revision must fail alone against those in force, at any size. A test has the neighbour with the typo. |
+| | Assumed that changes from before the history were in force, and gave a sabotage 7 s instead of 3. | Both undone. The sabotage was caught in 5 of 5 runs. |
+| dbdbe19 | Gave the cold solve test 10 s and a quarter of the faults. | Undone. The harness waited for a nightly run, and now waits for the cold solve. 5 of 5 runs pass. |
+| 7fc41e4, a04d718 | Skipped nogoods with an offline premise after any lost disk, reset or registry. | All are checked, against the channels that the participants' links held. Three narrow cases remain, below. |
+| a04d718 | Ignored every read from before a lost registry. | Only reads of epochs that an unrevealed rollback lost are ignored. |
+| | Let a save spare the neighbour that its what-if retuned. | Exact again. That one save runs without message loss, because a peer timeout rightly changes who moves. |
+| 955b9a3 | Skipped the relations of a refuted member that had lost its disk. | They are checked with the channels of its last committed vote, as are those of members that never answer. |
+| d992060 | Gave throttled seeds 1,800 s. Excused an owner beside a forgotten member. | 600 s for all. The excuse is gone, with that for an owner that lost its document. |
+| 5dd08c3 | Let any assertion satisfy a safeguard's test. | Each switch names one assertion, and the others are disabled for its run. Every assertion needs a switch. |
+
+Also removed, because no promise grants them:
+
+- A repeated audit could fail after any lost disk, and the explanations were then dropped.
+- Any change that named a refuted member with lost links could stay pending.
+- After a lost registry, a history allowed `in_force` channels that the epoch lacked, and wrong `unbound` lists beside them.
+- Any refuted revision excused any unverified link at the end of a chaos run.
+- A disk that was lost before an epoch was reported excused a 404 for it.
+- `operator/*` was accepted for every refuted neighbour, for ever.
+- The simulated client saved a replacement again whenever the agent asked. It now stops at the first acknowledgement on that disk.
+
+## Exemptions that a promise grants
+
+| Exemption | Checker | Grant |
+| --- | --- | --- |
+| A change stays blocked. It must name a member that lost its rules, directly or through other blocked changes, and no set of pending revisions with it may fit that member's fixed channels. | Both | P6 |
+| A member with a replaced disk answers without `in_force`, until a later revision is in force. | Both | P6: nobody else holds its private cells. |
+| A constraint is violated, if every end that answers lists the other as `unverified`, or the declarer lists it as `unbound` or `excluded`. That needs a lost registry or a lost disk. | Both | P12: the result says so and is not `solved`. |
+| `unbound` and `excluded` are inexact towards an unverified neighbour. | Both | P12 |
+| A link stays unverified while one end has lost its channels, or towards a name that has not reported since a lost registry. | Both | P12 |
+| A revision is in force without its links to members that it names for the first time. Its result must list them, and no bound constraint may be dropped that way, unless its disk was lost. | Both | P8, P12 |
+| A lock ends with a later save that lacks it, or with its disk. | Both | P12 speaks of acknowledged locks. P4 does not cover a lost disk. |
+| A revision that was not in force, and the results of past epochs, vanish with a disk. | Both | P4 covers crashes, power loss and restarts. |
+| A refutation rests on a lock or a band plan that was lifted since. Once all agents are up, it must hold on the present ones. | Both | P3: "does not stay refuted". |
+| A test cluster's first solve refutes all members together. | Both | The interface of `chanmesh run`. |
+
+## Exemptions that no promise grants
+
+Each is a limit of the product. In all but the last three, no surviving disk holds the missing fact.
+
+| Exemption | Checker | Reason |
+| --- | --- | --- |
+| Until a member that applied a lost epoch connects, a silently rolled-back registry may miss that epoch's channels and saves. If it went back to before the first epoch, a read may give epoch 0. | Simulator | Nothing distinguishes it from a new leader. The recorder finds the end of that window by itself. Real coordinators detect a copied directory, so chaos runs have no such exemption. |
+| A member leaves force, and loses its channels. Its own disk must have been replaced beside a second loss, or its state must be from such a window. | Simulator | Two surviving states can contradict each other. An intact disk that was decided in full knowledge never yields. |
+| A revision number restarts, or an earlier state counts as held, after both an operator's disk and the registry were lost. | Both | Those are the only two copies. |
+| An unverified link blocks a change with an earlier state of a lost member. | Simulator | The updates of that link were lost too. |
+| An old disk counts as lost rules, if the registry forgot its revision or its revocation, or if it held a withdrawn channel. | Simulator | Nothing shows that its document was in force. The oracle still has to confirm each blocked change. |
+| After a lost registry, the cooperative removes unknown names: at once if a member without channels waits for one, and otherwise after all verdicts were checked. | Simulator | An unknown name cannot be told from an offline member. |
+| `operator/*` stands for nothing beside a declared constraint, while the two ends share no key. Once all are online, that needs an end that has lost its channels. | Both | The terms cannot be sealed. It errs towards `incomplete`. |
+| An agent whose last write failed may forget an epoch that it reported. | Simulator | It keeps answering with a full disk. Its channels are still checked. |
+| A what-if is undecided on a lossy network, or if the neighbour's stored budget is really exceeded. | Simulator | What-ifs have a timeout and a privacy budget. |
+
+## What is not checked exactly
+
+| Case | Effect |
+| --- | --- |
+| A document or link is relaxed during an attempt. | Its nogoods are checked against the conjunction of the versions. |
+| An epoch moves a fixed cell during an attempt, or a premise names a channel outside that conjunction. | Nogoods that assume it hold vacuously. They can only block a change. |
+| An operator that was taken for offline sent other channels. | A nogood must hold for one combination of the channels that it had. |
+| A history lacks an operator's result for an epoch. | Its revision is bounded by its other results. A verdict that this leaves open is `undecided`, and the run exits with 4. |
+| An operator has no result for an epoch, after a loss. | A history checks only channels that it has before and after, or that its lost store held last. |
+| A neighbour lost the revision in force. | A history does not check `unbound` and omitted exclusions towards it. The simulator does. |
+
+## Wrong guesses
+
+- That the eleven open seeds would keep their meaning by themselves. A crash draws from the fault generator once for each unsynced
+  transaction, so any change of the protocol shifts all later faults. `tests/simulator/pinned_seeds.jsonl` holds their options and faults,
+  and reproduced all eleven failures on 0.3.0.
+- That a nogood's premise is the offline operator's channels. An agent with an unverified link assumes its own end instead.
+- That a read just before a kill tells a chaos run the lost channels. Under faults it often got no answer, and verdicts stayed
+  undecided. The run now reads the store before it destroys it.
+- That seeded bugs could all be found by random seeds. Two were not found in 500 seeds, and three took 30 to 70 s. Those are scripts now, or simpler bugs.
