@@ -135,7 +135,8 @@ class RegistryRecovery:
             entry.possible_links |= dict.fromkeys(registry.list_members_naming(operator), may_share)
         for peer in named or ():
             is_reported = registry.get_standing(peer) is not _UNREPORTED
-            if registry.is_in_force(peer) or (is_lost and not is_reported and peer in registry.records):
+            may_be_linked = (is_lost or summary.is_doubtful) and registry.get_standing(peer) is not _CURRENT
+            if may_be_linked or registry.is_in_force(peer):
                 entry.possible_links[peer] = True
             # A neighbour that reported earlier may have missed the creation of the link.
             is_compared = operator in self._digests.get(peer, (0, ()))[1]
