@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import shutil
+import sqlite3
 import stat
 import subprocess
 import sys
@@ -9,9 +11,10 @@ import threading
 
 import pytest
 
+from chanmesh.agent.backup import create_backup, restore_backup
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.host import Host, HostSettings
-from chanmesh.agent.store import StorageError, Store
+from chanmesh.agent.store import DatabaseReader, StorageError, Store
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError, RevisionMismatchError, UndecidedError
 from chanmesh.net import pki
@@ -263,3 +266,36 @@ async def test_leader_pushes_epochs_only_while_a_client_follows_them(tmp_path):
         await host.services["b"].patch_document(create_patch("south"))
         assert (await poll).epoch > epoch
         await wait_until(lambda: not session.is_following)
+
+
+def read_durable_epoch(path):
+    with contextlib.closing(sqlite3.connect(path / "store.sqlite")) as connection:
+        return Agent(path.name, DatabaseReader(connection)).applied_epoch
+
+
+@run_async
+async def test_reported_epoch_is_on_disk(tmp_path):
+    async with Cooperative(tmp_path) as cooperative:
+        settings = provision_operators(tmp_path / "agents", cooperative.addresses, cooperative.authority)
+        async with Host(settings) as host:
+            for operator, neighbour in ("ac", "bd"):
+                revision = await host.services[operator].replace_document(
+                    create_document(operator, neighbour)
+                )
+                await host.services[operator].read_assignment(revision=revision)
+                epoch = (await host.services["a"].read_assignment()).epoch
+                assert read_durable_epoch(tmp_path / "agents" / "a") >= epoch > 0
+
+
+@run_async
+async def test_store_of_another_cooperative_is_refused(tmp_path):
+    first, second = (provision_operators(tmp_path / name, operators="a") for name in ("first", "second"))
+    async with Host(first) as host:
+        await host.services["a"].replace_document(create_document("a", "b"))
+    create_backup(OperatorDirectory(tmp_path / "first" / "a"), tmp_path / "a.backup")
+    with pytest.raises(ChanmeshError, match="another cooperative"):
+        restore_backup(tmp_path / "a.backup", OperatorDirectory(tmp_path / "second" / "a"))
+    shutil.copy(tmp_path / "first" / "a" / "store.sqlite", tmp_path / "second" / "a")
+    with pytest.raises(ChanmeshError, match="another cooperative"):
+        async with Host(second):
+            pass

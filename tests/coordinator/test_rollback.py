@@ -1,5 +1,6 @@
 """A coordinator that returns with an old disk or an old registry."""
 
+import shutil
 import time
 
 import pytest
@@ -55,6 +56,53 @@ async def test_old_disk_gives_no_epoch_number_two_meanings(tmp_path, has_epoch):
         _, channels = await wait_for_solution([alder, birch], after=epoch)
         assert channels[0] != channels[1]
         assert (await alder.read_assignment(epoch=lost_epochs[-1])).assignment["south"] == 2
+
+
+def copy_changed_files(source, target):
+    """Like an incremental restore, which skips the files whose content is equal."""
+    for path in source.iterdir():
+        if path.read_bytes() != (target / path.name).read_bytes():
+            shutil.copy2(path, target / path.name)
+
+
+@pytest.mark.parametrize("is_incremental", [False, True])
+@run_async
+async def test_old_directory_takes_no_channel_from_an_offline_member(tmp_path, is_incremental):
+    async with Cooperative(tmp_path) as cooperative:
+        alder, birch = [await cooperative.start_agent(*pair) for pair in PAIRS]
+        await wait_for_solution([alder, birch])
+        await cooperative.stop_agent("birch")
+        await cooperative.copy_disk()
+        await solve_channels(alder, "north", [9])
+        await cooperative.stop_agent("alder")
+        if is_incremental:
+            await cooperative.stop_replica()
+            copy_changed_files(tmp_path / "disk-copy", cooperative.directories[0].path)
+            await cooperative.start_replica()
+        else:
+            await cooperative.restore_disk()
+
+        birch = await cooperative.restart_agent("birch")
+        await birch.patch_document({"cells": {"north": {"channels": [9]}}})
+        await wait_until(
+            lambda: birch.get_status().state == "blocked" or birch.get_status().solved_revision > 1
+        )
+        assert birch.get_status().waiting_for == ("alder",)
+        alder = await cooperative.restart_agent("alder")
+        assert (await wait_until(lambda: birch.read_assignment(revision=2))).status == "unsatisfiable"
+        assert (await alder.read_assignment()).assignment == {"north": 9}
+
+
+@run_async
+async def test_restart_on_the_same_directory_starts_no_recovery(tmp_path):
+    async with Cooperative(tmp_path) as cooperative:
+        services = [await cooperative.start_agent(*pair) for pair in PAIRS]
+        for _ in range(2):
+            await wait_for_solution(services)
+            await cooperative.stop_replica()
+            await cooperative.start_replica()
+            await cooperative.client.get_status()
+            assert not cooperative.replicas[0].leadership.get_core_counters()["new_history_count"]
 
 
 @run_async

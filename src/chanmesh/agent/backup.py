@@ -135,6 +135,13 @@ def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: b
             raise InputError(
                 f"{backup_path} is a backup of {operator!r}; {directory.path} is for {enrolled!r}"
             )
+        authority_path = directory.path / pki.AUTHORITY_FILE
+        if authority_path.exists() and pki.parse_cooperative_id(
+            authority_path.read_bytes()
+        ) != pki.parse_cooperative_id(files[pki.AUTHORITY_FILE]):
+            raise InputError(
+                f"{backup_path} is a backup from another cooperative than that of {directory.path}"
+            )
         try:
             directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
             resources.callback(os.close, lock_directory(directory.path))

@@ -21,6 +21,7 @@ STORE_VERSION = 2
 MAX_STATEMENT_ROW_COUNT = 333
 """A row has three parameters, and SQLite before 3.32 allows 999."""
 
+_COOPERATIVE_KEY = "cooperative"
 _PUT, _DELETE, _DELETE_PREFIX = 0, 1, 2
 
 # Most commits are one INSERT into the view `changes`. `sqlite3` releases the GIL for each statement and each
@@ -86,19 +87,32 @@ def read_store_owner(connection: sqlite3.Connection, path: Path) -> str:
     return str(connection.execute("SELECT operator FROM owner").fetchone()[0])
 
 
+def bind_cooperative(connection: sqlite3.Connection, path: Path, cooperative_id: bytes) -> None:
+    """Raise `StorageError` for another cooperative's store, whose epochs would look like lost ones."""
+    stored = DatabaseReader(connection).get(_COOPERATIVE_KEY)
+    if cooperative_id and stored is None:
+        connection.execute("INSERT INTO entries VALUES (?, ?)", (_COOPERATIVE_KEY.encode(), cooperative_id))
+    elif cooperative_id and stored != cooperative_id:
+        raise StorageError(
+            f"{path} belongs to another cooperative than the credentials in the data directory; "
+            "use a store of this cooperative, or delete it and apply the whole document"
+        )
+
+
 def remove_wal_files(path: Path) -> None:
     """SQLite would apply a leftover log or journal to a different database file of the same name."""
     for suffix in ("-wal", "-shm", "-journal"):
         Path(f"{path}{suffix}").unlink(missing_ok=True)
 
 
-def _create_store(path: Path, operator: str) -> None:
+def _create_store(path: Path, operator: str, cooperative_id: bytes) -> None:
     """The file must be durable before its first commit: SQLite deletes the log of an empty database."""
     temporary_path = path.with_name(f".{path.name}.new")
     os.close(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600))
     with contextlib.closing(sqlite3.connect(temporary_path, isolation_level=None)) as connection:
         connection.executescript(_SCHEMA)
         connection.execute("INSERT INTO owner VALUES (?)", (operator,))
+        bind_cooperative(connection, path, cooperative_id)
         connection.execute("PRAGMA journal_mode = WAL")
     sync_path(temporary_path)
     remove_wal_files(path)
@@ -128,7 +142,8 @@ class DatabaseReader:
 class Store:
     """Implements `core.io.StoreReader`. It holds the lock on the directory of `path` until `close`."""
 
-    def __init__(self, path: Path, operator: str) -> None:
+    def __init__(self, path: Path, operator: str, cooperative_id: bytes = b"") -> None:
+        """A store that names no cooperative yet is bound to `cooperative_id`."""
         self.path = path
         self.staged_bytes = 0
         self._staged_prefixes: list[str] = []
@@ -136,7 +151,7 @@ class Store:
         with self._translate_errors(), contextlib.ExitStack() as resources:
             resources.callback(os.close, lock_directory(path.parent))
             if not path.exists():
-                _create_store(path, operator)
+                _create_store(path, operator, cooperative_id)
             else:
                 # SQLite gives the log and the shared-memory file the mode of the database.
                 path.chmod(0o600)
@@ -150,6 +165,7 @@ class Store:
             owner = read_store_owner(self._connection, path)
             if owner != operator:
                 raise StorageError(f"{path} is the store of operator {owner!r}, expected {operator!r}")
+            bind_cooperative(self._connection, path, cooperative_id)
             if self._connection.execute("PRAGMA journal_mode = WAL").fetchone()[0] != "wal":
                 raise StorageError(f"{path}: the file system does not support SQLite's WAL mode")
             # A killed process or a failed fsync leaves frames that are readable but not durable. A new fsync

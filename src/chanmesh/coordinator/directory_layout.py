@@ -53,6 +53,11 @@ class CooperativeDirectory:
         return self.path / "last-epoch"
 
     @property
+    def change_time_path(self) -> Path:
+        """An empty file that is never written again, so that its change time reveals a copied directory."""
+        return self.path / "created"
+
+    @property
     def etcd_marker_path(self) -> Path:
         """Exists once the directory was used with etcd."""
         return self.path / "uses-etcd"

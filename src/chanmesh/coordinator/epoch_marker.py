@@ -2,14 +2,18 @@
 
 A file outside the registry holds the latest epoch that this replica committed. It is written after the
 commit and never synced, so it can lag behind an intact registry but never exceed it.
+
+A copy of the whole directory takes that file back too, but not the files' change times, which no program can
+set. A copied directory therefore counts as behind. Only a snapshot of the file system goes unnoticed.
 """
 
 import logging
 import os
-from pathlib import Path
 
+from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.core.leader.migration import read_stored_epoch
 from chanmesh.core.leader.rows import RESTORED_KEY
+from chanmesh.files import write_private_file
 
 logger = logging.getLogger(__name__)
 
@@ -18,23 +22,36 @@ _MAX_NEW_REGISTRY_AGE_S = 86_400
 
 
 class EpochMarker:
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, directory: CooperativeDirectory) -> None:
+        self._path = directory.epoch_marker_path
+        if not directory.change_time_path.exists():
+            write_private_file(directory.change_time_path, b"")
+        self._change_time = directory.change_time_path.stat().st_ctime_ns
         try:
-            self._epoch = self._saved_epoch = int(path.read_bytes())
+            self._epoch, *change_time = map(int, self._path.read_bytes().split())
+            status = self._path.stat()
+            # An incremental copy skips the unchanged file, but gives the marker its old modification time.
+            is_copy = change_time not in ([], [self._change_time]) or status.st_mtime_ns != status.st_ctime_ns
+            self._is_copy = is_copy and bool(change_time) and not directory.etcd_marker_path.exists()
         except (OSError, ValueError):
-            self._epoch = self._saved_epoch = 0
+            self._epoch, self._is_copy = 0, False
+        self._saved_epoch = self._epoch
 
     def mark_if_behind(self, stored: dict[str, bytes], cooperative_age_s: float) -> None:
         """Mark the core's rows `stored` as restored if they lack an epoch that this replica committed."""
         stored_epoch = read_stored_epoch(stored)
-        if stored_epoch < self._epoch or (not stored and cooperative_age_s > _MAX_NEW_REGISTRY_AGE_S):
-            fields = {"registry_epoch": stored_epoch, "committed_epoch": self._epoch}
-            logger.warning("the registry is behind; starting a new history", extra=fields)
+        is_lost = not stored and cooperative_age_s > _MAX_NEW_REGISTRY_AGE_S
+        if stored_epoch < self._epoch or is_lost or self._is_copy:
+            fields = {
+                "registry_epoch": stored_epoch,
+                "committed_epoch": self._epoch,
+                "is_copy": self._is_copy,
+            }
+            logger.warning("the registry may be behind; asking the members for their states", extra=fields)
             stored[RESTORED_KEY] = b"%d" % self._epoch
 
     def record_commit(self, epoch: int) -> None:
-        self._epoch = max(self._epoch, epoch)
+        self._epoch, self._is_copy = max(self._epoch, epoch), False
 
     def save(self) -> None:
         if self._epoch == self._saved_epoch:
@@ -42,7 +59,7 @@ class EpochMarker:
         try:
             # A fixed width lets one write replace the number, with no truncation that a crash could expose.
             with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-                file.write(b"%020d\n" % self._epoch)
+                file.write(b"%020d %020d\n" % (self._epoch, self._change_time))
         except OSError as error:
             logger.error("cannot save the epoch marker", extra={"error": str(error)})
         self._saved_epoch = self._epoch

@@ -51,7 +51,7 @@ class Replica:
         self.leadership: Leadership | None = None
         self.address = ""
         self._registry = registry
-        self._epoch_marker = EpochMarker(directory.epoch_marker_path)
+        self._epoch_marker = EpochMarker(directory)
         self._options = options
         self.endpoints = Endpoints(self.authority, self.router, self.counters, lambda: self.leadership)
         self.listener = self.endpoints.listener

@@ -69,6 +69,8 @@ class StoreRecovery:
         committed, header = self._committed, self._header
         if is_state_lost or header.standing is _LOST:
             header.state_epoch, header.is_doubtful = 0, True
+        if committed.is_in_force and not committed.link_digests:
+            header.verified_epoch = header.state_epoch
         header.is_doubtful = header.is_doubtful or self._is_restored or not header.applied_epoch
         self._apply_event(Event.GAP)
         self.has_reported = False
@@ -128,7 +130,7 @@ class StoreRecovery:
         elif not (committed.is_in_force and committed.fingerprint == b""):
             return None
         summary = committed.build_summary(header.in_force, committed.index, header.values, is_whole=True)
-        return replace(summary, is_doubtful=header.is_doubtful)
+        return replace(summary, is_doubtful=header.is_doubtful, verified_epoch=header.verified_epoch)
 
     # Lost revisions
 
@@ -182,6 +184,16 @@ class StoreRecovery:
         return number
 
     # Lost state
+
+    def needs_new_revision(self, has_proof: bool) -> bool:
+        """Return whether to save the document again, since the revision in force gets no new verdict."""
+        header, saved = self._header, self._context.revisions.saved
+        if header.lost_revision or not saved.number:
+            return False
+        if header.standing is _LOST:
+            return has_proof and not saved.is_newer_than(header.in_force)
+        is_settled = self._committed.is_in_force and header.in_force.number == saved.number
+        return is_settled and bool(self._committed.restrictions.find_withdrawn(header.values))
 
     def step(self, now: float, output: AgentOutput) -> float:
         """Copy the own ends of a lost state. Return when to step again, or `inf` once attempts may run."""

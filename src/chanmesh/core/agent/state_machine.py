@@ -389,14 +389,9 @@ class Agent:
         for attempt in update.attempts:
             if attempt.is_global and (abort := attempts.follow_global_attempt(attempt, update, now)):
                 output.control_messages.append(abort)
+        if self._is_writable and self._recovery.needs_new_revision(bool(self._auditor.proofs)):
+            self.save_document(self.document, is_replacement=False)
         self._auditor.apply_notices(() if is_base_lost else update.proofs)
-        is_settled = (
-            self._is_available
-            and committed.is_in_force
-            and committed.header.in_force.number == self.saved_revision
-        )
-        if is_settled and committed.restrictions.find_withdrawn(committed.header.values):
-            self.save_document(self.document, is_replacement=False)  # It may keep no withdrawn channel.
         self._change.update_state(self._auditor.list_owned_notices())
 
     def _answer_nightly_run(self, number: int, now: float, output: AgentOutput) -> None:

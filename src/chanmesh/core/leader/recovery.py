@@ -77,6 +77,8 @@ class RegistryRecovery:
         return is_stranger or not registry.has_decided(sync.applied_epoch)
 
     def start_recovery(self, highest_epoch: int) -> None:
+        header = self._registry.header
+        header.is_forked = bool(header.epoch and self._sessions.sessions)
         self._registry.announce_recovery(highest_epoch)
         self._digests = {}
         self._sessions.republish(self._sessions.sessions)
@@ -126,16 +128,19 @@ class RegistryRecovery:
         )
         self._apply_event(operator, Event.STATE_DIFFERS if is_lost else Event.STATE_MATCHES)
         entry = registry.open_entry(operator)
-        registry.update_record(operator, report_epoch=entry.epoch, reported_state_epoch=state_epoch * is_held)
+        registry.update_record(
+            operator, report_epoch=entry.epoch, verified_epoch=summary.verified_epoch * is_held
+        )
         registry.resend_exclusions(operator)
         entry.answers_report, named = True, registry.find_neighbours(operator)
         if not (is_held and was_unreported):
             # Only a store with a gap of its own can lack the link of a neighbour that it does not name.
             may_share = named is None and registry.is_in_force(operator)
             entry.possible_links |= dict.fromkeys(registry.list_members_naming(operator), may_share)
+        is_doubtful = is_lost or summary.is_doubtful or (was_unreported and registry.header.is_forked)
         for peer in named or ():
             is_reported = registry.get_standing(peer) is not _UNREPORTED
-            may_be_linked = (is_lost or summary.is_doubtful) and registry.get_standing(peer) is not _CURRENT
+            may_be_linked = is_doubtful and registry.get_standing(peer) is not _CURRENT
             if may_be_linked or registry.is_in_force(peer):
                 entry.possible_links[peer] = True
             # A neighbour that reported earlier may have missed the creation of the link.
@@ -175,7 +180,7 @@ class RegistryRecovery:
         if is_pending and proof.attempt.retry_count < MAX_RETRY_COUNT:
             return None
         epochs = {
-            end: registry.get_record(end).reported_state_epoch
+            end: registry.get_record(end).verified_epoch
             for name, sync in syncs.items()
             for peer in sync.link_digests
             if peer in syncs

@@ -32,6 +32,8 @@ class RegistryHeader(Struct):
     is_cold_due: bool = False
     is_nightly_due: bool = False
     global_attempt: AttemptId | None = None
+    is_forked: bool = False
+    """The registry had decided epochs on old rows before a member showed it to be behind."""
 
 
 class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
@@ -44,8 +46,8 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     standing: Standing = Standing.CURRENT
     report_epoch: int = 0
     """The epoch that answered the member's last report."""
-    reported_state_epoch: int = 0
-    """The state that the member then held, or 0."""
+    verified_epoch: int = 0
+    """From that report, or 0 if the state was lost."""
 
 
 class PendingChange(Struct, frozen=True, array_like=True, gc=False):

@@ -187,6 +187,8 @@ class Auditor:
         committed, document = self._context.committed, self._context.revisions.find_document(revision)
         if committed.header.lost_revision or not revision.number or document is None:
             return False
+        if revision == committed.header.in_force and not committed.is_in_force:
+            return False  # Without its channels, the member cannot stay at that revision.
         key = (number, committed.get_index(revision))
         if key not in self._containment:
             if len(self._containment) > 16 * len(self.proofs):

@@ -41,7 +41,7 @@ class LinkCopier:
         # A neighbour that has not applied the epoch of the lost state holds an earlier end.
         if (
             link is None
-            or peer not in self._asked_at
+            or peer in self._answered
             or committed.is_in_force
             or reply.epoch < header.state_epoch
         ):
@@ -56,7 +56,6 @@ class LinkCopier:
             self._keys[reply.recovery_key] = None
             self.copied.add(peer)
         self._answered.add(peer)
-        del self._asked_at[peer]
 
     def step(self, now: float, output: AgentOutput) -> float:
         """Return when to step again while a reachable neighbour owes its copy, and otherwise `inf`."""
@@ -68,6 +67,7 @@ class LinkCopier:
         for peer in awaited:
             if now >= self._asked_at[peer] + context.options.peer_timeout_s:
                 peers.mark_unresponsive(peer, now)
+                del self._asked_at[peer]
             elif is_retry_due or peer not in asked_at:
                 output.peer_messages.append((peer, CopyRequest(context.committed.header.state_epoch)))
         if awaited:
