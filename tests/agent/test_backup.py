@@ -14,8 +14,11 @@ def run_command(*arguments):
     return CliRunner().invoke(main, [str(argument) for argument in arguments])
 
 
+AUTHORITY = pki.Authority.create()
+
+
 def provision_directory(path, operator):
-    pki.provision_operator(pki.Authority.create(), operator, path, ["127.0.0.1:1"])
+    pki.provision_operator(AUTHORITY, operator, path, ["127.0.0.1:1"])
     directory = OperatorDirectory(path)
     directory.create_token()
     return directory

@@ -26,7 +26,9 @@ def test_mutated_messages_do_not_stop_an_unrelated_member(seed):
 
     cooperative.network.send = send_mutated
     cooperative.recorder.on_registry_write = lambda *_: None  # It assumes that votes name saved revisions.
-    for _ in range(12):
+    for round_number in range(100):
+        if round_number >= 12 and mutator.mutation_count >= 5:
+            break
         cooperative.set_channels("a", [random.choice([1, 2, 3])])
         cooperative.patch_document("h", {"cells": {"a": {"channels": random.choice([[2], [2, 3]])}}})
         if random.random() < 0.2:

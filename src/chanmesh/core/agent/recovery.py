@@ -59,19 +59,18 @@ class StoreRecovery:
     def _apply_event(self, event: Event) -> None:
         header = self._header
         header.standing = TRANSITIONS[header.standing].get(event, header.standing)
-        header.is_doubtful = header.is_doubtful and header.standing is not _CURRENT
         self._committed.save_header()
 
     # The log
 
-    def on_gap(self, epoch: int, is_state_lost: bool = False) -> None:
+    def on_gap(self, epoch: int, is_store_behind: bool, is_state_lost: bool = False) -> None:
         """The store cannot answer for `epoch` and later ones."""
         committed, header = self._committed, self._header
+        if header.standing is _CURRENT and not committed.link_digests:
+            header.verified_epoch, header.is_doubtful = header.state_epoch, False
         if is_state_lost or header.standing is _LOST:
             header.state_epoch, header.is_doubtful = 0, True
-        if committed.is_in_force and not committed.link_digests:
-            header.verified_epoch = header.state_epoch
-        header.is_doubtful = header.is_doubtful or self._is_restored or not header.applied_epoch
+        header.is_doubtful |= is_store_behind or self._is_restored or not header.applied_epoch
         self._apply_event(Event.GAP)
         self.has_reported = False
         self._history.append(Entry(epoch))
@@ -88,9 +87,8 @@ class StoreRecovery:
         committed.set_state(update.in_force, header.values)
         for peer, link in list(committed.links.items()):
             other = link.peer if committed.is_in_force else UNKNOWN_END
-            committed.set_link(
-                peer, Link(self._build_end(peer), other, LinkState.UNVERIFIED, link.recovery_key)
-            )
+            unverified = Link(self._build_end(peer), other, LinkState.UNVERIFIED, link.recovery_key)
+            committed.set_link(peer, None if link.is_assumed else unverified)
         for peer in list(committed.exclusions):
             committed.remove_exclusion(peer)
 
@@ -100,7 +98,7 @@ class StoreRecovery:
         for peer, may_share in peers.items():
             if peer not in committed.links:
                 empty = LinkEnd(committed.get_index(NO_REVISION).get_declaration(peer), ())
-                own = self._build_end(peer) if may_share or committed.is_in_force else empty
+                own = self._build_end(peer) if may_share else empty
                 committed.set_link(peer, Link(own, UNKNOWN_END, LinkState.UNVERIFIED))
 
     def _build_end(self, peer: str) -> LinkEnd:
@@ -119,7 +117,7 @@ class StoreRecovery:
             self._committed.fingerprint = update.fingerprint
             if (header.standing, header.state_epoch) != (update.standing, update.state_epoch):
                 self._context.counters["rejoin_count"] += 1
-                self.on_gap(first_epoch)
+                self.on_gap(first_epoch, is_store_behind=update.standing is not _UNREPORTED)
         self._check_revisions(update)
 
     def build_summary(self) -> StateSummary | None:
@@ -147,7 +145,7 @@ class StoreRecovery:
                     revisions.save(revisions.saved_document, lost + 1, None)
                 header.lost_revision, header.replacement = 0, revisions.saved.number
             self._committed.save_header()
-        # A registry that has lost this member's state cannot name its lost revisions, but a backup may.
+        # A registry that has lost this member's state cannot name its lost revisions, but its backup may.
         is_known = bool(header.state_epoch) or header.standing is _CURRENT
         if self._is_restored or (header.has_unchecked_replacement and is_known):
             self._is_restored = header.has_unchecked_replacement = False

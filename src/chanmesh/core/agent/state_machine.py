@@ -400,7 +400,7 @@ class Agent:
             self._change.request_retry(now)
             if self._committed.is_in_force and not self._committed.passes_recheck():
                 self._context.counters["recheck_failure_count"] += 1
-                self._recovery.on_gap(self.applied_epoch + 1, is_state_lost=True)
+                self._recovery.on_gap(self.applied_epoch + 1, is_store_behind=True, is_state_lost=True)
                 self._attempts.leave_all_attempts()
         output.control_messages.append(Rechecked(number))
 

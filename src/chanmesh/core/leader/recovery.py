@@ -84,6 +84,8 @@ class RegistryRecovery:
         self._sessions.republish(self._sessions.sessions)
         for operator in list(self._registry.records):
             self._apply_event(operator, Event.REGISTRY_BEHIND)
+        for operator in self._changes.list_owners():
+            self._changes.remove_change(operator)
 
     def on_sync(self, operator: str, sync: Sync) -> None:
         if sync.summary is not None or sync.link_digests or operator in self._digests:
@@ -142,7 +144,8 @@ class RegistryRecovery:
             is_reported = registry.get_standing(peer) is not _UNREPORTED
             may_be_linked = is_doubtful and registry.get_standing(peer) is not _CURRENT
             if may_be_linked or registry.is_in_force(peer):
-                entry.possible_links[peer] = True
+                # A name without a record may be no member, so it must not pin anything.
+                entry.possible_links[peer] = peer in registry.records
             # A neighbour that reported earlier may have missed the creation of the link.
             is_compared = operator in self._digests.get(peer, (0, ()))[1]
             if is_held and was_unreported and is_reported and peer in registry.records and not is_compared:
@@ -150,15 +153,17 @@ class RegistryRecovery:
 
     def _compare_digests(self, operator: str, sync: Sync) -> None:
         registry, unmatched = self._registry, {}
+        named = set(registry.find_neighbours(operator) or ()) if sync.link_digests else set()
         for peer, digest in sync.link_digests.items():
             state_epoch, others = self._digests.get(peer) or (0, {})
             record = registry.get_record(peer)
             is_current = record.standing is _CURRENT and record.state_epoch == state_epoch
+            is_dropped = sync.standing is _CURRENT and peer not in named and peer not in registry.records
             if is_current and digest and others.get(operator) == digest:
                 del others[operator]
                 registry.open_entry(operator).verified_links[peer] = digest
                 registry.open_entry(peer).verified_links[operator] = digest
-            elif not digest and may_skip_link(registry, peer, SkipReason.ABSENT):
+            elif not digest and (may_skip_link(registry, peer, SkipReason.ABSENT) or is_dropped):
                 registry.open_entry(operator).verified_links[peer] = b""
             else:
                 unmatched[peer] = digest

@@ -34,6 +34,11 @@ class Link(Struct, frozen=True, array_like=True, gc=False):
     """The peer's. Empty in a link of format 1, until the peer changes it."""
 
     @property
+    def is_assumed(self) -> bool:
+        """Whether the other end may hold a link, but relies on none of the own cells. Nothing is pinned."""
+        return self.is_empty and self.peer == UNKNOWN_END and self.own != UNKNOWN_END
+
+    @property
     def is_empty(self) -> bool:
         """A declaration with a constraint also shares its cell, so no cells means no content."""
         return not self.own.declaration.cells and not self.peer.declaration.cells

@@ -70,7 +70,7 @@ class CommittedState:
     def is_new_neighbour(self, peer: str) -> bool:
         """Return whether the state in force is known to share no cell with `peer`, and needs a new link."""
         if (link := self.links.get(peer)) is not None:
-            return bool(link.state) and link.own != UNKNOWN_END and not link.own.declaration.cells
+            return link.is_assumed and peer not in self.index.declarations
         # Without a fingerprint, the registry could not list the neighbours of a lost state.
         is_listed = bool(self.fingerprint) or self.is_in_force or not self.header.state_epoch
         return is_listed and peer not in self.index.declarations

@@ -37,7 +37,7 @@ class LogReplayer:
         )
         if is_diverged or update.truncated_epoch > applied:
             self._counters["new_history_count" if is_diverged else "rejoin_count"] += 1
-            self._recovery.on_gap(applied + 1)
+            self._recovery.on_gap(applied + 1, is_store_behind=not is_diverged)
         if update.verdicts:
             changes = [(max(epoch, applied + 1), verdict) for epoch, verdict in update.verdicts]
             self._history.add_verdicts(
@@ -73,7 +73,7 @@ class LogReplayer:
                 self._drop_state(applied + 1)
             if ALL_MEMBERS in operators:
                 self._counters["new_history_count"] += bool(applied)
-                self._recovery.on_gap(epoch)
+                self._recovery.on_gap(epoch, is_store_behind=False)
             dropped = [peer for peer in operators if peer in committed.links]
             for peer in dropped:
                 self._counters["link_reset_count"] += 1
@@ -108,7 +108,10 @@ class LogReplayer:
             recovery.on_report_answered(update)
         elif entry.answers_report or not entry.votes.keys() <= committed.candidates.keys():
             self._counters["rejoin_count"] += header.standing is not Standing.UNREPORTED
-            recovery.on_gap(entry.epoch)  # Another disk of this member has sent the report or the vote.
+            # Unless it was an earlier start, another disk of this member has sent the report or the vote.
+            recovery.on_gap(
+                entry.epoch, is_store_behind=header.standing is not Standing.UNREPORTED or bool(entry.votes)
+            )
         if header.standing is not Standing.UNREPORTED:
             recovery.add_links(entry.possible_links)
             for peer, digest in entry.verified_links.items():
