@@ -56,7 +56,7 @@ def register_race(name, remove_safeguard, expected_error):
 
 
 def replace_result(owner, name, result):
-    return replace_attribute(owner, name, lambda *arguments: result)
+    return replace_attribute(owner, name, lambda *arguments, **options: result)
 
 
 def create_scripted_pair(monkeypatch):

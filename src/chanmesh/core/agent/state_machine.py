@@ -111,6 +111,7 @@ class Agent:
         self._view = OperatorView(context, history, attempts, self._auditor, self._change)
         self._is_held = False
         self._read_deadline = -inf
+        self._first_saved_number = revisions.saved.number
         self._is_writable = not has_failed_write
         self._write_probe_at: float | None = None
         self._resume_at = inf
@@ -486,6 +487,9 @@ class Agent:
             if not (number in attempts.open or number in attempts.dormant or number in self._auditor.proofs):
                 context.rows.delete_rows(number)
         if self._revisions.has_older_documents:
-            self._committed.prune_revisions({revision.number for revision in attempts.list_revisions()})
+            numbers = {revision.number for revision in attempts.list_revisions()}
+            if not (attempts.incarnation and self._is_reported):
+                numbers.add(self._first_saved_number)  # On an old disk, it may be in force.
+            self._committed.prune_revisions(numbers)
         if context.transaction.needs_sync or not attempts.open:
             context.disclosure.save_changes()

@@ -77,8 +77,6 @@ class RegistryRecovery:
         return is_stranger or not registry.has_decided(sync.applied_epoch)
 
     def start_recovery(self, highest_epoch: int) -> None:
-        header = self._registry.header
-        header.is_forked = bool(header.epoch and self._sessions.sessions)
         self._registry.announce_recovery(highest_epoch)
         self._digests = {}
         self._sessions.republish(self._sessions.sessions)
@@ -139,13 +137,11 @@ class RegistryRecovery:
             # Only a store with a gap of its own can lack the link of a neighbour that it does not name.
             may_share = named is None and registry.is_in_force(operator)
             entry.possible_links |= dict.fromkeys(registry.list_members_naming(operator), may_share)
-        is_doubtful = is_lost or summary.is_doubtful or (was_unreported and registry.header.is_forked)
         for peer in named or ():
             is_reported = registry.get_standing(peer) is not _UNREPORTED
-            may_be_linked = is_doubtful and registry.get_standing(peer) is not _CURRENT
-            if may_be_linked or registry.is_in_force(peer):
-                # A name without a record may be no member, so it must not pin anything.
-                entry.possible_links[peer] = peer in registry.records
+            if registry.is_in_force(peer) or registry.get_standing(peer) is not _CURRENT:
+                # A name without a state may be no member, so it must not pin anything.
+                entry.possible_links[peer] = registry.is_in_force(peer)
             # A neighbour that reported earlier may have missed the creation of the link.
             is_compared = operator in self._digests.get(peer, (0, ()))[1]
             if is_held and was_unreported and is_reported and peer in registry.records and not is_compared:

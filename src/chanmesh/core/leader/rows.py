@@ -32,8 +32,6 @@ class RegistryHeader(Struct):
     is_cold_due: bool = False
     is_nightly_due: bool = False
     global_attempt: AttemptId | None = None
-    is_forked: bool = False
-    """The registry had decided epochs on old rows before a member showed it to be behind."""
 
 
 class MemberRecord(Struct, frozen=True, array_like=True, gc=False):

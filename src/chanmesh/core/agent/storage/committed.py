@@ -80,7 +80,8 @@ class CommittedState:
         document, index = self._revisions.find_document(revision), self._indexes.get(revision)
         assert document is not None, f"revision {revision.number} has no document"
         # Completing the revision in force changes only its `deferred`.
-        values = self.header.values if revision.number == self.header.in_force.number else {}
+        is_held = revision.number == self.header.in_force.number and self.header.standing is not Standing.LOST
+        values = self.header.values if is_held else {}
         saved = self._revisions.saved_document
         document = self.restrictions.restrict_document(revision, document, saved, values)
         if index is None or index.document is not document:

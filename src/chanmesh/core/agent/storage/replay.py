@@ -154,10 +154,11 @@ class LogReplayer:
         committed, header = self._committed, self._committed.header
         previous, previous_index = header.values, committed.index
         links = {peer: self._build_link(peer, change, joint) for peer, change in candidate.links.items()}
+        if candidate.values is not None:
+            self._recovery.on_new_state(epoch)
         committed.apply_candidate(candidate, links)
         if (values := candidate.values) is None:
             return []
-        self._recovery.on_new_state(epoch)
         for cell, channel in previous.items():
             if cell not in values:
                 self._context.disclosure.remove_cell(cell)
