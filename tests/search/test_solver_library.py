@@ -11,7 +11,7 @@ from pysat.solvers import SolverNames
 import chanmesh
 
 SIGINT_SCRIPT = """
-import asyncio, os, subprocess, sys
+import asyncio, os, signal, subprocess, sys
 from pysat.examples.genhard import PHP
 from pysat.solvers import Solver
 from chanmesh.agent.process import catch_stop_signals
@@ -25,6 +25,8 @@ async def solve_until_stopped():
             solver.solve_limited()
             await asyncio.sleep(0)
 
+# A background job inherits SIG_IGN, and python-sat's restoring that would discard the pending signal.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 asyncio.run(solve_until_stopped())
 """
 
