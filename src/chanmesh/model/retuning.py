@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Mapping
 from msgspec import Struct
 
 from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.channel_sets import has_channel
 from chanmesh.model.document import Document
 from chanmesh.model.feasibility import find_start_values
 from chanmesh.model.result import Retuning, RetuningCause
@@ -35,8 +36,9 @@ def _find_violated_rules(
     """Return the rules that each cell violates on its channel in `old`, with the others on `values`."""
     violated: dict[str, list[str]] = {}
     for name, rule in document.rules.items() if old else ():
-        for cell in filter(old.__contains__, rule.cells):
-            if not rule.holds([old[cell] if each == cell else values[each] for each in rule.cells]):
+        channels = [values[cell] for cell in rule.cells]
+        for index, cell in enumerate(rule.cells):
+            if cell in old and has_channel(rule.get_conflicts(index, channels), old[cell]):
                 violated.setdefault(cell, []).append(name)
     return violated
 
@@ -60,12 +62,14 @@ def explain_moves(
         elif channel not in document.cells[cell].domain:
             moves[cell] = Move(cell, channel, cause="edit")
     unexplained = {cell: channel for cell, channel in old.items() if cell not in moves}
-    edited = _find_violated_rules(document, unexplained, {**values, **unexplained})
-    followed = _find_violated_rules(document, unexplained, values)
+    rules = _find_violated_rules(document, unexplained, {**values, **unexplained})
     for cell, channel in unexplained.items():
-        if cell not in edited and (names := tuple(find_constraints(cell, channel))):
+        if cell not in rules and (names := tuple(find_constraints(cell, channel))):
             moves[cell] = Move(cell, channel, names, "constraint")
-        else:
-            names = tuple(edited.get(cell) or followed.get(cell, ()))
-            moves[cell] = Move(cell, channel, names, "rule" if names else "search")
-    return [moves[cell] for cell in old]
+    followers = {cell: old[cell] for cell in unexplained if cell not in moves and cell not in rules}
+    rules |= _find_violated_rules(document, followers, values)
+    return [
+        moves.get(cell)
+        or Move(cell, channel, tuple(rules.get(cell, ())), "rule" if cell in rules else "search")
+        for cell, channel in old.items()
+    ]
