@@ -13,7 +13,7 @@ the focus and the error messages away.
 | What does it show then? | No verdict and no assigned channels | Dimmed channels, which can still be copied |
 | How is the focus kept? | About 30 lines that update nodes by key | A framework, which needs a build step or vendored code |
 | How do tables fit a phone? | One block for each row | Horizontal scrolling, which is what clipped the numbers |
-| Who parses a typed channel list? | The agent, through `POST /channels` | A second parser in JavaScript |
+| Who parses a typed channel list? | The agent | A second parser in JavaScript |
 
 A request's key includes its terms, and a button's identity includes its label. Otherwise a neighbour's edit, or a new row, could put
 another action under a focused button.
