@@ -24,7 +24,7 @@ more than one situation: `blocked` also meant cancelled, and "waits for consent"
   count wandered between 94 and 142, kept setting small peaks, and was not stalled after 90 s. Only a doubling resets the timer now. The
   samples also began with zeros from before the first report, which looked like a solved problem.
 - Causes were first found with `holds`, once for each moved cell. One separation of 300 cells that all moved took 1.9 s, and with
-  `get_conflicts` 0.16 s. At the limit of 2,000 cells in one rule, all moved, it still takes 12 s.
+  `get_conflicts` 0.16 s. At the limit of 2,000 cells in one rule, all moved, it still took 12 s, so a budget leaves the later causes `unknown`.
 - The simulated operator recognized a cancelled change as one that is blocked by nobody. With the new state it stopped retrying, and about a
   fifth of the seeds failed P6 until it read that state.
 

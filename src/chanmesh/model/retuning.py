@@ -5,6 +5,7 @@ own edit is therefore looked for first, then a constraint, and last a rule with 
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from itertools import islice
 
 from msgspec import Struct
 
@@ -13,6 +14,9 @@ from chanmesh.model.channel_sets import has_channel
 from chanmesh.model.document import Document
 from chanmesh.model.feasibility import find_start_values
 from chanmesh.model.result import Retuning, RetuningCause
+
+MAX_CHECKED_PAIR_COUNT = 100_000
+"""Bounds the moves that are checked against the rules, times the largest rule's cells: about 0.3 s."""
 
 
 class Move(Struct, frozen=True, array_like=True, gc=False):
@@ -62,14 +66,14 @@ def explain_moves(
         elif channel not in document.cells[cell].domain:
             moves[cell] = Move(cell, channel, cause="edit")
     unexplained = {cell: channel for cell, channel in old.items() if cell not in moves}
-    rules = _find_violated_rules(document, unexplained, {**values, **unexplained})
+    arity = max((len(rule.cells) for rule in document.rules.values()), default=1) if unexplained else 1
+    checked = dict(islice(unexplained.items(), MAX_CHECKED_PAIR_COUNT // arity))
+    rules = _find_violated_rules(document, checked, {**values, **unexplained})
     for cell, channel in unexplained.items():
         if cell not in rules and (names := tuple(find_constraints(cell, channel))):
             moves[cell] = Move(cell, channel, names, "constraint")
-    followers = {cell: old[cell] for cell in unexplained if cell not in moves and cell not in rules}
+    followers = {cell: old[cell] for cell in checked if cell not in moves and cell not in rules}
     rules |= _find_violated_rules(document, followers, values)
-    return [
-        moves.get(cell)
-        or Move(cell, channel, tuple(rules.get(cell, ())), "rule" if cell in rules else "search")
-        for cell, channel in old.items()
-    ]
+    for cell in checked.keys() - moves.keys():
+        moves[cell] = Move(cell, old[cell], tuple(rules.get(cell, ())), "rule" if cell in rules else "search")
+    return [moves.get(cell) or Move(cell, channel) for cell, channel in old.items()]
