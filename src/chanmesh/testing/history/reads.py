@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from functools import cache
-from itertools import accumulate, groupby, pairwise
+from itertools import accumulate, chain, groupby, pairwise
 
 from chanmesh.checkers.refuted import get_in_force
 from chanmesh.testing.history.format import (
@@ -130,5 +130,6 @@ def check_what_ifs(history: HistoryIndex) -> Iterator[Violation]:
         elif status != "undecided":
             if event.result["assignment"].get(name) not in cell["channels"]:
                 yield Violation("P1", f"{prefix}, but {name!r} has no channel of {cell['channels']}")
-            if not event.is_satisfiable and name not in event.result.get("unbound", ()):
+            requested = (each["constraints"] for each in event.result.get("requests", {}).values())
+            if not event.is_satisfiable and name not in chain(event.result.get("unbound", ()), *requested):
                 yield Violation("P1", f"{prefix}, but {event.patch} has no solution")
