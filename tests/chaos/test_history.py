@@ -298,6 +298,7 @@ def test_change_is_blocked_only_if_it_needs_a_lost_member_to_move(lost_history, 
 def test_channel_of_an_offline_member_is_protected_after_a_lost_registry(history):
     events = [history[name] for name in ("initial_a", "initial_b", "a1", "b1", "retry", "a2")]
     events += [build_read("b", 9, 3, 1, {"x": 1}), Fault(2, "registry_loss", is_registry_lost=True)]
+    events.append(history["pending"])
     assert_violation(dict(enumerate(events)), "P12", "epoch 2 does not protect the channels that b was told")
 
 

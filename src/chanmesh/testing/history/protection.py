@@ -37,14 +37,21 @@ def _list_held_channels(
 ) -> JsonObject:
     """Return the channels of `earlier` that `operator` is known to have in `epoch`.
 
-    Either it has them again in `later`, or its disk held them last when it was lost, and it has had no
-    channels since.
+    Either `epoch` follows the loss and it has them again in `later`, or its lost disk held them
+    last and it has had no channels since.
     """
     channels, last = get_channels(earlier), later.result["epoch"] if later else math.inf
     if history.is_last_before_loss(operator, earlier) and any(
         epoch <= number < last for number in history.epochs_without_channels[operator]
     ):
         return channels
+    # An epoch from before the loss may have moved cells that the loss then took back.
+    since, until = (
+        history.get_earliest_decision(earlier.result["epoch"]),
+        history.get_earliest_decision(epoch),
+    )
+    if not (history.has_lost_registry(since, until) or history.logs[operator].has_lost_disk(since, until)):
+        return {}
     later_channels = get_channels(later)
     return {cell: channel for cell, channel in channels.items() if later_channels.get(cell) == channel}
 
