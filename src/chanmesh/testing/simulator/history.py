@@ -139,13 +139,15 @@ class Snapshot(NamedTuple):
     """Those of the same members, if a neighbour's link to one is unverified and so may hold any of them."""
     withdrawn: frozenset[int]
     """The channels that the band plan lacks."""
-    doubtful: frozenset[str] = frozenset()
-    """After a lost registry: the members with a new or replaced disk, which may have had channels."""
+    is_registry_lost: bool
 
     def has_lost_end(self, *ends: str) -> bool:
-        """Return whether one of `ends` had channels and has none now, so that it cannot verify a link."""
+        """Return whether one of `ends` may have lost its channels, and so cannot verify a link.
+
+        After a lost registry, an old disk from before its first commit looks like that of a new member.
+        """
         return any(
-            (name in self.states or name in self.doubtful)
+            (name in self.states or self.is_registry_lost)
             and name in self.results
             and not self.results[name].channels
             for name in ends

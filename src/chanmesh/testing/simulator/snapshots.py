@@ -36,7 +36,7 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
             if name in state.epoch.committed
         ],
         history.band_plans[-1][1],
-        frozenset(name for name in running if _is_doubtful(history, name)),
+        bool(history.registry_losses),
     )
 
 
@@ -52,9 +52,3 @@ def _can_regain_state(history: History, operator: str, state: OperatorState) -> 
     """A stored document is of no use if the registry forgot it, or if it needs a withdrawn channel."""
     withdrawn = history.band_plans[-1][1]
     return operator in history.epochs[-1].in_force and withdrawn.isdisjoint(state.channels.values())
-
-
-def _is_doubtful(history: History, operator: str) -> bool:
-    numbers = {read.result.epoch for read in history.reads if read.result.operator == operator}
-    applied_at = min((each.time for each in history.epochs if each.number in numbers), default=inf)
-    return history.was_registry_lost(0.0, inf if operator in history.lost_disks else applied_at)
