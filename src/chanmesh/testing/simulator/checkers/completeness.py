@@ -71,18 +71,28 @@ def _list_documents_in_force(snapshot: Snapshot) -> dict[str, JsonObject]:
     }
 
 
+def _fix_lost_members(snapshot: Snapshot) -> dict[str, JsonObject]:
+    documents = _list_documents_in_force(snapshot)
+    for name in snapshot.lost_documents:
+        documents[name] = fix_channels(documents[name], snapshot.states[name].channels)
+    return documents
+
+
+def _iterate_views(snapshot: Snapshot) -> Iterator[Snapshot]:
+    """Yield `snapshot` with each state that a neighbour may hold of a lost member, the true one first."""
+    yield snapshot
+    for operator, state in snapshot.earlier_states:
+        yield snapshot._replace(states=snapshot.states | {operator: state})
+
+
 def _find_committable_set(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
-    """Return nothing if any state that the neighbours may hold of a lost member blocks `operator`."""
-    views = (snapshot._replace(states=snapshot.states | dict([each])) for each in snapshot.earlier_states)
-    owners = _solve_pending_sets(snapshot, operator)
-    return owners if owners and all(_solve_pending_sets(view, operator) for view in views) else ()
+    sets = [_solve_pending_sets(view, operator) for view in _iterate_views(snapshot)]
+    return sets[0] if all(sets) else ()
 
 
 def _solve_pending_sets(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
     """Return the owners of pending revisions that have a solution together with that of `operator`."""
-    documents = _list_documents_in_force(snapshot)
-    for name in snapshot.lost_documents:
-        documents[name] = fix_channels(documents[name], snapshot.states[name].channels)
+    documents = _fix_lost_members(snapshot)
     others = [
         name for name, each in snapshot.results.items() if each.status == "pending" and name != operator
     ]
@@ -114,9 +124,12 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
         # The deferred links of a revision in force can be refuted or blocked like any change.
         is_blocked = _names_lost_member(snapshot, operator) and not _find_committable_set(snapshot, operator)
         deferred = state.revision.deferred if state and (operator in left_out or is_blocked) else ()
-        if online := [
+        online = [
             name
             for name in result.unverified
             if name in snapshot.saved and name not in deferred and not snapshot.has_lost_end(operator, name)
-        ]:
+        ]
+        # The repair of a link is blocked too, if the revisions in force need a lost member to move.
+        repairs = (is_satisfiable(_fix_lost_members(view).values()) for view in _iterate_views(snapshot))
+        if online and (not snapshot.lost_documents or all(repairs)):
             yield f"{operator} has not verified its links to {online}, which are online"
