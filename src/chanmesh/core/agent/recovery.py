@@ -59,17 +59,18 @@ class StoreRecovery:
     def _apply_event(self, event: Event) -> None:
         header = self._header
         header.standing = TRANSITIONS[header.standing].get(event, header.standing)
-        header.is_doubtful = header.is_doubtful and header.standing is not _CURRENT
         self._committed.save_header()
 
     # The log
 
-    def on_gap(self, epoch: int, is_state_lost: bool = False) -> None:
+    def on_gap(self, epoch: int, is_store_behind: bool, is_state_lost: bool = False) -> None:
         """The store cannot answer for `epoch` and later ones."""
         committed, header = self._committed, self._header
+        if header.standing is _CURRENT and not committed.link_digests:
+            header.verified_epoch, header.is_doubtful = header.state_epoch, False
         if is_state_lost or header.standing is _LOST:
             header.state_epoch, header.is_doubtful = 0, True
-        header.is_doubtful = header.is_doubtful or self._is_restored or not header.applied_epoch
+        header.is_doubtful |= is_store_behind or self._is_restored or not header.applied_epoch
         self._apply_event(Event.GAP)
         self.has_reported = False
         self._history.append(Entry(epoch))
@@ -86,9 +87,8 @@ class StoreRecovery:
         committed.set_state(update.in_force, header.values)
         for peer, link in list(committed.links.items()):
             other = link.peer if committed.is_in_force else UNKNOWN_END
-            committed.set_link(
-                peer, Link(self._build_end(peer), other, LinkState.UNVERIFIED, link.recovery_key)
-            )
+            unverified = Link(self._build_end(peer), other, LinkState.UNVERIFIED, link.recovery_key)
+            committed.set_link(peer, None if link.is_assumed else unverified)
         for peer in list(committed.exclusions):
             committed.remove_exclusion(peer)
 
@@ -98,7 +98,7 @@ class StoreRecovery:
         for peer, may_share in peers.items():
             if peer not in committed.links:
                 empty = LinkEnd(committed.get_index(NO_REVISION).get_declaration(peer), ())
-                own = self._build_end(peer) if may_share or committed.is_in_force else empty
+                own = self._build_end(peer) if may_share else empty
                 committed.set_link(peer, Link(own, UNKNOWN_END, LinkState.UNVERIFIED))
 
     def _build_end(self, peer: str) -> LinkEnd:
@@ -117,7 +117,7 @@ class StoreRecovery:
             self._committed.fingerprint = update.fingerprint
             if (header.standing, header.state_epoch) != (update.standing, update.state_epoch):
                 self._context.counters["rejoin_count"] += 1
-                self.on_gap(first_epoch)
+                self.on_gap(first_epoch, is_store_behind=update.standing is not _UNREPORTED)
         self._check_revisions(update)
 
     def build_summary(self) -> StateSummary | None:
@@ -128,7 +128,7 @@ class StoreRecovery:
         elif not (committed.is_in_force and committed.fingerprint == b""):
             return None
         summary = committed.build_summary(header.in_force, committed.index, header.values, is_whole=True)
-        return replace(summary, is_doubtful=header.is_doubtful)
+        return replace(summary, is_doubtful=header.is_doubtful, verified_epoch=header.verified_epoch)
 
     # Lost revisions
 
@@ -145,7 +145,7 @@ class StoreRecovery:
                     revisions.save(revisions.saved_document, lost + 1, None)
                 header.lost_revision, header.replacement = 0, revisions.saved.number
             self._committed.save_header()
-        # A registry that has lost this member's state cannot name its lost revisions, but a backup may.
+        # A registry that has lost this member's state cannot name its lost revisions, but its backup may.
         is_known = bool(header.state_epoch) or header.standing is _CURRENT
         if self._is_restored or (header.has_unchecked_replacement and is_known):
             self._is_restored = header.has_unchecked_replacement = False
@@ -182,6 +182,16 @@ class StoreRecovery:
         return number
 
     # Lost state
+
+    def needs_new_revision(self, has_proof: bool) -> bool:
+        """Return whether to save the document again, since the revision in force gets no new verdict."""
+        header, saved = self._header, self._context.revisions.saved
+        if header.lost_revision or not saved.number:
+            return False
+        if header.standing is _LOST:
+            return has_proof and not saved.is_newer_than(header.in_force)
+        is_settled = self._committed.is_in_force and header.in_force.number == saved.number
+        return is_settled and bool(self._committed.restrictions.find_withdrawn(header.values))
 
     def step(self, now: float, output: AgentOutput) -> float:
         """Copy the own ends of a lost state. Return when to step again, or `inf` once attempts may run."""

@@ -111,6 +111,7 @@ class Agent:
         self._view = OperatorView(context, history, attempts, self._auditor, self._change)
         self._is_held = False
         self._read_deadline = -inf
+        self._first_saved_number = revisions.saved.number
         self._is_writable = not has_failed_write
         self._write_probe_at: float | None = None
         self._resume_at = inf
@@ -389,14 +390,9 @@ class Agent:
         for attempt in update.attempts:
             if attempt.is_global and (abort := attempts.follow_global_attempt(attempt, update, now)):
                 output.control_messages.append(abort)
+        if self._is_writable and self._recovery.needs_new_revision(bool(self._auditor.proofs)):
+            self.save_document(self.document, is_replacement=False)
         self._auditor.apply_notices(() if is_base_lost else update.proofs)
-        is_settled = (
-            self._is_available
-            and committed.is_in_force
-            and committed.header.in_force.number == self.saved_revision
-        )
-        if is_settled and committed.restrictions.find_withdrawn(committed.header.values):
-            self.save_document(self.document, is_replacement=False)  # It may keep no withdrawn channel.
         self._change.update_state(self._auditor.list_owned_notices())
 
     def _answer_nightly_run(self, number: int, now: float, output: AgentOutput) -> None:
@@ -405,7 +401,7 @@ class Agent:
             self._change.request_retry(now)
             if self._committed.is_in_force and not self._committed.passes_recheck():
                 self._context.counters["recheck_failure_count"] += 1
-                self._recovery.on_gap(self.applied_epoch + 1, is_state_lost=True)
+                self._recovery.on_gap(self.applied_epoch + 1, is_store_behind=True, is_state_lost=True)
                 self._attempts.leave_all_attempts()
         output.control_messages.append(Rechecked(number))
 
@@ -491,6 +487,9 @@ class Agent:
             if not (number in attempts.open or number in attempts.dormant or number in self._auditor.proofs):
                 context.rows.delete_rows(number)
         if self._revisions.has_older_documents:
-            self._committed.prune_revisions({revision.number for revision in attempts.list_revisions()})
+            numbers = {revision.number for revision in attempts.list_revisions()}
+            if not (attempts.incarnation and self._is_reported):
+                numbers.add(self._first_saved_number)  # On an old disk, it may be in force.
+            self._committed.prune_revisions(numbers)
         if context.transaction.needs_sync or not attempts.open:
             context.disclosure.save_changes()

@@ -82,6 +82,8 @@ class RegistryRecovery:
         self._sessions.republish(self._sessions.sessions)
         for operator in list(self._registry.records):
             self._apply_event(operator, Event.REGISTRY_BEHIND)
+        for operator in self._changes.list_owners():
+            self._changes.remove_change(operator)
 
     def on_sync(self, operator: str, sync: Sync) -> None:
         if sync.summary is not None or sync.link_digests or operator in self._digests:
@@ -126,7 +128,9 @@ class RegistryRecovery:
         )
         self._apply_event(operator, Event.STATE_DIFFERS if is_lost else Event.STATE_MATCHES)
         entry = registry.open_entry(operator)
-        registry.update_record(operator, report_epoch=entry.epoch, reported_state_epoch=state_epoch * is_held)
+        registry.update_record(
+            operator, report_epoch=entry.epoch, verified_epoch=summary.verified_epoch * is_held
+        )
         registry.resend_exclusions(operator)
         entry.answers_report, named = True, registry.find_neighbours(operator)
         if not (is_held and was_unreported):
@@ -135,8 +139,9 @@ class RegistryRecovery:
             entry.possible_links |= dict.fromkeys(registry.list_members_naming(operator), may_share)
         for peer in named or ():
             is_reported = registry.get_standing(peer) is not _UNREPORTED
-            if registry.is_in_force(peer) or (is_lost and not is_reported and peer in registry.records):
-                entry.possible_links[peer] = True
+            if registry.is_in_force(peer) or registry.get_standing(peer) is not _CURRENT:
+                # A name without a state may be no member, so it must not pin anything.
+                entry.possible_links[peer] = registry.is_in_force(peer)
             # A neighbour that reported earlier may have missed the creation of the link.
             is_compared = operator in self._digests.get(peer, (0, ()))[1]
             if is_held and was_unreported and is_reported and peer in registry.records and not is_compared:
@@ -144,15 +149,17 @@ class RegistryRecovery:
 
     def _compare_digests(self, operator: str, sync: Sync) -> None:
         registry, unmatched = self._registry, {}
+        named = set(registry.find_neighbours(operator) or ()) if sync.link_digests else set()
         for peer, digest in sync.link_digests.items():
             state_epoch, others = self._digests.get(peer) or (0, {})
             record = registry.get_record(peer)
             is_current = record.standing is _CURRENT and record.state_epoch == state_epoch
+            is_dropped = sync.standing is _CURRENT and peer not in named and peer not in registry.records
             if is_current and digest and others.get(operator) == digest:
                 del others[operator]
                 registry.open_entry(operator).verified_links[peer] = digest
                 registry.open_entry(peer).verified_links[operator] = digest
-            elif not digest and may_skip_link(registry, peer, SkipReason.ABSENT):
+            elif not digest and (may_skip_link(registry, peer, SkipReason.ABSENT) or is_dropped):
                 registry.open_entry(operator).verified_links[peer] = b""
             else:
                 unmatched[peer] = digest
@@ -174,7 +181,7 @@ class RegistryRecovery:
         if is_pending and proof.attempt.retry_count < MAX_RETRY_COUNT:
             return None
         epochs = {
-            end: registry.get_record(end).reported_state_epoch
+            end: registry.get_record(end).verified_epoch
             for name, sync in syncs.items()
             for peer in sync.link_digests
             if peer in syncs

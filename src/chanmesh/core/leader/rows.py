@@ -44,8 +44,8 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     standing: Standing = Standing.CURRENT
     report_epoch: int = 0
     """The epoch that answered the member's last report."""
-    reported_state_epoch: int = 0
-    """The state that the member then held, or 0."""
+    verified_epoch: int = 0
+    """From that report, or 0 if the state was lost."""
 
 
 class PendingChange(Struct, frozen=True, array_like=True, gc=False):
