@@ -14,7 +14,7 @@ from chanmesh.search.ticker import INTERVAL_STEP_S, round_interval
 _MIN_LATE_FRACTION, _MAX_LATE_FRACTION = 0.07, 0.18
 """Of the frames, which miss their receiver's next tick. At 0.2 a town takes 1.6 times the ticks."""
 _MIN_PROBE_COUNT = 200
-"""Fewer probes measure the delay only if no cell joined, because the two ends of a new link differ."""
+"""Fewer probes may overestimate the delay twofold if a cell joined, because the two ends of a new link differ."""
 
 
 class Planner:
@@ -32,7 +32,7 @@ class Planner:
         """The last waves whose frames were on time, or -1 in the first wave with a new tick."""
         self._round_at = now
         self._period_index = 0
-        """In a dense region, the spaces run in the odd periods."""
+        """If they have periods, the spaces run in the odd periods."""
         self._period_ends_at = now + 5 * options.regions.space_delay_s
 
     def _get_size_limit(self, is_dense: bool) -> float:
@@ -84,7 +84,9 @@ class Planner:
             cell_count,
             is_dense,
             max(0.0, self._get_size_limit(is_dense) / cell_count - 1) * is_growing,
-            self._advance_round(cell_count, is_dense, tick_s, now),
+            self._advance_round(
+                cell_count, is_dense or tick_s > 2 * self._options.scheduler.tick_s, tick_s, now
+            ),
             self._select_space(total, now) if is_growing else None,
             min(max(duration_s, plan.duration_s / 2), MAX_DURATION_S),
             tick_s,
@@ -94,7 +96,7 @@ class Planner:
     def _adapt_tick(self, tick_s: float, total: Echo) -> float:
         """Return the shortest tick within which nearly all frames arrive. The lanes fail on late values."""
         if total.probe_count < (_MIN_PROBE_COUNT if total.is_changing else 1):
-            return tick_s
+            return max(tick_s, round_interval(total.delay_s / 2))
         late_fraction, count = total.delay_s / tick_s - 1, self._timely_wave_count
         self._timely_wave_count = count + 1 if count < 0 or late_fraction < _MIN_LATE_FRACTION else 0
         if count >= 0 and late_fraction > _MAX_LATE_FRACTION:
@@ -126,16 +128,16 @@ class Planner:
             self._had_room_at = now
         return Phase.COUNT if now >= self._had_room_at + options.failure_timeout_s else Phase.SEARCH
 
-    def _advance_round(self, cell_count: int, is_dense: bool, tick_s: float, now: float) -> int:
+    def _advance_round(self, cell_count: int, has_periods: bool, tick_s: float, now: float) -> int:
         """Return the round of the spaces, or 0 while the lanes run alone.
 
-        In a dense region the spaces double the CPU time, and the lanes solve most towns without them. So
-        they get periods that grow, and only a quarter of each in a city or where a busy CPU slows the ticks.
+        The spaces double the CPU time, and the lanes solve most towns without them. So in a dense or slow
+        region they get periods that grow, and only a quarter of each in a city or with slow ticks.
         """
         options, spaces = self._options.regions, self._options.spaces
         if not spaces.count or now < self._started_at + options.space_delay_s:
             return 0
-        if is_dense and now >= self._period_ends_at:
+        if has_periods and now >= self._period_ends_at:
             self._period_index += 1
             length_s = options.space_period_s * (
                 3 if self._period_index % 2 == 0 else (self._period_index + 1) / 2
@@ -144,7 +146,7 @@ class Planner:
             self._period_ends_at = now + (
                 length_s if is_spare or self._period_index % 2 == 0 else length_s / 4
             )
-        if is_dense and self._period_index % 2 == 0:
+        if has_periods and self._period_index % 2 == 0:
             return 0
         if now >= self._round_at:
             self._round_number += 1
