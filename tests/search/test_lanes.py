@@ -34,7 +34,7 @@ def test_the_cheapest_lane_that_retunes_least_is_the_best():
 
 
 def test_copies_of_the_best_lanes_replace_the_worst_except_among_the_imported_lanes():
-    sources = select_lanes(encode_row(50, 10, 40, 20, 30), bytes(20), 5, OPTIONS)
+    sources = select_lanes(encode_row(50, 10, 40, 20, 30), bytes(20), 5, LaneOptions(replaced_fraction=0.4))
     assert decode_integers(sources).tolist() == [0, 1, 3, 4, 1]
 
 

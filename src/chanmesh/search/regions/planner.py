@@ -50,9 +50,15 @@ class Planner:
         )
 
     def plan_retry(self, plan: Plan, duration_s: float) -> Plan:
-        """Return the plan that follows `plan`, whose wave timed out after `duration_s`."""
-        duration_s = min((duration_s - plan.pause_s) / 3, MAX_DURATION_S)
-        return replace(plan, wave=plan.wave + 1, duration_s=duration_s, pause_s=0.0)
+        """Return the plan that follows `plan`, whose wave timed out after `duration_s`.
+
+        An overloaded region never completes a wave, so each retry halves its load.
+        """
+        duration_s = min(2 * (duration_s - plan.pause_s) / 3, MAX_DURATION_S)
+        tick_s = round_interval(2 * plan.tick_s)
+        return replace(
+            plan, wave=plan.wave + 1, duration_s=duration_s, pause_s=0.0, growth=0.0, tick_s=tick_s
+        )
 
     def plan_wave(self, plan: Plan, total: Echo, duration_s: float, now: float) -> Plan:
         """Return the plan that follows `plan`, whose wave took `duration_s` and had the echo `total`."""
