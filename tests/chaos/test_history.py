@@ -176,6 +176,12 @@ def test_revision_numbers_restart_only_if_disk_and_registry_were_both_lost(histo
     assert (check_history(history.values()).violations == []) == is_excused
 
 
+@pytest.mark.parametrize(("revision", "is_accepted"), [(4, True), (5, False)])
+def test_replacement_may_be_saved_again_just_above_the_lost_revisions(history, revision, is_accepted):
+    history["replacement"].revision, history["b5"].result["revision"] = 2, revision
+    assert (check_history(history.values()).violations == []) == is_accepted
+
+
 def test_unbound_constraint_must_be_listed(history):
     history["initial_b"].document["cells"]["x"]["shared_with"] = []
     assert_violation(history, "P1", "is unbound, but not listed")
