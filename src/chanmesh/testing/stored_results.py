@@ -10,6 +10,9 @@ from chanmesh.core.agent import Agent
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.result import Result
 
+MAX_GAP = 100
+"""Clients read nearly every epoch, so the others lie shortly before one that they have read."""
+
 
 class StoredResults(NamedTuple):
     results: list[Result]
@@ -18,10 +21,12 @@ class StoredResults(NamedTuple):
 
 
 def read_stored_results(path: Path, operator: str, epochs: Iterable[int]) -> StoredResults:
-    """Return what the agent would answer for `epochs`, and for its last epoch."""
+    """Return what the agent would answer for its last epoch, for `epochs` and for those shortly before."""
     with contextlib.closing(Store(path, operator)) as store:
         agent, results = Agent(operator, store), []
-        for epoch in sorted({*epochs, agent.applied_epoch}):
+        for epoch in sorted(
+            {each - offset for each in (*epochs, agent.applied_epoch) for offset in range(MAX_GAP)}
+        ):
             with contextlib.suppress(EpochUnavailableError):
                 results.append(agent.get_result(epoch))
         return StoredResults(results, None if store.scan("vote/") else agent.applied_epoch)

@@ -23,7 +23,7 @@ def list_possible_documents(
         for number, report in reports.items()
         if number < epoch
         and report.in_force
-        and not history.has_lost_both(operator, report.in_force.invoked_at, decided_by)
+        and not history.has_lost_both(operator, history.get_earliest_decision(number), decided_by)
     }
     later = {
         number: report.in_force.revision

@@ -100,7 +100,7 @@ def _check_refutations(
     history: HistoryIndex, refutations: RefutationChecker, epoch: int, reports: dict[str, Report]
 ) -> Iterator[Violation]:
     """Each refuted revision contradicts those in force by itself. Only a first solve judges all together."""
-    decided_by = min(report.completed_at for report in reports.values())
+    decided_by = history.get_latest_decision(epoch)
     list_in_force = cache(partial(list_restricted_documents, history, epoch=epoch, decided_by=decided_by))
     owners = {
         operator: remove_withdrawn(history, report.refuted.document, decided_by)

@@ -106,12 +106,14 @@ class HistoryIndex:
     def _find_deferred_links(self, operator: str) -> None:
         """A link that was in force before, and that no write has dropped since, is not deferred."""
         versions, reports = self.logs[operator].versions, self.by_operator[operator]
-        earlier = Report({}, versions[0], None, -math.inf, -math.inf)
+        earlier = Report({"epoch": 0}, versions[0], None, -math.inf, -math.inf)
         for epoch, report in sorted(reports.items()):
             if report.in_force is None or earlier.in_force is None:
                 continue
             if unverified := frozenset(report.result.get("unverified", ())):
-                is_forgotten = self.has_lost_both(operator, earlier.in_force.invoked_at, report.completed_at)
+                is_forgotten = self.has_lost_both(
+                    operator, self.get_earliest_decision(earlier.result["epoch"]), report.completed_at
+                )
                 linked = set() if is_forgotten else set(unverified - earlier.deferred)
                 for version in versions:
                     if earlier.in_force.invoked_at <= version.invoked_at <= report.in_force.invoked_at:
@@ -179,6 +181,17 @@ class HistoryIndex:
         """Return a time at which `epoch` had not been decided."""
         epochs, times = self._latest_reads
         return times[index - 1] if (index := bisect_left(epochs, epoch)) else -math.inf
+
+    @cached_property
+    def _first_reads(self) -> tuple[list[int], list[float]]:
+        """The ascending epochs that were read, and the first end of a read of each or of a later one."""
+        reads = sorted((result["epoch"], read.completed_at) for read, result in self.reads)
+        return [epoch for epoch, _ in reads], list(accumulate((at for _, at in reversed(reads)), min))[::-1]
+
+    def get_latest_decision(self, epoch: int) -> float:
+        """Return a time at which `epoch`, which was read, had been decided."""
+        epochs, times = self._first_reads
+        return times[bisect_left(epochs, epoch)]
 
     def has_lost_registry(self, since: float, until: float) -> bool:
         return any(since <= at <= until for at in self._registry_loss_times)

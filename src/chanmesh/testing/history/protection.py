@@ -67,7 +67,7 @@ def _check_neighbours(
     ]
     if not neighbours or not (channels := _list_held_channels(history, epoch, operator, earlier, later)):
         return
-    decided_by = min(report.completed_at for report in reports.values())
+    decided_by = history.get_latest_decision(epoch)
     candidates = list_possible_documents(history, operator, epoch, decided_by)
     document = intersect_documents([earlier.document or {}, *candidates])
     assignments = {name: get_channels(reports[name]) for name in neighbours} | {operator: channels}
