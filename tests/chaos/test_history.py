@@ -340,6 +340,8 @@ def test_conflict_needs_a_loss_and_both_ends_to_list_the_link(history, reporters
 def test_reported_epoch_must_stay_readable(history):
     history["refusal"] = AssignmentRead(**build_request("a", 11, "refused"), epoch=2)
     assert_violation(history, "P2", "epoch 2 was reported")
+    history["full_disk"] = Fault(4, "full-disk", ("process",), full_disks=("a",))
+    assert check_history(history.values()).violations == []
 
 
 @pytest.mark.parametrize(("after", "is_skipping"), [(1, True), (2, False)])

@@ -86,6 +86,8 @@ class Fault(Struct, tag="fault", omit_defaults=True, gc=False):
     targets: tuple[str, ...] = ()
     lost_disks: tuple[str, ...] = ()
     """Stopped operators whose store was replaced by an older or an empty one."""
+    full_disks: tuple[str, ...] = ()
+    """Operators whose writes fail until the next repair of `targets`."""
     is_registry_lost: bool = False
     last_epochs: dict[str, int] = {}
     """The last epoch of each lost store that held no vote, so that no later one can have moved its cells."""

@@ -1,5 +1,6 @@
 """Checks what each reply owes to earlier writes and replies (P2, P4, P12), and the answers to what-ifs."""
 
+import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from functools import cache
@@ -9,10 +10,14 @@ from chanmesh.checkers.refuted import get_in_force
 from chanmesh.testing.history.format import (
     AssignmentRead,
     DocumentRead,
+    Fault,
     Violation,
     WhatIf,
 )
 from chanmesh.testing.history.index import HistoryIndex
+
+WRITE_RETRY_S = 5.0
+"""The longest time after a repair until an agent tries its disk again."""
 
 
 def check_durability(history: HistoryIndex) -> Iterator[Violation]:
@@ -79,7 +84,13 @@ def check_retained_channels(history: HistoryIndex) -> Iterator[Violation]:
 
 
 def check_retained_results(history: HistoryIndex) -> Iterator[Violation]:
-    """An agent keeps answering for an epoch that it has reported, unless it loses its disk."""
+    """An agent keeps answering for an epoch that it has reported, unless its disk was lost or full."""
+    faults = [event for event in history.events if isinstance(event, Fault)]
+    full_disks = [
+        (fault, next((each.at for each in faults[index + 1 :] if each.targets == fault.targets), math.inf))
+        for index, fault in enumerate(faults)
+        if fault.full_disks
+    ]
     for read in history.events:
         if not isinstance(read, AssignmentRead) or read.outcome != "refused":
             continue
@@ -89,6 +100,11 @@ def check_retained_results(history: HistoryIndex) -> Iterator[Violation]:
             and report.saved
             and report.completed_at < read.invoked_at
             and not history.logs[read.operator].has_lost_disk(report.invoked_at, read.completed_at)
+            and not any(
+                read.operator in fault.full_disks
+                and fault.at <= report.completed_at <= repaired_at + WRITE_RETRY_S
+                for fault, repaired_at in full_disks
+            )
         ):
             yield Violation(
                 "P2",

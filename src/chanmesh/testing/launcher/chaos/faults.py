@@ -108,7 +108,8 @@ class FaultInjector:
                     else self._replace_registry(fault)
                 )
                 return
-            self._recorder.record_fault(fault.kind, names)
+            hosted = cluster.processes[names[0]].operators
+            self._recorder.record_fault(fault.kind, names, hosted if fault.kind == "full-disk" else ())
             if fault.kind == "full-disk":
                 await self._wait_for_listener(names[0])
                 with cluster.fill_disk(names[0]):

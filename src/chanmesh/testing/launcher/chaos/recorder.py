@@ -75,8 +75,8 @@ class Recorder:
     def get_time(self) -> float:
         return time.monotonic() - self._started_at
 
-    def record_fault(self, action: str, targets: Iterable[str] = ()) -> None:
-        self._append_event(Fault(self.get_time(), action, tuple(targets)))
+    def record_fault(self, action: str, targets: Iterable[str] = (), full_disks: Iterable[str] = ()) -> None:
+        self._append_event(Fault(self.get_time(), action, tuple(targets), full_disks=tuple(full_disks)))
 
     def record_disk_loss(self, stores: Mapping[str, StoredResults]) -> None:
         """The results that are about to be lost count as reads by number."""
