@@ -18,6 +18,7 @@ from chanmesh.checkers.problem import merge_patch
 from chanmesh.checkers.verify import verify_results
 from chanmesh.coordinator import backup as registry_backup
 from chanmesh.coordinator.enrolment import hash_authority
+from chanmesh.coordinator.tables import CORE_PREFIX
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.parsing import parse_document
 from chanmesh.model.result import Result
@@ -332,3 +333,49 @@ async def test_backup_of_unfinished_work_is_restored(tmp_path, release, name, is
     async with cooperative:
         await cooperative.verify_epoch(cooperative.stored_epoch if is_registry else 0, get_verdict(name))
         await cooperative.solve_change("a", [7])
+
+
+@parametrize_fixtures("lost-document", "open-rejoin", "lost-link", "open-rebuild", "remembered-link")
+@run_async
+async def test_unfinished_recovery_is_finished(tmp_path, release, name):
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
+        services = cooperative.services
+        if name == "lost-document":
+            document = parse_document(cooperative.documents["c"])
+            cooperative.revisions["c"] = await services["c"].replace_document(document)
+
+        async def is_solved():
+            return {(await service.read_assignment()).status for service in services.values()} == {"solved"}
+
+        await wait_until(is_solved)
+        for operator, service in services.items():
+            stored = cooperative.expected["results"][operator][-1]["assignment"]
+            assert (await service.read_assignment()).assignment["x"] == stored["x"]
+        await cooperative.solve_change("d", [7])
+
+
+@parametrize_fixtures("unapplied-epoch")
+@run_async
+async def test_last_epoch_of_a_registry_backup_is_served(tmp_path, release, name):
+    cooperative = StoredCooperative(tmp_path, release, name)
+    await cooperative.restore_registry_backup()
+    async with cooperative:
+        for operator, service in cooperative.services.items():
+            result = await service.read_assignment(epoch=cooperative.stored_epoch)
+            assert (result.status, result.revision) == ("solved", cooperative.revisions[operator])
+
+
+@run_async
+async def test_unsatisfiable_epoch_that_a_killed_agent_had_not_stored_stays_unsatisfiable(tmp_path):
+    cooperative = StoredCooperative(tmp_path, "a9e4e19", "refuted")
+    epoch, registry = cooperative.stored_epoch, cooperative.open_registry()
+    lease = await registry.elect_leader("test.invalid:1")
+    header = msgspec.msgpack.decode((await lease.read_rows())[CORE_PREFIX + "header"])
+    header[3] = epoch + 1
+    rows = {"header": header, "unsatisfiable": [(epoch, epoch + 1)]}
+    await lease.commit({CORE_PREFIX + key: msgspec.msgpack.encode(row) for key, row in rows.items()})
+    await lease.release()
+    await registry.close()
+    async with cooperative:
+        for service in cooperative.services.values():
+            assert (await service.read_assignment(epoch=epoch + 1)).status == "unsatisfiable"

@@ -6,6 +6,7 @@ from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.leader import rows as registry_rows
 from chanmesh.errors import UndecidedError
 from chanmesh.model.parsing import parse_document
+from chanmesh.protocol.control import Vote
 from tests.core.cooperative import (
     LEADER,
     Cooperative,
@@ -129,3 +130,57 @@ def test_hub_waits_for_the_only_neighbour_that_knows_one_of_its_channels():
     assert cooperative.agents["h"].agent.get_status().waiting_for == ("c",)
     cooperative.check_promises()
     assert cooperative.read_statuses() == {"solved"}
+
+
+def test_member_that_lost_its_disk_with_the_registry_waits_for_its_neighbours_to_report():
+    b = create_document("b", [1, 2], "a")
+    b["cells"]["x"]["preferred"] = [1]
+    cooperative = Cooperative(create_document("a", [1], differs_from="b"), b)
+    cooperative.stop_agent("a")
+    cooperative.stop_agent("b", rows={})
+    cooperative.replace_registry({registry_rows.RESTORED_KEY: b""})
+    cooperative.start_agent("b")
+    cooperative.clients.supply_lost_document("b")
+    assert not cooperative.wait_for_commit("b", 20)
+    assert cooperative.agents["b"].agent.get_status().waiting_for == ("a",)
+    cooperative.start_agent("a")
+    assert cooperative.wait_for_commit("b", 3)
+    assert cooperative.read_latest("b").assignment == {"x": 2}
+    cooperative.check_promises()
+
+
+def test_intact_members_recover_from_a_lost_registry_without_an_attempt():
+    cooperative = create_star()
+    cooperative.replace_registry({registry_rows.RESTORED_KEY: b""})
+    cooperative.network.sent.clear()
+    assert cooperative.read_statuses() == {"solved"}
+    assert all(LEADER in (sender, receiver) for sender, receiver, _ in cooperative.network.sent)
+    assert not cooperative.list_messages(Vote)
+
+
+def test_name_that_never_was_a_member_is_unverified_after_a_lost_registry_and_pins_nothing():
+    cooperative = Cooperative(create_document("a", [1], ["typo"]))
+    cooperative.replace_registry({registry_rows.RESTORED_KEY: b""})
+    cooperative.run_for(5)
+    cooperative.set_channels("a", [2])
+    assert cooperative.wait_for_commit("a", 1)
+    assert cooperative.read_latest("a").unverified == ("typo",)
+    cooperative.patch_document("a", {"cells": {"x": {"shared_with": []}}})
+    cooperative.run_for(2)
+    assert cooperative.read_latest("a").status == "solved"
+
+
+def test_state_from_an_old_disk_yields_if_it_contradicts_an_intact_one():
+    cooperative = create_pair()
+    backup = dict(cooperative.agents["a"].store.rows)
+    for operator, channel in (("a", 3), ("b", 1)):
+        cooperative.set_channels(operator, [channel])
+        assert cooperative.wait_for_commit(operator, 1)
+    cooperative.run_for(1)
+    cooperative.stop_agent("a", backup)
+    cooperative.replace_registry({registry_rows.RESTORED_KEY: b""})
+    cooperative.start_agent("a")
+    cooperative.run_for(30)
+    assert (cooperative.list_refuted(), cooperative.read_latest("a").channels) == ("a", None)
+    assert cooperative.read_latest("b").channels == {"x": 1}
+    assert cooperative.sum_counters()["eviction_count"] == 1

@@ -67,6 +67,19 @@ def test_current_channels_survive_a_lost_disk_and_diff_says_what_it_cannot_know(
     assert "Earlier channels are not known" in alder.run_command("diff")
 
 
+def test_exported_document_retunes_no_cell_after_a_lost_disk(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [7], "current": 1}})
+    alder.run_command("add cell x --channels 1,7 --replace --wait")
+    alder.run_command("set x --current 1 --wait")
+    assert alder.get_result().assignment == {"x": 7}
+    cells = alder.read_json("get document")["cells"]
+    delete_store(alder)
+    alder.start_agent(is_connected=False)
+    poll_until(lambda: alder.read_json("status")["lost_revisions"])
+    alder.apply_document(cells=cells)
+    assert alder.get_result().assignment == {"x": 7}
+
+
 def test_file_from_before_an_accept_keeps_the_consent_after_a_lost_disk(live):
     cells = {"x": {"channels": [1, 2], "current": 1}}
     constraint = {"type": "separation", "cells": ["x", "alder/x"], "distance": 1}

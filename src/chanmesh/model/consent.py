@@ -112,7 +112,8 @@ def describe_recovery(document: Document, keeps_consent: bool) -> str:
     exception = ", except those that you had accepted" if keeps_consent else ""
     warning = (
         "The agent lost revisions. "
-        f"Constraints that this document does not consent to become unbound{exception}."
+        f"Constraints that this document does not consent to become unbound{exception}. "
+        "Cells that no neighbour sees go to their `current`, so check that it is the channel on the air."
     )
     names = [name for name, cell in document.cells.items() if cell.current is None and len(cell.domain) > 1]
     return f"{warning} Cells without `current` may be retuned: {', '.join(names)}." if names else warning

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value, suggest_name
@@ -68,6 +69,15 @@ def remove_entries(document: Document, section: str, names: Sequence[str], is_ca
                 name: None for name, rule in relations.items() if removed.intersection(rule.cells)
             }
     return apply_patch(document, patch)
+
+
+def refresh_current_channels(document: Document, channels: Mapping[str, int]) -> Document:
+    """Return `document` with each outdated `current` replaced, so that a copy of it retunes no cell."""
+    cells = {
+        name: cell if cell.current is None else replace(cell, current=channels.get(name, cell.current))
+        for name, cell in document.cells.items()
+    }
+    return replace(document, cells=cells)
 
 
 def update_cells(document: Document, fields_by_cell: Mapping[str, Mapping[str, object]]) -> Document:

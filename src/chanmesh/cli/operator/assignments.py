@@ -27,7 +27,7 @@ from chanmesh.client import AgentClient
 from chanmesh.errors import ChanmeshError, ExitCode, InputError, UndecidedError
 from chanmesh.files import write_private_file
 from chanmesh.model.band_plan import BandPlan
-from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
+from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section, refresh_current_channels
 from chanmesh.model.frequencies import UNIT_EXPONENTS, FrequencyUnit, format_decimal
 from chanmesh.model.result import ConsentRequest, Result, compare_assignments
 from chanmesh.model.tables import format_csv
@@ -82,6 +82,8 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
         return
     _, document = await client.get_document()
     await print_pending_protections(client)
+    if resource == "document" and (known := (await client.get_status()).last_known) is not None:
+        document = refresh_current_channels(document, known.assignment)
     if is_json:
         output.print_json(document if resource == "document" else get_section(document, resource))
     elif resource == "document":

@@ -375,7 +375,7 @@ class Agent:
             self._session.request_sync()
         if not was_reported:
             self._read_deadline = now + MAX_READ_DELAY_S
-            self._change.delay_repair(now)
+            self._change.on_report_answered(now)
         self._is_held, self._announced = update.is_held, update.attempts
         self._reporter.on_update(update, now)
         if update.nightly_number:
