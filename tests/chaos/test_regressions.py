@@ -24,13 +24,18 @@ def get_assignments(run):
     return [result.assignment for result in run.results]
 
 
-def test_first_epoch_after_a_lost_registry_covers_every_connected_member():
+def test_every_read_after_a_lost_registry_is_solved_on_the_same_channels():
     run = solve_scenario(generate_scenario("medium", 60, seed=1))
     assignments = get_assignments(run)
     lose_registry(run)
+    answers = {operator: [] for operator in run.cluster.agents}
+    for _ in range(50):
+        for operator, driver in run.cluster.agents.items():
+            driver.establish_read_index(lambda a=driver.agent, r=answers[operator]: r.append(a.get_result()))
+        run.scheduler.run_until(run.scheduler.now + 0.1)
     run.scheduler.run_until(run.scheduler.now + 60)
-    (summary,) = run.cluster.leader.leader.get_status(run.scheduler.now).history
-    assert summary.initiator_count == 60
+    for results, assignment in zip(answers.values(), assignments, strict=True):
+        assert [(result.status, result.assignment) for result in results] == [("solved", assignment)] * 50
     assert get_assignments(run) == assignments
 
 

@@ -62,6 +62,7 @@ def test_agents_leave_a_withdrawn_channel_by_themselves_and_keep_their_documents
     poll_until(lambda: read_conditions(live) == {"old_band_plan": ("alder",)})
     alder.start_agent()
     assert alder.read_json("get --wait")["assignment"] == {"x": 1}
+    document["cells"]["x"]["current"] = 1  # The export has the channel in force.
     assert (birch.get_result().assignment, alder.read_json("get document")) == ({"y": 2}, document)
     poll_until(lambda: not read_conditions(live))
 
