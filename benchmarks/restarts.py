@@ -61,7 +61,7 @@ async def measure_solves(
     durations_s: dict[bool, list[float]] = {False: [], True: []}
     async with host.serve_bundles(), host.open_cluster(0, workload.documents, source, restarted) as driver:
         session = Session(driver, workload, seed)
-        await driver.solve("cold")
+        click.echo(json.dumps({"first_solve_s": round((await driver.solve("cold")).duration_s, 2)}))
         for has_restarts in (False, True) * repeat_count:
             await driver.wait_until_ready()
             faults = restart_members(host.machine, operators, downtime_s)

@@ -85,7 +85,7 @@ class Roster:
             if name not in attempt.detached and (name in self._members or name in self._fixed)
         ]
         for operator in due:
-            self._detach_member(operator)
+            self._detach_member(operator, needs_broadcast=operator in self._members)
             attempt.active_at, self._settled_at = now, inf
         return bool(due)
 

@@ -5,7 +5,7 @@ agent's degree. Each end sends its difference from the committed link. When an e
 differences apply to the new one. Without a verified link the ends send everything: the link is then *full*.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec import Struct
 from msgspec.msgpack import encode
@@ -81,6 +81,10 @@ class LinkOverlay:
         if not self._verifies_links:
             self._verifies_links = True
             self.update_links(filter(self._is_reachable, self._committed.link_digests))
+
+    def reset_links(self, peers: Collection[str]) -> None:
+        """Forget what `peers` have sent."""
+        self.update_links([peer for peer in sorted(peers) if self.links.pop(peer, None) is not None])
 
     def open_link(self, peer: str) -> TentativeLink:
         if peer not in self.links:

@@ -62,10 +62,12 @@ class AttemptState:
         self._builder = VoteBuilder(context, attempt, self._overlay)
         self._run: SearchRun | None = None
         self.start_values: Mapping[str, int] | None = None
-        """The candidate before a restart of the process, or of this agent's part in the attempt."""
+        """The candidate before a restart of the process or of the search."""
         self._is_resumed = True
         self._blocking_peers: dict[str, None] = {}
         self._detach_request_at = -inf
+        self._departed: dict[str, dict[str, int] | None] = {}
+        """The own end of each link when its peer last went offline, which that peer's vote assumes."""
         self._needs_search = self._is_initiator or attempt.number in context.rows.stored
         self._is_refuted = False
         self._postponed: list[tuple[str, Frame]] = []
@@ -131,6 +133,9 @@ class AttemptState:
             self._overlay.update_links((peer,))
             if peers.is_reachable(peer, self.id):
                 self._exchange.retransmit_frames(peer)
+            elif self.id.is_global:
+                self._departed[peer] = self._overlay.build_values(self._overlay.links[peer])
+                self._timer_at = min(self._timer_at, now + self._context.options.peer_timeout_s)
             self._start_timer(now)
 
     def rebase(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
@@ -168,17 +173,22 @@ class AttemptState:
         links, fixed = self._overlay.links, self._run.fixed if self._run else ()
         return not self._is_refuted and any(peer in links and peer not in fixed for peer in peers)
 
-    def take_over(self, previous: "AttemptState") -> None:
-        """Continue from the candidate of `previous`, whose peers see this as a restart.
+    def restart_search(self, incarnation: int, now: float) -> None:
+        """Continue from the candidate with the detached peers fixed. The other peers see this as a restart.
 
-        Its nogoods are dropped, because a peer that is fixed from now on cannot retract its literals.
+        The nogoods are dropped, because a fixed peer cannot retract its literals. The other ends of the links
+        stay, so that the votes of offline peers remain valid.
         """
-        if previous._run is not None:
-            previous._run.write_rows(previous.revision)
-        previous.close()
-        self.start_values, self._is_resumed = previous._overlay.values or previous.start_values, False
-        detached = self._context.peers.get_detached(self.id)
-        self._exchange.resend_ends(peer for peer in previous._exchange.sessions if peer not in detached)
+        overlay, detached = self._overlay, self._context.peers.get_detached(self.id)
+        if self._run is not None:
+            self._run.write_rows(self.revision)
+        overlay.reset_links(detached.union(self._run.fixed if self._run else ()))
+        self.close()
+        peers = [peer for peer in self._exchange.sessions if peer not in detached]
+        self._exchange = Exchange(self._context, self.id, incarnation, overlay, now)
+        self._exchange.resend_ends(peers)
+        self.start_values, self._is_resumed = overlay.values or self.start_values, False
+        self._run, self._postponed, self.wake_at = None, [], now
 
     def begin_audit(self) -> None:
         """An empty nogood exists. Stop the search, and store its derivation log."""
@@ -279,6 +289,8 @@ class AttemptState:
             )
         self._propagate_changes(is_own_move=True)
         if self._run is not None:
+            if self._is_resumed and self.start_values is not None:
+                self._blocking_peers = dict.fromkeys(sorted(self._run.fixed))  # Their votes are now outdated.
             postponed, self._postponed = self._postponed, []
             for peer, frame in postponed:
                 try:
@@ -377,7 +389,8 @@ class AttemptState:
             return False
         session = self._exchange.sessions[peer]
         if run.search.is_consistent:
-            return may_have_voted and session.has_items and session.stream.awaits_ack
+            has_moved = peer in self._departed and self._departed[peer] != self._overlay.build_values(link)
+            return may_have_voted and (has_moved or (session.has_items and session.stream.awaits_ack))
         is_violated = (
             values is not None and link.end and not satisfies_link(build_end(link.own, values), link.end)
         )

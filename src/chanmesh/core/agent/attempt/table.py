@@ -136,10 +136,7 @@ class AttemptTable:
             self.leave_attempt(number)
         elif (state := self.open.get(number)) is not None and state.is_searching_with(detached):
             context.counters["search_restart_count"] += 1
-            self.open[number] = AttemptState(
-                context, attempt, update.version[1], state.revision, self._take_vote_number, now
-            )
-            self.open[number].take_over(state)
+            state.restart_search(update.version[1], now)
         return Abort(attempt) if number in self._closed and context.operator not in update.detached else None
 
     def resume_attempts(self, now: float) -> None:
