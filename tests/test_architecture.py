@@ -41,7 +41,9 @@ ALLOWED_IMPORTS = {
         "coordinator.policy",
         "coordinator.wire",
     },
-    "testing.simulator": CORE | {"core", "search", "checkers", "testing.workloads", "net.conditions"},
+    "testing.held_leader": {"core.leader", "protocol.control"},
+    "testing.simulator": CORE
+    | {"testing.held_leader", "core", "search", "checkers", "testing.workloads", "net.conditions"},
     "testing.launcher": FOUNDATION
     | {
         "agent.directory",

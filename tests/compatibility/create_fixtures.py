@@ -32,10 +32,10 @@ from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.coordinator.replica import ReplicaOptions
 from chanmesh.coordinator.service import serve_coordinator
-from chanmesh.core.options import LeaderOptions
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.parsing import parse_document
 from chanmesh.protocol.control import Vote
+from chanmesh.testing.held_leader import HeldLeader
 from tests.compatibility.identities import UNCONNECTABLE_ADDRESS, issue_identity
 
 OPERATORS = "abcde"
@@ -122,7 +122,7 @@ class Recording(contextlib.AsyncExitStack):
 
     async def start_coordinator(self, address):
         directory, stack = self.directory, self.coordinator_stack
-        options = ReplicaOptions(address, leader=LeaderOptions(is_held=True), is_nightly_enabled=False)
+        options = ReplicaOptions(address, leader_type=HeldLeader, is_nightly_enabled=False)
         service = serve_coordinator(
             directory, SqliteRegistry(directory.registry_path), options, "127.0.0.1:0"
         )

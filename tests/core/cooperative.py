@@ -7,14 +7,14 @@ from msgspec.structs import replace
 
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.agent.attempt import search_pool
-from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, LeaderOptions
+from chanmesh.core.options import DEFAULT_AGENT_OPTIONS
 from chanmesh.model.rules import Separation
 from chanmesh.protocol.control import Presence
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
 from chanmesh.testing.simulator.checkers import check_history
 from chanmesh.testing.simulator.clients import Clients
-from chanmesh.testing.simulator.cluster import Cluster, Timing
+from chanmesh.testing.simulator.cluster import Cluster, SimulatedLeaderOptions, Timing
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.recorder import Recorder, decode_message
 from chanmesh.testing.simulator.scheduler import Scheduler
@@ -86,7 +86,7 @@ class Cooperative:
         self.network = ScriptedNetwork(scheduler)
         self.recorder = Recorder(scheduler)
         self.history = self.recorder.history
-        options = (Timing(), agent_options, LeaderOptions(is_held=True))
+        options = (Timing(), agent_options, SimulatedLeaderOptions(is_held=True))
         self.cluster = Cluster(scheduler, Random(0), self.network, *options, self.recorder)
         self.agents = self.cluster.agents
         self.clients = Clients(self.cluster, self.recorder)

@@ -1,6 +1,7 @@
 """`chanmesh coordinator`: runs one coordinator replica."""
 
 import asyncio
+import dataclasses
 import signal
 from pathlib import Path
 
@@ -20,7 +21,6 @@ from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.registry.selection import open_registry
 from chanmesh.coordinator.replica import ReplicaOptions
 from chanmesh.coordinator.service import serve_coordinator
-from chanmesh.core.options import LeaderOptions
 from chanmesh.net.descriptors import raise_open_file_limit
 
 
@@ -52,7 +52,11 @@ def coordinator_command(
 ) -> None:
     """Run a coordinator replica until SIGTERM or SIGINT."""
     directory = CooperativeDirectory(data_directory)
-    options = ReplicaOptions(listen, advertise, LeaderOptions(is_held=hold), nightly, replica_port)
+    options = ReplicaOptions(listen, advertise, is_nightly_enabled=nightly, replica_port=replica_port)
+    if hold:
+        from chanmesh.testing.held_leader import HeldLeader
+
+        options = dataclasses.replace(options, leader_type=HeldLeader)
 
     async def serve_until_signal() -> None:
         is_stopping = asyncio.Event()

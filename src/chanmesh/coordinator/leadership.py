@@ -8,7 +8,7 @@ import asyncio
 import logging
 import time
 from collections import Counter, deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from operator import attrgetter
 
@@ -29,7 +29,6 @@ from chanmesh.coordinator.wire import DirectoryEntry, Rejected
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.migration import read_stored_epoch
-from chanmesh.core.options import LeaderOptions
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.net.pki import Authority
 from chanmesh.protocol.control import Presence, Sync
@@ -63,7 +62,7 @@ class Leadership:
         lease: Lease,
         stored: Mapping[str, bytes],
         address: str,
-        options: LeaderOptions,
+        create_leader: Callable[..., Leader],
         is_nightly_enabled: bool,
         counters: Counter[str],
         epoch_marker: EpochMarker,
@@ -82,10 +81,9 @@ class Leadership:
         self._epoch_floor = EpochFloor(stored, self._writes, authority.created_at)
         self._minimum_epoch = self._epoch_floor.advance_past(read_stored_epoch(core_rows), time.time())
         self._started_at = time.monotonic()
-        self._core = Leader(
+        self._core = create_leader(
             core_rows,
             self._started_at,
-            options=options,
             minimum_epoch=self._minimum_epoch,
             wall_clock=time.time,
         )

@@ -5,6 +5,7 @@ import logging
 import time
 from collections import Counter
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 
@@ -17,6 +18,7 @@ from chanmesh.coordinator.replica_links import LeaderAddress, follow_leader
 from chanmesh.coordinator.replica_revocations import ReplicaRevocations
 from chanmesh.coordinator.rotation import Rotation, apply_rotation
 from chanmesh.coordinator.router import Router
+from chanmesh.core.leader import Leader
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.errors import ChanmeshError, IncompatibleReplicaError
 from chanmesh.net import pki
@@ -38,6 +40,7 @@ class ReplicaOptions:
     is_nightly_enabled: bool = True
     replica_port: int | None = None
     """For other replicas, on the host of `listen_address`. `Endpoints.listen` gives the default."""
+    leader_type: type[Leader] = Leader
 
 
 class Replica:
@@ -155,7 +158,7 @@ class Replica:
                     lease,
                     stored,
                     self.address,
-                    options.leader,
+                    partial(options.leader_type, options=options.leader),
                     options.is_nightly_enabled,
                     self.counters,
                     self._epoch_marker,

@@ -56,8 +56,6 @@ class AgentOptions:
 
 @dataclass(frozen=True, slots=True)
 class LeaderOptions:
-    is_held: bool = False
-    """A new registry waits for `request_solve`, and then judges all members' documents in one attempt."""
     reconnect_timeout_s: float = 4.0
     """How long a new leader counts a member as online before it has heard from it, and commits nothing."""
     stall_timeout_s: float = 10.0

@@ -305,7 +305,7 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     resets: tuple[tuple[int, str], ...] = ()
     """(epoch, operator) for the operators that were taken out of force, and whose links are dropped."""
     is_held: bool = False
-    """A member without a revision in force waits for a global attempt."""
+    """In a test cluster: the members wait for a cold solve, and join in it."""
     held_votes: tuple[int, ...] = ()
     stale_votes: tuple[int, ...] = ()
     closures: tuple[Closure, ...] = ()

@@ -22,10 +22,8 @@ class AttemptKind(IntEnum):
     """The initiators take part at their saved revisions, and everybody else at the revision in force."""
     WHAT_IF = 1
     """A change that is not saved and never commits."""
-    FIRST = 2
-    """The first solve of a test cluster: every member's saved revision."""
     COLD = 3
-    """Every member's revision in force, without its committed channels."""
+    """Every member's revision in force, without its committed channels, or a held member's saved one."""
 
 
 class AttemptId(Struct, frozen=True, array_like=True, gc=False):
@@ -41,7 +39,7 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def is_global(self) -> bool:
-        return self.kind >= AttemptKind.FIRST
+        return self.kind is AttemptKind.COLD
 
     @property
     def tag(self) -> bytes:

@@ -72,7 +72,7 @@ class StateReporter:
             self._reported, self._reported_attempts = state, initiated
             self._session.request_sync()
 
-    def send_reports(self, now: float, is_available: bool, is_held: bool, output: AgentOutput) -> float:
+    def send_reports(self, now: float, is_available: bool, output: AgentOutput) -> float:
         """Add the messages that are due to `output`. Return when to call again."""
         context, session, attempts = self._context, self._session, self._attempts.open
         transaction, header = context.transaction, context.committed.header
@@ -97,7 +97,9 @@ class StateReporter:
         is_waiting = (
             attempts or is_pending or header.standing or context.committed.candidates or self._auditor.proofs
         )
-        is_global = is_held or (len(attempts) == 1 and next(iter(attempts.values())).id.is_global)
+        is_global = self._attempts.is_held or (
+            len(attempts) == 1 and next(iter(attempts.values())).id.is_global
+        )
         return min(self._log_ack_at, session.schedule_retry(now, bool(is_waiting), is_global))
 
     def _build_sync(self, is_available: bool) -> Sync:

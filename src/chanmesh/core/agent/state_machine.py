@@ -109,7 +109,6 @@ class Agent:
             context, self._session, attempts, self._auditor, self._change, recovery, history
         )
         self._view = OperatorView(context, history, attempts, self._auditor, self._change)
-        self._is_held = False
         self._read_deadline = -inf
         self._first_saved_number = revisions.saved.number
         self._is_writable = not has_failed_write
@@ -332,7 +331,7 @@ class Agent:
             self.completed_read = self._session.answered_sequence
         self._delete_unused_rows()
         self._reporter.detect_changes(self._is_available)
-        wake_at = min(wake_at, self._reporter.send_reports(now, self._is_available, self._is_held, output))
+        wake_at = min(wake_at, self._reporter.send_reports(now, self._is_available, output))
         wake_at = min(wake_at, copy_at, context.peers.expires_at)
         output.wake_at = wake_at if wake_at < inf else None
         output.watched = context.peers.take_new_watched()
@@ -376,7 +375,7 @@ class Agent:
         if not was_reported:
             self._read_deadline = now + MAX_READ_DELAY_S
             self._change.on_report_answered(now)
-        self._is_held, self._announced = update.is_held, update.attempts
+        attempts.is_held, self._announced = update.is_held, update.attempts
         self._reporter.on_update(update, now)
         if update.nightly_number:
             self._answer_nightly_run(update.nightly_number, now, output)
@@ -455,7 +454,7 @@ class Agent:
                 attempts.deliver_frame(sender, message, now)
             else:
                 auditor.receive_message(sender, message, now)
-        wake_at = inf if self._is_held else self._change.schedule_attempts(now)
+        wake_at = inf if attempts.is_held else self._change.schedule_attempts(now)
         if self._what_ifs.what_ifs:
             self._what_ifs.start_attempts(now)
         wake_at = min(wake_at, attempts.step(now, output, has_backlog))

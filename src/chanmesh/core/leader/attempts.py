@@ -21,7 +21,6 @@ _SEARCHING_INTERVAL_S = 12.0
 _KIND_NAMES: dict[AttemptKind, Literal["change", "what-if", "cold"]] = {
     AttemptKind.CHANGE: "change",
     AttemptKind.WHAT_IF: "what-if",
-    AttemptKind.FIRST: "cold",
     AttemptKind.COLD: "cold",
 }
 

@@ -56,7 +56,7 @@ class ChangeTable:
 
     @property
     def has_unstored(self) -> bool:
-        return self._registry.header.hold is None and self._changes != self._stored
+        return not self._registry.header.is_held and self._changes != self._stored
 
     def store_changes(self) -> None:
         if self.has_unstored:

@@ -59,7 +59,7 @@ class AttemptDecider:
         self._undecided.update(dict.fromkeys(attempts.get_votes(operator)))
         for report in sync.proofs:
             if report.attempt in attempts.open:
-                self._handle_audit(attempts.open[report.attempt], operator, report, now)
+                self._handle_audit(attempts.open[report.attempt], operator, report)
 
     def handle_disconnection(self, operator: str, now: float) -> None:
         self._attempts.end_session(operator, None)
@@ -104,7 +104,12 @@ class AttemptDecider:
         attempt, header = self._attempts.open.get(attempt_id.number), self._registry.header
         if attempt is None:
             closure = self._attempts.find_closure(attempt_id.number)
-            if closure or header.hold or attempt_id.is_global or attempt_id.cluster_id != header.cluster_id:
+            if (
+                closure
+                or header.is_held
+                or attempt_id.is_global
+                or attempt_id.cluster_id != header.cluster_id
+            ):
                 self._updates.add_closure(operator, closure or Closure(attempt_id.number, Outcome.ABORTED))
                 return None
             attempt = self._attempts.open_attempt(attempt_id, now)
@@ -114,7 +119,7 @@ class AttemptDecider:
         attempt.listeners[operator] = None
         return attempt
 
-    def _handle_audit(self, attempt: OpenAttempt, operator: str, report: ProofReport, now: float) -> None:
+    def _handle_audit(self, attempt: OpenAttempt, operator: str, report: ProofReport) -> None:
         finished = self._audits.add_report(operator, report, FIRST_AUDIT_ROUND)
         if finished is None:
             return
@@ -122,9 +127,6 @@ class AttemptDecider:
             attempt.id.kind is AttemptKind.WHAT_IF
             or self._proofs.add_proof(attempt.id, finished.participants, finished.depth)
         )
-        if is_proved and attempt.id.kind is AttemptKind.FIRST:
-            epoch = self._registry.open_epoch()
-            epoch.kind, epoch.duration_s = "cold", now - attempt.opened_at
         if not is_proved and finished.failed_at is None:
             self.ownerless_proofs.append(self._proofs.build_proof(attempt.id, finished.participants, 0))
         name = "proof" if is_proved else "failed_audit" if finished.failed_at else "outdated_proof"

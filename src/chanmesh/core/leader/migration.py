@@ -12,7 +12,7 @@ from chanmesh.core.timeline import UNSATISFIABLE, VerdictTimeline
 from chanmesh.errors import ChanmeshError
 from chanmesh.protocol.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision, Standing
 
-_REBUILD_KIND = 4
+_REMOVED_ATTEMPT_KINDS = (2, 4)
 
 
 class _OldHeader(Struct, array_like=True):
@@ -65,7 +65,8 @@ def migrate_registry(stored: Mapping[str, bytes]) -> tuple[dict[str, bytes | Non
 def _convert_format_2(stored: Mapping[str, bytes]) -> dict[str, bytes | None]:
     """The members that a rebuild had not put in force report their states instead."""
     header = decode(stored[HEADER_KEY]) | {"format_version": FORMAT_VERSION, "global_attempt": None}
-    header["hold"] = "first" if header["hold"] == "first" else None
+    if header.pop("hold", None) == "first":
+        header["is_cold_due"] = False  # The members of a test cluster join one by one instead.
     writes: dict[str, bytes | None] = {HEADER_KEY: encode(header)}
     records = {key[7:]: decode(row, type=MemberRecord) for key, row in stored.items() if key[:7] == "member/"}
     for name, record in records.items():
@@ -76,7 +77,7 @@ def _convert_format_2(stored: Mapping[str, bytes]) -> dict[str, bytes | None]:
             # A rejoin dropped some links and kept others. Whoever has not applied it compares all of its own.
             is_rejoin = {name: name in records and records[name].state_epoch > 0 for name in decode(row)}
             writes[key] = encode([ALL_MEMBERS if each else name for name, each in is_rejoin.items()])
-        elif key.startswith("proof/") and decode(row)[0][2] == _REBUILD_KIND:
+        elif key.startswith("proof/") and decode(row)[0][2] in _REMOVED_ATTEMPT_KINDS:
             writes[key] = None
     return writes
 

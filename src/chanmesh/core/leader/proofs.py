@@ -16,7 +16,7 @@ from chanmesh.protocol.control import (
     ProofNotice,
     Revision,
 )
-from chanmesh.protocol.peer import AttemptId, AttemptKind
+from chanmesh.protocol.peer import AttemptId
 
 
 class ProofTable:
@@ -59,10 +59,6 @@ class ProofTable:
             for proof in self.proofs.values()
         )
 
-    @property
-    def is_first_solve_refuted(self) -> bool:
-        return any(proof.attempt.kind is AttemptKind.FIRST for proof in self.proofs.values())
-
     def build_proof(self, attempt: AttemptId, participants: Iterable[str], depth: int) -> ProofRecord:
         return ProofRecord(
             attempt, depth, {name: self._get_role(name, attempt.number) for name in participants}
@@ -101,8 +97,7 @@ class ProofTable:
                 if verdicts.is_void(proof):
                     self.remove_proof(number)
         sync = self._sessions.find_sync(operator)
-        has_exclusions = sync is not None and sync.exclusions is not None
-        if self.proofs and (has_exclusions or self._registry.header.hold == "first"):
+        if self.proofs and sync is not None and sync.exclusions is not None:
             self.is_changed = True
 
     def remove_proof(self, number: int) -> None:
@@ -123,14 +118,11 @@ class ProofTable:
         self._registry.writes[f"proof/{format_number(proof.attempt.number)}"] = encode(proof)
         self.is_changed = True
 
-    def decide_refutations(self) -> list[str]:
-        """Bring the registry's refuted revisions up to date. Return the members whose proofs changed."""
-        self.is_changed = False
-        registry, refuted = self._registry, self._find_refuted()
-        # The end of a first solve's refutation takes no epoch of its own, which would have nothing in force.
-        if registry.header.hold != "first" or registry.has_open_epoch:
-            for operator in [name for name in registry.refuted if name not in refuted]:
-                registry.set_refuted(operator, NO_REVISION, {})
+    def publish_refuted(self, refuted: dict[str, Revision]) -> list[str]:
+        """Make `refuted` the registry's refuted revisions. Return the members whose proofs changed."""
+        registry, self.is_changed = self._registry, False
+        for operator in [name for name in registry.refuted if name not in refuted]:
+            registry.set_refuted(operator, NO_REVISION, {})
         for operator, revision in refuted.items():
             exclusions = self._find_exclusions(operator) or {}
             if registry.refuted.get(operator) != revision:
@@ -155,12 +147,8 @@ class ProofTable:
         if merged != published:
             self._registry.set_refuted(owner, self._registry.refuted[owner], merged)
 
-    def _find_refuted(self) -> dict[str, Revision]:
+    def find_refuted(self) -> dict[str, Revision]:
         proofs, announced = self.proofs.values(), self._registry.refuted
-        if self.is_first_solve_refuted:
-            syncs = {name: self._sessions.find_sync(name) for name in self._sessions.sessions}
-            saved = {name: sync.saved for name, sync in syncs.items() if sync and sync.saved.number}
-            return announced | saved
         # A refutation waits until the owner's neighbours can be told what it leaves out.
         publishable = {
             name

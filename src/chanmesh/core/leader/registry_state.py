@@ -166,12 +166,12 @@ class RegistryState:
     def _derive_verdict(self) -> Verdict:
         if not self.refuted:
             return "solved"
-        return "unsatisfiable" if self.header.hold == "first" else "partial"
+        return "unsatisfiable" if self.header.is_held else "partial"
 
     @property
     def is_below_minimum(self) -> bool:
         """Whether a lost history may have a later epoch than this one's latest."""
-        return not self._is_new and self.header.hold is None and self.header.epoch < self._minimum_epoch
+        return not self._is_new and not self.header.is_held and self.header.epoch < self._minimum_epoch
 
     # Deciding an epoch
 

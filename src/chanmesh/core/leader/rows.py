@@ -1,7 +1,6 @@
 """The rows of the registry, in format 3."""
 
 from enum import IntEnum
-from typing import Literal
 
 from msgspec import Struct
 
@@ -27,8 +26,8 @@ class RegistryHeader(Struct):
     base_epoch: int = 0
     """The epoch that announced the last recovery of the registry, or 0."""
     epoch: int = 0
-    hold: Literal["first"] | None = None
-    """The global attempt that members without a revision in force wait for."""
+    is_held: bool = False
+    """In a test cluster: the members wait for a cold solve, and join in it."""
     is_cold_due: bool = False
     is_nightly_due: bool = False
     global_attempt: AttemptId | None = None

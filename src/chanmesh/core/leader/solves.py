@@ -46,7 +46,6 @@ class SolveScheduler:
         self._joint_blockers: dict[tuple[str, ...], tuple[str, ...]] = {}
         self._retry_count = 0
         self.roster: Roster | None = None
-        self._is_outdated = False
         self.has_cycles = False
         if (attempt_id := registry.header.global_attempt) is not None:
             self._announce_global_attempt(attempt_id, registry.records, now)
@@ -63,25 +62,10 @@ class SolveScheduler:
     def maintain_global_attempt(self, now: float) -> None:
         if (roster := self.roster) is None or roster.attempt.id.number not in self._attempts.open:
             return
-        if self._is_overdue(roster.attempt, now):
-            self._decider.close_attempt(roster.attempt, Outcome.ABORTED)
-            return
         is_stalled = now >= self._attempts.get_deadline(roster.attempt)
         self._counters["stall_count"] += roster.detach_members(now, is_stalled) and is_stalled
         if roster.take_broadcast(now):
             self._updates.add_broadcast(self._sessions.sessions)
-
-    def on_revision_saved(self) -> None:
-        self._is_outdated = True
-
-    def _is_overdue(self, attempt: OpenAttempt, now: float) -> bool:
-        """Return whether the global `attempt` has to end although it makes progress."""
-        timeout_s = self._options.stall_timeout_s * (1 << attempt.id.retry_count)
-        return (
-            attempt.id.kind is AttemptKind.FIRST
-            and self._is_outdated
-            and now >= attempt.opened_at + timeout_s
-        )
 
     def on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome) -> None:
         header = self._registry.header
@@ -95,30 +79,18 @@ class SolveScheduler:
         self._counters["detached_count"] += len(attempt.detached)
         self._counters["global_retry_count"] += outcome is Outcome.ABORTED
         self._retry_count = min(self._retry_count + 1, MAX_RETRY_COUNT) if outcome is Outcome.ABORTED else 0
-        if outcome in (Outcome.SOLVED, Outcome.CANCELLED):
-            header.is_cold_due = False
-            self._release_hold(needs_broadcast=outcome is not Outcome.SOLVED, voters=set(attempt.votes))
+        header.is_cold_due = header.is_cold_due and outcome is Outcome.ABORTED
         self._registry.save_header()
-
-    def _release_hold(self, needs_broadcast: bool, voters: set[str]) -> None:
-        self._retry_count = 0
-        if self._registry.header.hold is not None:
-            self._registry.header.hold = None
-            others = [name for name in self._sessions.sessions if needs_broadcast or name not in voters]
-            self._sessions.republish(others)
-            self._updates.add_broadcast(others)
 
     def open_global_attempt(self, now: float) -> None:
         header, sessions = self._registry.header, self._sessions
-        if header.global_attempt is not None or not header.is_cold_due or self._proofs.is_first_solve_refuted:
+        if header.global_attempt is not None or not header.is_cold_due:
             return
-        kind = AttemptKind.FIRST if header.hold else AttemptKind.COLD
         members = [name for name in sessions.sessions if self._is_participant(name)]
         if members:
-            header.global_attempt = self._draw_attempt(kind, (), self._retry_count)
+            header.global_attempt = self._draw_attempt(AttemptKind.COLD, (), self._retry_count)
             self._announce_global_attempt(header.global_attempt, members, now)
             self._updates.add_broadcast(members)
-            self._is_outdated = False
             self._registry.save_header()
 
     def _is_participant(self, operator: str) -> bool:

@@ -12,7 +12,7 @@ from itertools import islice
 from math import inf
 
 from chanmesh.core.io import LeaderOutput
-from chanmesh.core.leader.attempts import MAX_LISTED_NAME_COUNT, AttemptTable
+from chanmesh.core.leader.attempts import MAX_LISTED_NAME_COUNT, AttemptTable, OpenAttempt
 from chanmesh.core.leader.changes import ChangeTable
 from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.migration import migrate_registry
@@ -21,7 +21,7 @@ from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.repeated_audit import RepeatedAudit
-from chanmesh.core.leader.rows import HEADER_KEY, RESTORED_KEY, ProofRecord
+from chanmesh.core.leader.rows import RESTORED_KEY, ProofRecord
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.solves import SolveScheduler
 from chanmesh.core.leader.status import (
@@ -35,7 +35,7 @@ from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.core.timeline import UNSATISFIABLE
 from chanmesh.errors import ConflictError
-from chanmesh.protocol.control import AgentMessage, ChangeState, Outcome, Presence, Rechecked, Sync
+from chanmesh.protocol.control import AgentMessage, ChangeState, Outcome, Presence, Rechecked, Revision, Sync
 from chanmesh.protocol.peer import FIRST_AUDIT_ROUND
 
 MAINTENANCE_INTERVAL_S = 0.5
@@ -61,9 +61,6 @@ class Leader:
             stored = {key: row for key, row in {**stored, **writes}.items() if row is not None}
         self._registry = registry = RegistryState(stored, random_bytes, options, minimum_epoch)
         registry.writes = writes | registry.writes
-        if options.is_held and HEADER_KEY not in stored:
-            registry.header.hold = "first"
-            registry.save_header()
         self._sessions = SessionTable(registry, options.reconnect_timeout_s, now)
         self._attempts = AttemptTable(options)
         self._proofs = ProofTable(stored, registry, self._sessions)
@@ -124,12 +121,10 @@ class Leader:
     def request_solve(self, is_cold: bool) -> None:
         header = self._registry.header
         self._requested_solves.add(is_cold)
-        if is_cold or (header.hold == "first" and not header.is_cold_due):
-            header.is_cold_due = True
-            for number in list(self._proofs.proofs) if header.hold == "first" else ():
-                self._proofs.remove_proof(number)
-        else:
-            header.is_nightly_due = True
+        header.is_cold_due, header.is_nightly_due = (
+            header.is_cold_due or is_cold,
+            header.is_nightly_due or not is_cold,
+        )
         self._registry.save_header()
 
     def cancel_attempt(self, attempt_id: str) -> None:
@@ -199,11 +194,9 @@ class Leader:
             self._run_maintenance(now)
         sessions.expire_unseen(now)
         wake_at = min(self._recovery.step(now), self._decider.commit_attempts(now))
-        hold = registry.header.hold
         for attempt, outcome in self._decider.take_closed():
-            self._solves.on_attempt_closed(attempt, outcome)
-        if self._proofs.is_changed or hold != registry.header.hold or (hold and registry.has_open_epoch):
-            self._decide_refutations(now)
+            self._on_attempt_closed(attempt, outcome, now)
+        self._decide_refutations(now)
         self._solves.open_global_attempt(now)
         wake_at = min(wake_at, self._advance_nightly(now))
         if (epoch := registry.close_epoch()) is not None:
@@ -247,7 +240,6 @@ class Leader:
             self.counters["bad_message_count"] += 1
             return
         previous = sessions.sessions.get(operator)
-        previous_saved = previous.sync.saved if previous else sync.saved
         if not sessions.accept_sync(operator, sync):
             return
         is_new_session = sessions.sessions[operator] is not previous
@@ -260,8 +252,6 @@ class Leader:
         if sync.cluster_id == registry.header.cluster_id:
             registry.truncate_log(operator, sync.durable_epoch)
             self._recovery.on_sync(operator, sync)
-        if sync.saved != previous_saved:
-            self._solves.on_revision_saved()
         self._changes.add_revision(operator, sync.saved)
         self._decider.handle_sync(operator, sync, is_new_session, now)
         self._solves.update_member(operator, now)
@@ -293,7 +283,7 @@ class Leader:
             self._proofs.remove_proof(number)
         header = self._registry.header
         header.is_cold_due = header.is_cold_due and True in self._requested_solves
-        header.hold = self._nightly = None
+        self._nightly = None
         for operator in self._removed:
             self._registry.remove_member(operator)
         self._updates.add_broadcast(self._sessions.sessions)
@@ -305,8 +295,16 @@ class Leader:
             self._sessions.republish((operator,))
             self._updates.add_recipients((operator,))
 
+    def _on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome, now: float) -> None:
+        self._solves.on_attempt_closed(attempt, outcome)
+
+    def _find_refuted(self) -> dict[str, Revision]:
+        return self._proofs.find_refuted()
+
     def _decide_refutations(self, now: float) -> None:
-        self._updates.add_recipients(self._proofs.decide_refutations())
+        if not self._proofs.is_changed:
+            return
+        self._updates.add_recipients(self._proofs.publish_refuted(self._find_refuted()))
         if self._audit is not None:
             for number in [each for each in self._audit.remaining if each not in self._proofs.proofs]:
                 self._audit.finish_proof(number)
@@ -315,14 +313,11 @@ class Leader:
     def _advance_nightly(self, now: float) -> float:
         """Start or finish the nightly run. Return when it times out."""
         header, sessions = self._registry.header, self._sessions
-        is_ready = header.hold is None or self._proofs.is_first_solve_refuted
-        if self._nightly is None and header.is_nightly_due and is_ready and not sessions.reconnect_deadline:
+        if self._nightly is None and header.is_nightly_due and not sessions.reconnect_deadline:
             quiet_s = self._options.nightly_quiet_s
             self._nightly = NightlyRun(sessions.take_number(), sessions.sessions, quiet_s, now)
             self._updates.add_broadcast(sessions.sessions)
             return now
-        if self._nightly is not None and not is_ready:
-            self._nightly = None
         if self._nightly is not None and self._nightly.decide_if_finished(self._registry, now):
             self._nightly = None
         return inf if self._nightly is None else self._nightly.deadline
@@ -334,6 +329,6 @@ class Leader:
         self._maintenance_at = inf
         self._solves.maintain_global_attempt(now)
         self._decider.expire_attempts(now)
-        if self._registry.header.hold is None:
+        if not self._registry.header.is_held:
             self._solves.open_joint_attempts(now)
             self._changes.store_changes()

@@ -94,7 +94,7 @@ class UpdateQueue:
                 self._changes.get_saved(operator),
                 registry.timeline.list_changes_after(previous),
                 registry.list_resets_after(previous),
-                header.hold is not None,
+                header.is_held,
                 tuple([each.number for each in votes.values()]),
                 tuple(stale_votes),
                 tuple(closures),

@@ -33,6 +33,12 @@ class Timing:
     """Add each agent step's measured CPU time to simulated time, which makes a run irreproducible."""
 
 
+@dataclass(frozen=True, slots=True)
+class SimulatedLeaderOptions(LeaderOptions):
+    is_held: bool = False
+    """Run `HeldLeader`."""
+
+
 class Cluster:
     def __init__(
         self,
@@ -41,7 +47,7 @@ class Cluster:
         network: Network,
         timing: Timing,
         agent_options: AgentOptions,
-        leader_options: LeaderOptions,
+        leader_options: SimulatedLeaderOptions,
         observer: Observer,
     ) -> None:
         self.scheduler = scheduler

@@ -8,6 +8,7 @@ from msgspec import msgpack
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import Leader
 from chanmesh.protocol.control import AgentMessage, Presence
+from chanmesh.testing.held_leader import HeldLeader
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.process import Process
 
@@ -25,7 +26,7 @@ class LeaderDriver(Process):
     def __init__(self, cluster: "Cluster") -> None:
         super().__init__(cluster.scheduler)
         self.cluster = cluster
-        self.leader = Leader(
+        self.leader = (HeldLeader if cluster.leader_options.is_held else Leader)(
             dict(cluster.registry),
             self.read_clock(),
             cluster.random.randbytes,

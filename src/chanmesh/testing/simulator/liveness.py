@@ -9,10 +9,10 @@ from random import Random
 from typing import Any
 
 from chanmesh.checkers.problem import JsonObject, merge_patch
-from chanmesh.core.options import AgentOptions, LeaderOptions
+from chanmesh.core.options import AgentOptions
 from chanmesh.protocol.control import Vote
 from chanmesh.testing.simulator.clients import Clients
-from chanmesh.testing.simulator.cluster import Cluster, Timing
+from chanmesh.testing.simulator.cluster import Cluster, SimulatedLeaderOptions, Timing
 from chanmesh.testing.simulator.history import TimedRequest
 from chanmesh.testing.simulator.network import COORDINATOR, REFERENCE_WAN, TcpNetwork
 from chanmesh.testing.simulator.recorder import Recorder, Trace, decode_message
@@ -71,7 +71,7 @@ class LivenessRun:
         self._network = _FilteringNetwork(scheduler, random)
         self.recorder = Recorder(scheduler, trace)
         self.history = self.recorder.history
-        options = (Timing(), agent_options, LeaderOptions(is_held=True))
+        options = (Timing(), agent_options, SimulatedLeaderOptions(is_held=True))
         self.cluster = Cluster(scheduler, random, self._network, *options, self.recorder)
         self._clients = Clients(self.cluster, self.recorder)
         self._operators = [f"op{index}" for index in range(_OPERATOR_COUNT)]

@@ -239,7 +239,7 @@ class Recorder(Observer):
         if header.epoch != self._last_epoch:
             self._record_epoch(header, rows)
         self._last_epoch = header.epoch
-        self.is_awaiting_first_solve = header.hold == "first" and not header.is_cold_due
+        self.is_awaiting_first_solve = header.is_held and not (header.is_cold_due or header.epoch)
 
     def _find_in_force(self, revision: Revision) -> SavedRevision:
         whole, deferred = self._revisions[Revision(revision.number, revision.identifier)], revision.deferred
@@ -278,7 +278,7 @@ class Recorder(Observer):
                 in_force,
                 refuted,
                 committed,
-                header.hold == "first",
+                header.is_held,
             )
         )
         numbers = [{name: revision.number for name, revision in each.items()} for each in (in_force, refuted)]

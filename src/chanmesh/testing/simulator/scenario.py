@@ -11,13 +11,13 @@ from random import Random
 from time import process_time
 from typing import Any, NamedTuple
 
-from chanmesh.core.options import AgentOptions, LeaderOptions
+from chanmesh.core.options import AgentOptions
 from chanmesh.model.document import Document
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.result import Result
 from chanmesh.net.conditions import NetworkConditions
 from chanmesh.testing.simulator.agent_driver import AgentDriver
-from chanmesh.testing.simulator.cluster import Cluster, Timing
+from chanmesh.testing.simulator.cluster import Cluster, SimulatedLeaderOptions, Timing
 from chanmesh.testing.simulator.network import REFERENCE_WAN, TcpNetwork
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.scheduler import Scheduler
@@ -81,7 +81,7 @@ class ScenarioRun:
             network,
             options.timing,
             options.agent_options,
-            LeaderOptions(is_held=True),
+            SimulatedLeaderOptions(is_held=True),
             observer or Observer(),
         )
         self.results: list[Result] = []

@@ -4,12 +4,12 @@ import dataclasses
 from random import Random
 from typing import Any, TypeVar
 
-from chanmesh.core.options import AgentOptions, LeaderOptions
+from chanmesh.core.options import AgentOptions
 from chanmesh.search.options import LocalSearchOptions, SearchOptions, SpaceOptions
-from chanmesh.testing.simulator.cluster import Timing
+from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions, Timing
 
 Options = TypeVar(
-    "Options", AgentOptions, LeaderOptions, SearchOptions, LocalSearchOptions, SpaceOptions, Timing
+    "Options", AgentOptions, SimulatedLeaderOptions, SearchOptions, LocalSearchOptions, SpaceOptions, Timing
 )
 
 _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
@@ -34,14 +34,14 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "overtake_delay_s": [0.0],
         "max_frame_rate": [8],
     },
-    LeaderOptions: {"max_step_update_count": [2], "reconnect_timeout_s": [0.1], "is_held": [True]},
+    SimulatedLeaderOptions: {"max_step_update_count": [2], "reconnect_timeout_s": [0.1], "is_held": [True]},
     Timing: {"max_step_message_count": [1, 3], "vote_grant_s": [0.05, 1.0]},
 }
 
 
 def draw_options(
     random: Random, timing: Timing, base: AgentOptions
-) -> tuple[Timing, AgentOptions, LeaderOptions]:
+) -> tuple[Timing, AgentOptions, SimulatedLeaderOptions]:
     """Half of the seeds keep the defaults. An option that `base` sets to another value is kept too."""
     probability = random.choice([0.0, 0.5])
 
@@ -60,4 +60,4 @@ def draw_options(
         spaces=vary_options(base.search.spaces),
     )
     agent_options = dataclasses.replace(vary_options(base), search=search)
-    return vary_options(timing), agent_options, vary_options(LeaderOptions())
+    return vary_options(timing), agent_options, vary_options(SimulatedLeaderOptions())

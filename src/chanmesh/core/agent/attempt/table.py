@@ -28,6 +28,7 @@ class AttemptTable:
         self.dormant = {number: row for number, row in context.rows.stored.items() if number not in proved}
         """The attempts that were open before a restart, until they are resumed."""
         self.incarnation = 0
+        self.is_held = False
         self.vote_count = 0
         self.what_ifs: deque[NeighbourWhatIf] | tuple[()] = ()
         self._closed: dict[int, None] = {}
@@ -83,8 +84,8 @@ class AttemptTable:
     def _select_revision(self, attempt: AttemptId) -> Revision | None:
         context, committed = self._context, self._context.committed
         in_force, saved = committed.header.in_force, context.revisions.saved
-        if attempt.kind is AttemptKind.FIRST:
-            return None if committed.header.state_epoch else saved
+        if attempt.is_global and self.is_held:
+            return saved
         if context.operator not in attempt.initiators:
             return in_force if committed.is_in_force else None
         if attempt.kind is not AttemptKind.CHANGE:

@@ -25,7 +25,6 @@ from chanmesh.protocol.peer import (
 )
 
 REPORT_INTERVAL_S = 0.1
-_CHANGE_KINDS = (AttemptKind.CHANGE, AttemptKind.COLD)
 
 
 class StoredProof(Struct, array_like=True):
@@ -154,7 +153,9 @@ class Auditor:
         owned = [
             proof.core
             for number, proof in self.proofs.items()
-            if self._is_reported(number) and proof.attempt.kind in _CHANGE_KINDS and self._is_owner(number)
+            if self._is_reported(number)
+            and proof.attempt.kind is AttemptKind.CHANGE
+            and self._is_owner(number)
         ]
         return min(wake_at, self.sealer.step(owned, now, output))
 

@@ -18,7 +18,7 @@ from chanmesh.model.document import Document
 from chanmesh.protocol.control import NO_REVISION, Revision, Standing
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 
-_REBUILD_KIND = 4
+_REMOVED_ATTEMPT_KINDS = (2, 4)
 
 
 class _RecoveryFields(Struct):
@@ -125,7 +125,7 @@ def _convert_format_2(transaction: Transaction, data: bytes) -> dict[str, bytes 
         changes = {peer: change and [*change[:3], change[4]] for peer, change in links.items()}
         rows[f"vote/{name}"] = encode((revision, values, changes))
     for name, (attempt, *_) in transaction.load_all("proof/", list[Any]):
-        if attempt[2] == _REBUILD_KIND:
+        if attempt[2] in _REMOVED_ATTEMPT_KINDS:
             rows[f"proof/{name}"] = rows[f"joined/{name}"] = None
     return rows
 
