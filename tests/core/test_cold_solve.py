@@ -161,3 +161,11 @@ def test_lock_withdraws_the_vote_from_before_a_restart():
         cooperative.run_for(1)
     cooperative.check_promises()
     assert {each.committed["a"]["x"] for each in cooperative.history.epochs if "a" in each.committed} == {1}
+
+
+@pytest.mark.parametrize("is_solved", [True, False], ids=["later", "first"])
+def test_member_is_revoked_just_before_the_leader_fails(monkeypatch, is_solved):
+    cooperative = create_ring(monkeypatch, 0, is_solved)
+    cooperative.hold_messages("m05", "m06", Frame)
+    faults = [(1, partial(cooperative.cluster.remove_agent, "m05")), (1.01, cooperative.replace_leader)]
+    run_cold_solve(cooperative, 45, faults)

@@ -16,6 +16,7 @@ from chanmesh.core.options import LeaderOptions, scale_offline_timeout
 from chanmesh.protocol.control import Presence
 
 MIN_BROADCAST_INTERVAL_S = 1.0
+MAX_UNKNOWN_COUNT = 1_000
 
 
 class Roster:
@@ -79,13 +80,16 @@ class Roster:
                 for name, since in self._offline_since.items()
                 if since <= before and (name not in attempt.votes or self._settled_at <= before)
             ]
+        # A new leader does not know a member that was removed, and whose neighbours still wait for it.
+        accepts_unknown = len(attempt.detached) < MAX_UNKNOWN_COUNT
         due = [
             name
             for name in due
-            if name not in attempt.detached and (name in self._members or name in self._fixed)
+            if name not in attempt.detached
+            and (accepts_unknown or name in self._members or name in self._fixed)
         ]
         for operator in due:
-            self._detach_member(operator, needs_broadcast=operator in self._members)
+            self._detach_member(operator, needs_broadcast=operator not in self._fixed)
             attempt.active_at, self._settled_at = now, inf
         return bool(due)
 
