@@ -55,7 +55,7 @@ class HeldLeader(Leader):
         super()._on_attempt_closed(attempt, outcome, now)
         self._is_solve_outdated = False
         if self._is_held and outcome is Outcome.REFUTED:
-            epoch = self._registry.open_epoch()
+            epoch, self._registry.header.is_cold_due = self._registry.open_epoch(), False
             epoch.kind, epoch.duration_s = "cold", now - attempt.opened_at
         elif self._is_held and outcome is not Outcome.ABORTED:
             self._registry.header.is_held, self._proofs.is_changed = False, True

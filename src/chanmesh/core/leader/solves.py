@@ -79,7 +79,7 @@ class SolveScheduler:
         self._counters["detached_count"] += len(attempt.detached)
         self._counters["global_retry_count"] += outcome is Outcome.ABORTED
         self._retry_count = min(self._retry_count + 1, MAX_RETRY_COUNT) if outcome is Outcome.ABORTED else 0
-        header.is_cold_due = header.is_cold_due and outcome is Outcome.ABORTED
+        header.is_cold_due = header.is_cold_due and outcome in (Outcome.ABORTED, Outcome.REFUTED)
         self._registry.save_header()
 
     def open_global_attempt(self, now: float) -> None:

@@ -103,6 +103,10 @@ class SearchPool:
         else:
             self._retired_counters.update(adapter.search.counters)
 
+    def retire_idle_engines(self) -> None:
+        while self._idle:
+            self._retired_counters.update(self._idle.pop().search.counters)
+
     def on_links_changed(self, peers: dict[str, None]) -> None:
         for adapter in self._idle:
             adapter.outdated.update(peers)

@@ -155,7 +155,7 @@ class AttemptState:
             self.vote = None
             self._builder.invalidate_vote(reached)
         if is_state_changed:
-            if not self.revision.is_newer_than(committed.header.in_force):
+            if self.id.is_global or not self.revision.is_newer_than(committed.header.in_force):
                 self.revision = committed.header.in_force
             overlay.rebase_state(overlay.index if self._is_unsaved else committed.get_index(self.revision))
             if run is not None:
@@ -184,6 +184,7 @@ class AttemptState:
             self._run.write_rows(self.revision)
         overlay.reset_links(detached.union(self._run.fixed if self._run else ()))
         self.close()
+        self._context.searches.retire_idle_engines()  # Their seeds number the items that are in flight.
         peers = [peer for peer in self._exchange.sessions if peer not in detached]
         self._exchange = Exchange(self._context, self.id, incarnation, overlay, now)
         self._exchange.resend_ends(peers)

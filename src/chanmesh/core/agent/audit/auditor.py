@@ -154,10 +154,10 @@ class Auditor:
             proof.core
             for number, proof in self.proofs.items()
             if self._is_reported(number)
-            and proof.attempt.kind is AttemptKind.CHANGE
+            and proof.attempt.kind is not AttemptKind.WHAT_IF
             and self._is_owner(number)
         ]
-        return min(wake_at, self.sealer.step(owned, now, output))
+        return min(wake_at, self.sealer.step([] if self._attempts.is_held else owned, now, output))
 
     # Reports
 
