@@ -7,6 +7,8 @@ neighbours' tentative ends, until one violates a constraint or a search item arr
 from collections.abc import Callable, Iterable, Mapping
 from math import inf
 
+from msgspec.structs import replace
+
 from chanmesh.core.agent.attempt.exchange import Exchange
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.peer_timeouts import find_silent_peers
@@ -21,6 +23,7 @@ from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.control import MAX_WAITING_FOR_COUNT, Abort, Progress, Revision, Vote
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.protocol.peer import AttemptId, Frame
+from chanmesh.search.messages import Backtrack, SearchItem
 
 MIN_TIMER_INTERVAL_S = 0.5
 """Each check of the timers visits every session."""
@@ -30,6 +33,16 @@ MAX_PROGRESS_INTERVAL_S = 10.0
 DRAIN_SECONDS_PER_SESSION = 0.000_1
 """For how long an agent only receives while its driver has more frames. A hub's decision costs its degree, so
 with one for each batch of frames it would fall ever further behind."""
+
+
+def _remove_nogoods_about(owners: frozenset[str], frame: Frame) -> Frame:
+    """A detached owner cannot retract its literals. The sender restarts its search too, once it knows."""
+
+    def is_usable(item: SearchItem) -> bool:
+        terms = item.nogood.terms if isinstance(item, Backtrack) else ()
+        return owners.isdisjoint(owner for term in terms for owner, _ in term)
+
+    return replace(frame, items=list(filter(is_usable, frame.items))) if frame.items else frame
 
 
 class AttemptState:
@@ -107,6 +120,8 @@ class AttemptState:
                 self._give_up_on_peer(peer)  # Only a new attempt can include it.
             return
         has_restarted, frames = self._exchange.receive_frame(peer, frame, now)
+        if frames and (detached := self._context.peers.get_detached(self.id)):
+            frames = [_remove_nogoods_about(detached, each) for each in frames]
         self._start_timer(now)
         if run is None:
             self._postponed += [(peer, each) for each in frames if each.items or each.priority]
@@ -155,7 +170,8 @@ class AttemptState:
             self.vote = None
             self._builder.invalidate_vote(reached)
         if is_state_changed:
-            if self.id.is_global or not self.revision.is_newer_than(committed.header.in_force):
+            is_cold_solve = self.id.is_global and committed.is_in_force
+            if is_cold_solve or not self.revision.is_newer_than(committed.header.in_force):
                 self.revision = committed.header.in_force
             overlay.rebase_state(overlay.index if self._is_unsaved else committed.get_index(self.revision))
             if run is not None:
@@ -283,10 +299,11 @@ class AttemptState:
                     self._exchange.open_session(peer)
         if self.id.is_global or overlay.has_handshakes:
             adapter = context.searches.acquire_adapter(context.committed.links)
+            loads_rows = self._is_resumed and not context.peers.get_detached(self.id)
             self._run = (
                 None
                 if adapter is None
-                else SearchRun(context, self.id, overlay, adapter, now, self.start_values, self._is_resumed)
+                else SearchRun(context, self.id, overlay, adapter, now, self.start_values, loads_rows)
             )
         self._propagate_changes(is_own_move=True)
         if self._run is not None:
