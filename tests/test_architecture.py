@@ -28,13 +28,15 @@ ALLOWED_IMPORTS = {
     | {"search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
     "core.leader": UTILITIES
     | {"protocol.control", "protocol.peer", "core.io", "core.options", "core.timeline"},
+    "migration": CORE | {"core.agent", "core.leader.rows", "search.derivation"},
     "net": FOUNDATION | {"protocol"},
     "client": FOUNDATION | {"net.http_client"},
     "testing.workloads": FOUNDATION | {"checkers"},
-    "coordinator": CORE | {"core.leader", "net"},
+    "coordinator": CORE | {"core.leader", "migration.registry", "net"},
     "agent": CORE
     | {
         "core.agent",
+        "migration.store",
         "net",
         "coordinator.band_plan_file",
         "coordinator.client",

@@ -24,6 +24,7 @@ from chanmesh.core.agent import Agent
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.files import sync_path, write_private_file
+from chanmesh.migration.store import ConvertedStore
 from chanmesh.net import pki
 
 # The identity file is last, because it marks a directory as enrolled.
@@ -57,7 +58,7 @@ def _publish_file(temporary_path: Path, path: Path) -> None:
 
 def _load_agent(connection: sqlite3.Connection, path: Path) -> Agent:
     """Return the state that a store or backup holds. The agent is never stepped, so it writes nothing."""
-    return Agent(read_store_owner(connection, path), DatabaseReader(connection))
+    return Agent(read_store_owner(connection, path), ConvertedStore(DatabaseReader(connection)))
 
 
 def _load_earlier_backup(path: Path, operator: str) -> Agent | None:

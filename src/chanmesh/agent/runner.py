@@ -28,6 +28,7 @@ from chanmesh.core.io import AgentOutput
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError
 from chanmesh.limits import MAX_INBOX_BYTES, MAX_INBOX_MESSAGE_COUNT
+from chanmesh.migration.store import convert_store
 from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence, Sync
 from chanmesh.protocol.peer import PeerMessage
 
@@ -402,6 +403,7 @@ class AgentRunner:
         _resolve_waiters(self._progress_waiters)
 
     def _restart_core(self) -> None:
+        self._store.stage([], convert_store(self._store))
         self.core = Agent(
             self.operator,
             self._store,

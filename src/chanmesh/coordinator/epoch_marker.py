@@ -11,9 +11,9 @@ import logging
 import os
 
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
-from chanmesh.core.leader.migration import read_stored_epoch
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.files import write_private_file
+from chanmesh.migration.registry import read_stored_epoch
 
 logger = logging.getLogger(__name__)
 

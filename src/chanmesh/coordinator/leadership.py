@@ -28,8 +28,8 @@ from chanmesh.coordinator.trends import TrendTable
 from chanmesh.coordinator.wire import DirectoryEntry, Rejected
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import Leader
-from chanmesh.core.leader.migration import read_stored_epoch
 from chanmesh.errors import ConflictError, InputError
+from chanmesh.migration.registry import convert_registry, read_stored_epoch
 from chanmesh.net.pki import Authority
 from chanmesh.protocol.control import Presence, Sync
 from chanmesh.versions import Build
@@ -77,6 +77,10 @@ class Leadership:
         core_rows = {
             key[len(CORE_PREFIX) :]: row for key, row in stored.items() if key.startswith(CORE_PREFIX)
         }
+        converted, removed = convert_registry(core_rows)
+        core_rows = {key: row for key, row in {**core_rows, **converted}.items() if row is not None}
+        self._converted_rows = converted
+        """They are committed with the core's first writes."""
         epoch_marker.mark_if_behind(core_rows, time.time() - authority.created_at)
         self._epoch_floor = EpochFloor(stored, self._writes, authority.created_at)
         self._minimum_epoch = self._epoch_floor.advance_past(read_stored_epoch(core_rows), time.time())
@@ -87,6 +91,8 @@ class Leadership:
             minimum_epoch=self._minimum_epoch,
             wall_clock=time.time,
         )
+        for operator in removed:
+            self._core.remove_member(operator)
         self._administration = administration = Administration(stored, self._writes, authority)
         self._membership, self._schedule = administration.membership, administration.schedule
         self._policy = administration.build_policy()
@@ -175,7 +181,8 @@ class Leadership:
         self._core.set_band_plan_version(self._administration.band_plan.version)
         output = self._core.step(now)
         self._prepare_publications(output)
-        writes = {CORE_PREFIX + key: value for key, value in output.writes.items()} | self._writes
+        core_writes, self._converted_rows = self._converted_rows | output.writes, {}
+        writes = {CORE_PREFIX + key: value for key, value in core_writes.items()} | self._writes
         if self._writes:
             self._writes.clear()
             self._policy = self._administration.build_policy()

@@ -31,7 +31,6 @@ from chanmesh.core.agent.storage.attempt_rows import AttemptRows
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
 from chanmesh.core.agent.storage.history import History
-from chanmesh.core.agent.storage.migration import migrate_store
 from chanmesh.core.agent.storage.replay import LogReplayer
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.transaction import Transaction
@@ -74,7 +73,6 @@ class Agent:
         self.completed_read = 0
         counters: Counter[str] = Counter()
         transaction = Transaction(store)
-        transaction.store = migrate_store(transaction)
         self.metadata = dict(transaction.load_all("metadata/", bytes))
         """Rows that the core stores for its driver, and never reads."""
         self._revisions = revisions = RevisionLog(operator, transaction, random_bytes)
@@ -97,7 +95,6 @@ class Agent:
             wall_clock,
         )
         proofs = load_proofs(context)
-        transaction.store = store
         self._recovery = recovery = StoreRecovery(context, history)
         self._replayer = LogReplayer(context, history, recovery)
         self._attempts = attempts = AttemptTable(context, proofs)

@@ -15,7 +15,6 @@ from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader.attempts import MAX_LISTED_NAME_COUNT, AttemptTable, OpenAttempt
 from chanmesh.core.leader.changes import ChangeTable
 from chanmesh.core.leader.decisions import AttemptDecider
-from chanmesh.core.leader.migration import migrate_registry
 from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.recovery import RegistryRecovery
@@ -33,7 +32,6 @@ from chanmesh.core.leader.status import (
 )
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
-from chanmesh.core.timeline import UNSATISFIABLE
 from chanmesh.errors import ConflictError
 from chanmesh.protocol.control import AgentMessage, ChangeState, Outcome, Presence, Rechecked, Revision, Sync
 from chanmesh.protocol.peer import FIRST_AUDIT_ROUND
@@ -56,11 +54,7 @@ class Leader:
         """`minimum_epoch` exceeds every epoch of an earlier term, also in a lost history."""
         self.counters: Counter[str] = Counter()
         self._options = options
-        writes, removed = migrate_registry(stored)
-        if writes:
-            stored = {key: row for key, row in {**stored, **writes}.items() if row is not None}
         self._registry = registry = RegistryState(stored, random_bytes, options, minimum_epoch)
-        registry.writes = writes | registry.writes
         self._sessions = SessionTable(registry, options.reconnect_timeout_s, now)
         self._attempts = AttemptTable(options)
         self._proofs = ProofTable(stored, registry, self._sessions)
@@ -75,7 +69,7 @@ class Leader:
         self._nightly: NightlyRun | None = None
         self._audit: RepeatedAudit | None = None
         self._events: list[tuple[str, AgentMessage | None]] = []
-        self._removed = dict.fromkeys(removed)
+        self._removed: dict[str, None] = {}
         """The members that were removed in this term, in case it starts a recovery."""
         self._requested_solves: set[bool] = set()
         self._maintenance_at = self._followers_due_at = inf
@@ -83,10 +77,8 @@ class Leader:
         if RESTORED_KEY in stored:
             registry.writes[RESTORED_KEY] = None
             self._start_recovery(int(stored[RESTORED_KEY] or 0))
-        elif registry.is_below_minimum or registry.timeline.get_verdict(self.epoch) == UNSATISFIABLE:
+        elif registry.is_below_minimum:
             registry.open_epoch().kind = "recovery"
-        for operator in removed:
-            self.remove_member(operator)
 
     # Events
 

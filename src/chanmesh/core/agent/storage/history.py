@@ -34,19 +34,7 @@ class History:
         self._transaction = transaction
         self._length = length
         self._entries = [entry for _, entry in transaction.load_all("history/", Entry)]
-        changes = transaction.load("timeline", list[tuple[int, int]])
-        self._timeline = VerdictTimeline(changes or ())
-        if changes is None and self._entries:
-            self._load_old_verdicts()
-
-    def _load_old_verdicts(self) -> None:
-        """Format 1 stored the first known epoch and the unsatisfiable ranges, if there were any."""
-        first_epoch, ranges = self._transaction.load("verdicts", tuple[int, list[tuple[int, int]]]) or (0, [])
-        self._timeline.set_verdict(first_epoch, 0)
-        for first, last in ranges:
-            if last >= first_epoch:
-                self._timeline.set_verdict(max(first, first_epoch), UNSATISFIABLE)
-                self._timeline.set_verdict(last + 1, 0)
+        self._timeline = VerdictTimeline(transaction.load("timeline", list[tuple[int, int]]) or ())
 
     def append(self, entry: Entry) -> None:
         entries = self._entries

@@ -1,6 +1,6 @@
 """Converts a store of format 1 (releases 0.1.0 and 0.2.0) or 2 (release 0.3.0) to the present one."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from typing import Any
 
 from msgspec import Struct, ValidationError
@@ -13,6 +13,7 @@ from chanmesh.core.agent.link.upgrade import add_implied_consent
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header, LinkChange
 from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import StoreReader
+from chanmesh.core.timeline import UNSATISFIABLE, VerdictTimeline
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.document import Document
 from chanmesh.protocol.control import NO_REVISION, Revision, Standing
@@ -54,12 +55,12 @@ class _OldCandidate(Struct, array_like=True):
     links: dict[str, _OldLink | None]
 
 
-class _ConvertedStore:
-    """Shows the converted rows before they are written. None stands for a deleted row."""
+class ConvertedStore:
+    """Reads `store` as it would be after its conversion, without writing to it."""
 
-    def __init__(self, store: StoreReader, rows: Mapping[str, bytes | None]) -> None:
+    def __init__(self, store: StoreReader) -> None:
         self._store = store
-        self._rows = rows
+        self._rows = convert_store(store)
 
     def get(self, key: str) -> bytes | None:
         return self._rows[key] if key in self._rows else self._store.get(key)
@@ -68,8 +69,8 @@ class _ConvertedStore:
         return [(key, row) for key, data in self._store.scan(prefix) if (row := self._rows.get(key, data))]
 
 
-def migrate_store(transaction: Transaction) -> StoreReader:
-    """Add any conversion to `transaction`, and return a reader of the store as it will then be.
+def convert_store(store: StoreReader) -> dict[str, bytes | None]:
+    """Return the writes that convert `store`, which must be committed together. None deletes a row.
 
     The rows of an open attempt are dropped, so its search starts again. Votes are kept, because an epoch that
     this agent has yet to apply may have committed one.
@@ -77,22 +78,35 @@ def migrate_store(transaction: Transaction) -> StoreReader:
     A proof whose log this release cannot read is dropped too. The leader then finds it void, so its revision
     is tried and refuted again.
     """
-    store = transaction.store
     if (data := store.get(HEADER_KEY)) is None:
-        return store
+        return {}
     version = fields["format_version"] if isinstance(fields := decode(data), dict) else 1
     if version > FORMAT_VERSION:
         raise ChanmeshError(f"the store has format {version}; this release reads up to {FORMAT_VERSION}")
     if version == FORMAT_VERSION:
-        return store
+        return {}
+    transaction = Transaction(store)
     rows = _convert_format_1(transaction, data) if version == 1 else _convert_format_2(transaction, data)
     names = [key.removeprefix("proof/") for key, _ in store.scan("proof/")]
     proved = {name for name in names if _is_log_readable(store, name)}
     for prefix in ("attempt/", "joined/", "consent/", "proof/"):
         rows |= {key: None for key, _ in store.scan(prefix) if key.split("/")[1] not in proved}
-    for key, row in rows.items():
-        transaction.put_bytes(key, row)
-    return _ConvertedStore(store, rows)
+    if store.get("timeline") is None and list(store.scan("history/")):
+        applied_epoch = fields.get("applied_epoch", 0) if version > 1 else fields[2]
+        rows |= {"timeline": encode(_convert_verdicts(transaction, applied_epoch)), "verdicts": None}
+    return rows
+
+
+def _convert_verdicts(transaction: Transaction, applied_epoch: int) -> list[tuple[int, int]]:
+    """Format 1 stored the first known epoch and the unsatisfiable ranges, if there were any."""
+    first_epoch, ranges = transaction.load("verdicts", tuple[int, list[tuple[int, int]]]) or (0, [])
+    timeline = VerdictTimeline([(first_epoch, 0)])
+    for first, last in ranges:
+        if last >= first_epoch:
+            timeline.set_verdict(max(first, first_epoch), UNSATISFIABLE)
+            if last < applied_epoch:  # Otherwise only the registry knows where the range ends.
+                timeline.set_verdict(last + 1, 0)
+    return timeline.changes
 
 
 def _is_log_readable(store: StoreReader, attempt_name: str) -> bool:

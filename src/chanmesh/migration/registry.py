@@ -45,7 +45,7 @@ def read_stored_epoch(stored: Mapping[str, bytes]) -> int:
     return int(header["epoch"] if isinstance(header, dict) else header[3])
 
 
-def migrate_registry(stored: Mapping[str, bytes]) -> tuple[dict[str, bytes | None], tuple[str, ...]]:
+def convert_registry(stored: Mapping[str, bytes]) -> tuple[dict[str, bytes | None], tuple[str, ...]]:
     """Return the writes that convert `stored`, and the members whose removal no epoch has announced yet.
 
     The open attempt is dropped. Its initiators start their own, and refuted revisions are refuted again.
