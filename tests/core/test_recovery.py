@@ -141,10 +141,10 @@ def test_member_that_lost_its_disk_with_the_registry_waits_for_its_neighbours_to
     cooperative.replace_registry({registry_rows.RESTORED_KEY: b""})
     cooperative.start_agent("b")
     cooperative.clients.supply_lost_document("b")
-    assert not cooperative.wait_for_commit("b", 20)
-    assert cooperative.agents["b"].agent.get_status().waiting_for == ("a",)
+    assert not cooperative.wait_for_commit("b", 1)
     cooperative.start_agent("a")
-    assert cooperative.wait_for_commit("b", 3)
+    assert cooperative.wait_for_commit("b", 5)
+    assert not any(each.deferred for epoch in cooperative.history.epochs for each in epoch.in_force.values())
     assert cooperative.read_latest("b").assignment == {"x": 2}
     cooperative.check_promises()
 

@@ -12,8 +12,8 @@ from pathlib import Path
 
 import pytest
 
-from chanmesh.core.options import LeaderOptions
 from chanmesh.testing.simulator import seed_run
+from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
 from chanmesh.testing.simulator.events import EventPlan
 from chanmesh.testing.simulator.faults import FaultInjector
 from chanmesh.testing.simulator.seeds import run_seed
@@ -37,7 +37,7 @@ def pin_scenario(monkeypatch, scenario):
     faults, states, edits = iter(scenario["faults"]), [], []
 
     def draw_options(random, timing, base):
-        return tuple(map(apply_options, (timing, base, LeaderOptions()), scenario["options"]))
+        return tuple(map(apply_options, (timing, base, SimulatedLeaderOptions()), scenario["options"]))
 
     def record_state(initialize, injector, *arguments):
         initialize(injector, *arguments)

@@ -102,8 +102,6 @@ class StateSummary(Struct, frozen=True, array_like=True, gc=False):
     """A keyed hash of its ends of all links, for the member itself after a lost disk."""
     neighbours: tuple[OperatorName, ...] | None
     """The operators that it shares a cell with. None in a vote that leaves them unchanged."""
-    is_doubtful: bool = False
-    """The store is empty, restored or known to be behind, so a state that it lacks may still exist."""
     verified_epoch: Counter = 0
     """The last state epoch at which the member knew all its links to be verified."""
 

@@ -15,7 +15,6 @@ from chanmesh.protocol.control import (
     Closure,
     Outcome,
     ProofNotice,
-    Standing,
 )
 from chanmesh.protocol.peer import AttemptKind
 
@@ -23,8 +22,6 @@ _RETRY_BACKOFF = Backoff(0.1, 10.0)
 _BLOCKED_BACKOFF = Backoff(2.0, 60.0)
 _REPAIR_DELAY_S = 1.0
 """Lets the leader compare the link's digests first, which needs no attempt."""
-_REPORT_TIMEOUT_S = 30.0
-"""A member whose state may be lost with the registry waits this long before it defers any neighbour."""
 _PRESENCE_DELAY_S = 0.2
 """Lets the other participants hear that a peer is back, before a retry needs them to know."""
 
@@ -66,7 +63,6 @@ class ChangeScheduler:
         self._is_proved = False
         self._abort_count = self._retry_count = self._block_count = self._repair_count = 0
         self._retry_at = self._repair_at = -inf
-        self._defer_at = inf
         self._repair: AttemptState | None = None
 
     def _apply_event(self, event: Event) -> None:
@@ -124,15 +120,15 @@ class ChangeScheduler:
             if peer in self.waiting_for or peer in self._context.committed.header.in_force.deferred:
                 self.request_retry(now + _PRESENCE_DELAY_S)
             if peer in self._context.committed.unverified:
-                self._repair_at = now + _REPAIR_DELAY_S
+                self.delay_repair(now)
 
     def request_retry(self, retry_at: float) -> None:
         """Retry the saved revision by `retry_at`, unless a proof against it still holds."""
         if not self._is_proved:
             self._retry_at = min(self._retry_at, retry_at)
 
-    def on_report_answered(self, now: float) -> None:
-        self._repair_at, self._defer_at = now + _REPAIR_DELAY_S, inf
+    def delay_repair(self, now: float) -> None:
+        self._repair_at = now + _REPAIR_DELAY_S
 
     def _is_own(self, attempt: AttemptState) -> bool:
         return attempt.id.kind is AttemptKind.CHANGE and attempt.id.initiators == (self._context.operator,)
@@ -158,15 +154,6 @@ class ChangeScheduler:
         if committed.is_in_force and not revision.is_newer_than(committed.header.in_force):
             self._block_change(revision.deferred, inf)
             return inf
-        if (
-            revision.deferred
-            and committed.header.standing is Standing.LOST
-            and not committed.header.state_epoch
-        ):
-            self._defer_at = min(self._defer_at, now + _REPORT_TIMEOUT_S)
-            if now < self._defer_at:
-                self._block_change(revision.deferred, self._defer_at)
-                return self._defer_at
         if len(own) >= options.max_own_attempt_count:
             # The ages stay geometrically spaced, so that continual saves starve no search of any length.
             ages = [max(now - each.started_at, 1e-3) for each in own]

@@ -63,14 +63,13 @@ class StoreRecovery:
 
     # The log
 
-    def on_gap(self, epoch: int, is_store_behind: bool, is_state_lost: bool = False) -> None:
+    def on_gap(self, epoch: int, is_state_lost: bool = False) -> None:
         """The store cannot answer for `epoch` and later ones."""
         committed, header = self._committed, self._header
         if header.standing is _CURRENT and not committed.link_digests:
-            header.verified_epoch, header.is_doubtful = header.state_epoch, False
+            header.verified_epoch = header.state_epoch
         if is_state_lost or header.standing is _LOST:
-            header.state_epoch, header.is_doubtful = 0, True
-        header.is_doubtful |= is_store_behind or self._is_restored or not header.applied_epoch
+            header.state_epoch = 0
         self._apply_event(Event.GAP)
         self.has_reported = False
         self._history.append(Entry(epoch))
@@ -117,7 +116,7 @@ class StoreRecovery:
             self._committed.fingerprint = update.fingerprint
             if (header.standing, header.state_epoch) != (update.standing, update.state_epoch):
                 self._context.counters["rejoin_count"] += 1
-                self.on_gap(first_epoch, is_store_behind=update.standing is not _UNREPORTED)
+                self.on_gap(first_epoch)
         self._check_revisions(update)
 
     def build_summary(self) -> StateSummary | None:
@@ -128,7 +127,7 @@ class StoreRecovery:
         elif not (committed.is_in_force and committed.fingerprint == b""):
             return None
         summary = committed.build_summary(header.in_force, committed.index, header.values, is_whole=True)
-        return replace(summary, is_doubtful=header.is_doubtful, verified_epoch=header.verified_epoch)
+        return replace(summary, verified_epoch=header.verified_epoch)
 
     # Lost revisions
 
@@ -140,14 +139,14 @@ class StoreRecovery:
         if lost > header.lost_revision and lost >= header.replacement:
             self._context.counters["lost_revision_count"] += 1
             header.lost_revision = lost
-            if self._is_replaced:
+            # A recovering registry may name revisions from before a replacement that has no state yet.
+            is_old = update.standing is _UNREPORTED and header.replacement and not header.state_epoch
+            if self._is_replaced or is_old:
                 if lost >= revisions.saved.number:
                     revisions.save(revisions.saved_document, lost + 1, None)
                 header.lost_revision, header.replacement = 0, revisions.saved.number
             self._committed.save_header()
-        # A registry that has lost this member's state cannot name its lost revisions, but its backup may.
-        is_known = bool(header.state_epoch) or header.standing is _CURRENT
-        if self._is_restored or (header.has_unchecked_replacement and is_known):
+        if self._is_restored or header.has_unchecked_replacement:
             self._is_restored = header.has_unchecked_replacement = False
             self._context.transaction.delete(RESTORED_KEY)
             self._committed.save_header()
@@ -174,10 +173,9 @@ class StoreRecovery:
         if is_replacement and (
             header.lost_revision or not (self._is_checked and self._committed.is_in_force)
         ):
-            header.has_unchecked_replacement = not (self._is_checked and header.state_epoch)
+            header.has_unchecked_replacement = not self._is_checked
             header.restored_consent = () if keeps_consent else None
-            if header.lost_revision:
-                header.lost_revision, header.replacement = 0, number
+            header.lost_revision, header.replacement = 0, number
             self._committed.save_header()
         return number
 

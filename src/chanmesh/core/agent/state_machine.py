@@ -371,7 +371,7 @@ class Agent:
             self._session.request_sync()
         if not was_reported:
             self._read_deadline = now + MAX_READ_DELAY_S
-            self._change.on_report_answered(now)
+            self._change.delay_repair(now)
         attempts.is_held, self._announced = update.is_held, update.attempts
         self._reporter.on_update(update, now)
         if update.nightly_number:
@@ -397,7 +397,7 @@ class Agent:
             self._change.request_retry(now)
             if self._committed.is_in_force and not self._committed.passes_recheck():
                 self._context.counters["recheck_failure_count"] += 1
-                self._recovery.on_gap(self.applied_epoch + 1, is_store_behind=True, is_state_lost=True)
+                self._recovery.on_gap(self.applied_epoch + 1, is_state_lost=True)
                 self._attempts.leave_all_attempts()
         output.control_messages.append(Rechecked(number))
 

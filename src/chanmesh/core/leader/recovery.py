@@ -26,6 +26,9 @@ from chanmesh.protocol.control import (
 
 BATCH_INTERVAL_S = 0.25
 """Each batch is an epoch, and changes the result of every hub whose neighbours it holds."""
+QUIET_INTERVAL_S = 4.0
+"""A member that may have lost its state with the registry is answered once no other has reported for this
+long. Before that, it would come into force without the neighbours that are only reconnecting."""
 
 
 class Event(Enum):
@@ -60,7 +63,8 @@ class RegistryRecovery:
         self._pending: dict[str, None] = {}
         self._digests: dict[str, tuple[int, dict[str, bytes]]] = {}
         """Each member's unmatched link digests, with the state epoch that they belong to."""
-        self._batch_at = -inf
+        self._batch_at = self._quiet_at = -inf
+        self._is_copying = False
 
     def _apply_event(self, operator: str, event: Event) -> None:
         standing = self._registry.get_standing(operator)
@@ -78,7 +82,7 @@ class RegistryRecovery:
 
     def start_recovery(self, highest_epoch: int) -> None:
         self._registry.announce_recovery(highest_epoch)
-        self._digests = {}
+        self._digests, self._is_copying = {}, True
         self._sessions.republish(self._sessions.sessions)
         for operator in list(self._registry.records):
             self._apply_event(operator, Event.REGISTRY_BEHIND)
@@ -91,20 +95,25 @@ class RegistryRecovery:
 
     def step(self, now: float) -> float:
         """Handle the reports and digests of the pending members. Return when to step again."""
+        if self._is_copying:
+            self._is_copying, self._quiet_at = False, now + QUIET_INTERVAL_S
         if self._pending and now >= self._batch_at:
             pending, self._pending, self._batch_at = self._pending, {}, now + BATCH_INTERVAL_S
             for operator in pending:
                 self._digests.pop(operator, None)
                 if (session := self._sessions.sessions.get(operator)) is not None:
-                    self._handle_sync(operator, session.sync)
+                    self._handle_sync(operator, session.sync, now)
         return self._batch_at if self._pending else inf
 
-    def _handle_sync(self, operator: str, sync: Sync) -> None:
+    def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
         registry, record = self._registry, self._registry.get_record(operator)
         if sync.applied_epoch < max(registry.header.base_epoch, record.report_epoch, record.state_epoch):
             return  # It is about to learn something that outdates this sync.
         if sync.standing is _UNREPORTED and sync.summary is not None:
-            self._answer_report(operator, sync, sync.summary)
+            if not (sync.state_epoch or record.state_epoch) and now < self._quiet_at:
+                self._pending[operator] = None
+            else:
+                self._answer_report(operator, sync, sync.summary)
         elif (sync.standing, sync.state_epoch) == (record.standing, record.state_epoch):
             if sync.summary is not None and record.state_epoch and record.standing is _CURRENT:
                 registry.set_in_force(operator, record.state_epoch, sync.summary)
@@ -118,14 +127,13 @@ class RegistryRecovery:
         is_equal = (state_epoch, summary.in_force) == (record.state_epoch, record.in_force)
         is_held = state_epoch > 0 and (is_newer or is_equal)
         if is_held:
+            self._is_copying |= was_unreported
             registry.set_in_force(operator, state_epoch, summary)
         if is_newer:
             self._changes.remove_change(operator)
             self._changes.add_revision(operator, sync.saved)
         # If neither side knows a state, both may have lost it, and its channels may still be on the air.
-        is_lost = not is_held and (
-            registry.is_in_force(operator) or (standing is not _CURRENT and summary.is_doubtful)
-        )
+        is_lost = not is_held and (registry.is_in_force(operator) or standing is not _CURRENT)
         self._apply_event(operator, Event.STATE_DIFFERS if is_lost else Event.STATE_MATCHES)
         entry = registry.open_entry(operator)
         registry.update_record(

@@ -116,7 +116,7 @@ class VoteBuilder:
         """Return the change of a link that cannot be verified, and note what that requires of `peer`."""
         committed = self._context.committed
         if base is not None and base.is_assumed and (peer in committed.index.declarations or not own.values):
-            return None
+            return LinkChange(own)  # As for a missing link, the write conflicts with the link's creation.
         if base is None:
             was_named = committed.is_in_force and peer in committed.index.declarations
             if own.declaration.cells and not was_named:

@@ -37,7 +37,7 @@ class LogReplayer:
         )
         if is_diverged or update.truncated_epoch > applied:
             self._counters["new_history_count" if is_diverged else "rejoin_count"] += 1
-            self._recovery.on_gap(applied + 1, is_store_behind=not is_diverged)
+            self._recovery.on_gap(applied + 1)
         if update.verdicts:
             changes = [(max(epoch, applied + 1), verdict) for epoch, verdict in update.verdicts]
             self._history.add_verdicts(
@@ -73,7 +73,7 @@ class LogReplayer:
                 self._drop_state(applied + 1)
             if ALL_MEMBERS in operators:
                 self._counters["new_history_count"] += bool(applied)
-                self._recovery.on_gap(epoch, is_store_behind=False)
+                self._recovery.on_gap(epoch)
             dropped = [peer for peer in operators if peer in committed.links]
             for peer in dropped:
                 self._counters["link_reset_count"] += 1
@@ -108,10 +108,7 @@ class LogReplayer:
             recovery.on_report_answered(update)
         elif entry.answers_report or not entry.votes.keys() <= committed.candidates.keys():
             self._counters["rejoin_count"] += header.standing is not Standing.UNREPORTED
-            # Unless it was an earlier start, another disk of this member has sent the report or the vote.
-            recovery.on_gap(
-                entry.epoch, is_store_behind=header.standing is not Standing.UNREPORTED or bool(entry.votes)
-            )
+            recovery.on_gap(entry.epoch)  # Another disk of this member has sent the report or the vote.
         if header.standing is not Standing.UNREPORTED:
             recovery.add_links(entry.possible_links)
             for peer, digest in entry.verified_links.items():
@@ -177,7 +174,7 @@ class LogReplayer:
         if change.peer is not None and (change.needs_peer or peer in joint):
             key = change.recovery_key or (base.recovery_key if base else b"")
             return Link(change.own, change.peer, recovery_key=key)
-        return None if base is None else replace(base, own=change.own)
+        return base if base is None or base.is_assumed else replace(base, own=change.own)
 
     def _iterate_causes(self, cell: str, channel: int) -> Iterator[str]:
         """Yield the bound constraints that `cell` would violate on `channel`."""

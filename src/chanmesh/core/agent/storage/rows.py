@@ -26,15 +26,14 @@ class Header(Struct, gc=False, omit_defaults=True):
     """Unless the store holds the state in force, they are only a preference."""
     refuted: Revision = NO_REVISION
     standing: Standing = Standing.CURRENT
-    is_doubtful: bool = False
     verified_epoch: int = 0
-    """Both as in `StateSummary`."""
+    """As in `StateSummary`."""
     lost_revision: int = 0
     """The highest revision that the registry names and this store lacks, until it is replaced."""
     replacement: int = 0
-    """The revision with which the operator replaced lost ones."""
+    """The last revision with which the operator replaced the document while the store held no state."""
     has_unchecked_replacement: bool = False
-    """The document was replaced before any leader could name this member's lost revisions."""
+    """The document was replaced before the agent had reached a leader."""
     restored_consent: tuple[str, ...] | None = None
     """The neighbours whose lost `accepted` entries the replacement has regained. None if it has its own."""
     has_implied_consent: bool = False
