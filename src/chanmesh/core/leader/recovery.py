@@ -109,7 +109,9 @@ class RegistryRecovery:
         registry, record = self._registry, self._registry.get_record(operator)
         if sync.applied_epoch < max(registry.header.base_epoch, record.report_epoch, record.state_epoch):
             return  # It is about to learn something that outdates this sync.
-        if sync.standing is _UNREPORTED and sync.summary is not None:
+        if sync.standing is _UNREPORTED:
+            if sync.summary is None:
+                return
             if not (sync.state_epoch or record.state_epoch) and now < self._quiet_at:
                 self._pending[operator] = None
             else:
