@@ -17,7 +17,11 @@ def check_audits(history: History) -> Iterator[str]:
     for snapshot in history.settled:
         yield from check_audit(snapshot)
     for explanations in history.explanations:
-        if not _is_contradiction(explanations):
+        named = {name for each in explanations for name in each.neighbours}
+        named.update(entry.operator for each in explanations for entry in each.neighbour_constraints)
+        if unknown := named - {each.operator for each in explanations}:
+            yield f"the explanations of epoch {explanations[0].epoch} name the non-members {sorted(unknown)}"
+        elif not _is_contradiction(explanations):
             yield f"the explanations of epoch {explanations[0].epoch} have a solution"
 
 
