@@ -126,7 +126,9 @@ class Recorder(Observer):
                     self.history.refusals.append(Refusal(self._scheduler.now, read))
 
     def has_lost_revision(self, driver: AgentDriver, revision: SavedRevision) -> bool:
-        data = driver.store.get(f"revision/{format_number(revision.number)}")
+        name = format_number(revision.number)
+        has_document = driver.store.get(f"document/{name}") or driver.store.get(f"delta/{name}")
+        data = has_document and driver.store.get(f"revision/{name}")
         stored = data and self._revisions.get(Revision(revision.number, msgpack.decode(data)))
         return driver.operator in self.history.lost_disks and stored is not (revision.whole or revision)
 
