@@ -100,6 +100,13 @@ def _may_yield(history: History, operator: str, time: float) -> bool:
     """
     commits = [each for each in history.epochs if operator in each.committed and each.time < time]
     is_blind = any(history.is_hidden_from(lost, commit) for lost in history.epochs for commit in commits)
+    # A second lost registry forgets which of two states was decided without knowledge of the other.
+    is_blind |= any(
+        history.is_hidden_from(own, other) and history.was_registry_lost(other.time, time)
+        for own in commits[-1:]
+        for other in history.epochs
+        if other.committed
+    )
     lost = [name for name in history.lost_disks if history.was_disk_lost(name, 0.0, time)]
     return is_blind or (operator in lost and (len(lost) > 1 or history.was_registry_lost(0.0, time)))
 
