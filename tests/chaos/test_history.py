@@ -176,6 +176,12 @@ def test_revision_numbers_restart_only_if_disk_and_registry_were_both_lost(histo
     assert (check_history(history.values()).violations == []) == is_excused
 
 
+@pytest.mark.parametrize(("revision", "is_accepted"), [(4, True), (5, False)])
+def test_replacement_may_be_saved_again_just_above_the_lost_revisions(history, revision, is_accepted):
+    history["replacement"].revision, history["b5"].result["revision"] = 2, revision
+    assert (check_history(history.values()).violations == []) == is_accepted
+
+
 def test_unbound_constraint_must_be_listed(history):
     history["initial_b"].document["cells"]["x"]["shared_with"] = []
     assert_violation(history, "P1", "is unbound, but not listed")
@@ -334,6 +340,8 @@ def test_conflict_needs_a_loss_and_both_ends_to_list_the_link(history, reporters
 def test_reported_epoch_must_stay_readable(history):
     history["refusal"] = AssignmentRead(**build_request("a", 11, "refused"), epoch=2)
     assert_violation(history, "P2", "epoch 2 was reported")
+    history["full_disk"] = Fault(4, "full-disk", ("process",), full_disks=("a",))
+    assert check_history(history.values()).violations == []
 
 
 @pytest.mark.parametrize(("after", "is_skipping"), [(1, True), (2, False)])

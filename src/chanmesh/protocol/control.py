@@ -102,8 +102,6 @@ class StateSummary(Struct, frozen=True, array_like=True, gc=False):
     """A keyed hash of its ends of all links, for the member itself after a lost disk."""
     neighbours: tuple[OperatorName, ...] | None
     """The operators that it shares a cell with. None in a vote that leaves them unchanged."""
-    is_doubtful: bool = False
-    """The store is empty, restored or known to be behind, so a state that it lacks may still exist."""
     verified_epoch: Counter = 0
     """The last state epoch at which the member knew all its links to be verified."""
 
@@ -305,7 +303,7 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     resets: tuple[tuple[int, str], ...] = ()
     """(epoch, operator) for the operators that were taken out of force, and whose links are dropped."""
     is_held: bool = False
-    """A member without a revision in force waits for a global attempt."""
+    """In a test cluster: the members wait for a cold solve, and join in it."""
     held_votes: tuple[int, ...] = ()
     stale_votes: tuple[int, ...] = ()
     closures: tuple[Closure, ...] = ()

@@ -31,7 +31,6 @@ from chanmesh.core.agent.storage.attempt_rows import AttemptRows
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
 from chanmesh.core.agent.storage.history import History
-from chanmesh.core.agent.storage.migration import migrate_store
 from chanmesh.core.agent.storage.replay import LogReplayer
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.transaction import Transaction
@@ -74,7 +73,6 @@ class Agent:
         self.completed_read = 0
         counters: Counter[str] = Counter()
         transaction = Transaction(store)
-        transaction.store = migrate_store(transaction)
         self.metadata = dict(transaction.load_all("metadata/", bytes))
         """Rows that the core stores for its driver, and never reads."""
         self._revisions = revisions = RevisionLog(operator, transaction, random_bytes)
@@ -97,7 +95,6 @@ class Agent:
             wall_clock,
         )
         proofs = load_proofs(context)
-        transaction.store = store
         self._recovery = recovery = StoreRecovery(context, history)
         self._replayer = LogReplayer(context, history, recovery)
         self._attempts = attempts = AttemptTable(context, proofs)
@@ -109,7 +106,6 @@ class Agent:
             context, self._session, attempts, self._auditor, self._change, recovery, history
         )
         self._view = OperatorView(context, history, attempts, self._auditor, self._change)
-        self._is_held = False
         self._read_deadline = -inf
         self._first_saved_number = revisions.saved.number
         self._is_writable = not has_failed_write
@@ -332,7 +328,7 @@ class Agent:
             self.completed_read = self._session.answered_sequence
         self._delete_unused_rows()
         self._reporter.detect_changes(self._is_available)
-        wake_at = min(wake_at, self._reporter.send_reports(now, self._is_available, self._is_held, output))
+        wake_at = min(wake_at, self._reporter.send_reports(now, self._is_available, output))
         wake_at = min(wake_at, copy_at, context.peers.expires_at)
         output.wake_at = wake_at if wake_at < inf else None
         output.watched = context.peers.take_new_watched()
@@ -376,7 +372,7 @@ class Agent:
         if not was_reported:
             self._read_deadline = now + MAX_READ_DELAY_S
             self._change.delay_repair(now)
-        self._is_held, self._announced = update.is_held, update.attempts
+        attempts.is_held, self._announced = update.is_held, update.attempts
         self._reporter.on_update(update, now)
         if update.nightly_number:
             self._answer_nightly_run(update.nightly_number, now, output)
@@ -401,7 +397,7 @@ class Agent:
             self._change.request_retry(now)
             if self._committed.is_in_force and not self._committed.passes_recheck():
                 self._context.counters["recheck_failure_count"] += 1
-                self._recovery.on_gap(self.applied_epoch + 1, is_store_behind=True, is_state_lost=True)
+                self._recovery.on_gap(self.applied_epoch + 1, is_state_lost=True)
                 self._attempts.leave_all_attempts()
         output.control_messages.append(Rechecked(number))
 
@@ -455,7 +451,7 @@ class Agent:
                 attempts.deliver_frame(sender, message, now)
             else:
                 auditor.receive_message(sender, message, now)
-        wake_at = inf if self._is_held else self._change.schedule_attempts(now)
+        wake_at = inf if attempts.is_held else self._change.schedule_attempts(now)
         if self._what_ifs.what_ifs:
             self._what_ifs.start_attempts(now)
         wake_at = min(wake_at, attempts.step(now, output, has_backlog))

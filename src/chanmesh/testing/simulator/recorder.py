@@ -126,7 +126,9 @@ class Recorder(Observer):
                     self.history.refusals.append(Refusal(self._scheduler.now, read))
 
     def has_lost_revision(self, driver: AgentDriver, revision: SavedRevision) -> bool:
-        data = driver.store.get(f"revision/{format_number(revision.number)}")
+        name = format_number(revision.number)
+        has_document = driver.store.get(f"document/{name}") or driver.store.get(f"delta/{name}")
+        data = has_document and driver.store.get(f"revision/{name}")
         stored = data and self._revisions.get(Revision(revision.number, msgpack.decode(data)))
         return driver.operator in self.history.lost_disks and stored is not (revision.whole or revision)
 
@@ -239,7 +241,7 @@ class Recorder(Observer):
         if header.epoch != self._last_epoch:
             self._record_epoch(header, rows)
         self._last_epoch = header.epoch
-        self.is_awaiting_first_solve = header.hold == "first" and not header.is_cold_due
+        self.is_awaiting_first_solve = header.is_held and not (header.is_cold_due or header.epoch)
 
     def _find_in_force(self, revision: Revision) -> SavedRevision:
         whole, deferred = self._revisions[Revision(revision.number, revision.identifier)], revision.deferred
@@ -278,7 +280,7 @@ class Recorder(Observer):
                 in_force,
                 refuted,
                 committed,
-                header.hold == "first",
+                header.is_held,
             )
         )
         numbers = [{name: revision.number for name, revision in each.items()} for each in (in_force, refuted)]

@@ -7,6 +7,8 @@ neighbours' tentative ends, until one violates a constraint or a search item arr
 from collections.abc import Callable, Iterable, Mapping
 from math import inf
 
+from msgspec.structs import replace
+
 from chanmesh.core.agent.attempt.exchange import Exchange
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.peer_timeouts import find_silent_peers
@@ -21,6 +23,7 @@ from chanmesh.errors import PeerProtocolError
 from chanmesh.protocol.control import MAX_WAITING_FOR_COUNT, Abort, Progress, Revision, Vote
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.protocol.peer import AttemptId, Frame
+from chanmesh.search.messages import Backtrack, SearchItem
 
 MIN_TIMER_INTERVAL_S = 0.5
 """Each check of the timers visits every session."""
@@ -30,6 +33,16 @@ MAX_PROGRESS_INTERVAL_S = 10.0
 DRAIN_SECONDS_PER_SESSION = 0.000_1
 """For how long an agent only receives while its driver has more frames. A hub's decision costs its degree, so
 with one for each batch of frames it would fall ever further behind."""
+
+
+def _remove_nogoods_about(owners: frozenset[str], frame: Frame) -> Frame:
+    """A detached owner cannot retract its literals. The sender restarts its search too, once it knows."""
+
+    def is_usable(item: SearchItem) -> bool:
+        terms = item.nogood.terms if isinstance(item, Backtrack) else ()
+        return owners.isdisjoint(owner for term in terms for owner, _ in term)
+
+    return replace(frame, items=list(filter(is_usable, frame.items))) if frame.items else frame
 
 
 class AttemptState:
@@ -64,10 +77,12 @@ class AttemptState:
         self._builder = VoteBuilder(context, attempt, self._overlay)
         self._run: SearchRun | None = None
         self.start_values: Mapping[str, int] | None = None
-        """The candidate before a restart of the process, or of this agent's part in the attempt."""
+        """The candidate before a restart of the process or of the search."""
         self._is_resumed = True
         self._blocking_peers: dict[str, None] = {}
         self._detach_request_at = -inf
+        self._departed: dict[str, dict[str, int] | None] = {}
+        """The own end of each link when its peer last went offline, which that peer's vote assumes."""
         self._needs_search = self._is_initiator or attempt.number in context.rows.stored
         self._is_refuted = False
         self._postponed: list[tuple[str, Frame]] = []
@@ -107,6 +122,8 @@ class AttemptState:
                 self._give_up_on_peer(peer)  # Only a new attempt can include it.
             return
         has_restarted, frames = self._exchange.receive_frame(peer, frame, now)
+        if frames and (detached := self._context.peers.get_detached(self.id)):
+            frames = [_remove_nogoods_about(detached, each) for each in frames]
         self._start_timer(now)
         if run is None:
             self._postponed += [(peer, each) for each in frames if each.items or each.priority]
@@ -133,6 +150,9 @@ class AttemptState:
             self._overlay.update_links((peer,))
             if peers.is_reachable(peer, self.id):
                 self._exchange.retransmit_frames(peer)
+            elif self.id.is_global:
+                self._departed[peer] = self._overlay.build_values(self._overlay.links[peer])
+                self._timer_at = min(self._timer_at, now + self._context.options.peer_timeout_s)
             self._start_timer(now)
 
     def rebase(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
@@ -152,7 +172,8 @@ class AttemptState:
             self.vote = None
             self._builder.invalidate_vote(reached)
         if is_state_changed:
-            if not self.revision.is_newer_than(committed.header.in_force):
+            is_cold_solve = self.id.is_global and committed.is_in_force
+            if is_cold_solve or not self.revision.is_newer_than(committed.header.in_force):
                 self.revision = committed.header.in_force
             overlay.rebase_state(overlay.index if self._is_unsaved else committed.get_index(self.revision))
             if run is not None:
@@ -170,17 +191,23 @@ class AttemptState:
         links, fixed = self._overlay.links, self._run.fixed if self._run else ()
         return not self._is_refuted and any(peer in links and peer not in fixed for peer in peers)
 
-    def take_over(self, previous: "AttemptState") -> None:
-        """Continue from the candidate of `previous`, whose peers see this as a restart.
+    def restart_search(self, incarnation: int, now: float) -> None:
+        """Continue from the candidate with the detached peers fixed. The other peers see this as a restart.
 
-        Its nogoods are dropped, because a peer that is fixed from now on cannot retract its literals.
+        The nogoods are dropped, because a fixed peer cannot retract its literals. The other ends of the links
+        stay, so that the votes of offline peers remain valid.
         """
-        if previous._run is not None:
-            previous._run.write_rows(previous.revision)
-        previous.close()
-        self.start_values, self._is_resumed = previous._overlay.values or previous.start_values, False
-        detached = self._context.peers.get_detached(self.id)
-        self._exchange.resend_ends(peer for peer in previous._exchange.sessions if peer not in detached)
+        overlay, detached = self._overlay, self._context.peers.get_detached(self.id)
+        if self._run is not None:
+            self._run.write_rows(self.revision)
+        overlay.reset_links(detached.union(self._run.fixed if self._run else ()))
+        self.close()
+        self._context.searches.retire_idle_engines()  # Their seeds number the items that are in flight.
+        peers = [peer for peer in self._exchange.sessions if peer not in detached]
+        self._exchange = Exchange(self._context, self.id, incarnation, overlay, now)
+        self._exchange.resend_ends(peers)
+        self.start_values, self._is_resumed = overlay.values or self.start_values, False
+        self._run, self._postponed, self.wake_at = None, [], now
 
     def begin_audit(self) -> None:
         """An empty nogood exists. Stop the search, and store its derivation log."""
@@ -276,13 +303,16 @@ class AttemptState:
                     self._exchange.open_session(peer)
         if self.id.is_global or overlay.has_handshakes:
             adapter = context.searches.acquire_adapter(context.committed.links)
+            loads_rows = self._is_resumed and not context.peers.get_detached(self.id)
             self._run = (
                 None
                 if adapter is None
-                else SearchRun(context, self.id, overlay, adapter, now, self.start_values, self._is_resumed)
+                else SearchRun(context, self.id, overlay, adapter, now, self.start_values, loads_rows)
             )
         self._propagate_changes(is_own_move=True)
         if self._run is not None:
+            if self._is_resumed and self.start_values is not None:
+                self._blocking_peers = dict.fromkeys(sorted(self._run.fixed))  # Their votes are now outdated.
             postponed, self._postponed = self._postponed, []
             for peer, frame in postponed:
                 try:
@@ -381,7 +411,8 @@ class AttemptState:
             return False
         session = self._exchange.sessions[peer]
         if run.search.is_consistent:
-            return may_have_voted and session.has_items and session.stream.awaits_ack
+            has_moved = peer in self._departed and self._departed[peer] != self._overlay.build_values(link)
+            return may_have_voted and (has_moved or (session.has_items and session.stream.awaits_ack))
         is_violated = (
             values is not None and link.end and not satisfies_link(build_end(link.own, values), link.end)
         )

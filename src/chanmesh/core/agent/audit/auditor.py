@@ -25,7 +25,6 @@ from chanmesh.protocol.peer import (
 )
 
 REPORT_INTERVAL_S = 0.1
-_CHANGE_KINDS = (AttemptKind.CHANGE, AttemptKind.COLD)
 
 
 class StoredProof(Struct, array_like=True):
@@ -154,9 +153,11 @@ class Auditor:
         owned = [
             proof.core
             for number, proof in self.proofs.items()
-            if self._is_reported(number) and proof.attempt.kind in _CHANGE_KINDS and self._is_owner(number)
+            if self._is_reported(number)
+            and proof.attempt.kind is not AttemptKind.WHAT_IF
+            and self._is_owner(number)
         ]
-        return min(wake_at, self.sealer.step(owned, now, output))
+        return min(wake_at, self.sealer.step([] if self._attempts.is_held else owned, now, output))
 
     # Reports
 
