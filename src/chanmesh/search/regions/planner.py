@@ -14,7 +14,7 @@ from chanmesh.search.ticker import INTERVAL_STEP_S, round_interval
 _MIN_LATE_FRACTION, _MAX_LATE_FRACTION = 0.07, 0.18
 """Of the frames, which miss their receiver's next tick. At 0.2 a town takes 1.6 times the ticks."""
 _MIN_PROBE_COUNT = 200
-"""Fewer probes may overestimate the delay twofold if a cell joined, because the two ends of a new link differ."""
+"""If a cell joined, fewer probes may overestimate the delay twofold: the two ends of a new link differ."""
 
 
 class Planner:
