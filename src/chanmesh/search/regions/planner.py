@@ -14,7 +14,7 @@ from chanmesh.search.ticker import INTERVAL_STEP_S, round_interval
 _MIN_LATE_FRACTION, _MAX_LATE_FRACTION = 0.07, 0.18
 """Of the frames, which miss their receiver's next tick. At 0.2 a town takes 1.6 times the ticks."""
 _MIN_PROBE_COUNT = 200
-"""If a cell joined, fewer probes may overestimate the delay twofold: the two ends of a new link differ."""
+"""If a cell joined, fewer probes may overestimate the delay threefold: a new link is asymmetric."""
 
 
 class Planner:
@@ -102,7 +102,7 @@ class Planner:
     def _adapt_tick(self, tick_s: float, total: Echo) -> float:
         """Return the shortest tick within which nearly all frames arrive. The lanes fail on late values."""
         if total.probe_count < (_MIN_PROBE_COUNT if total.is_changing else 1):
-            return max(tick_s, round_interval(total.delay_s / 2))
+            return max(tick_s, round_interval(total.delay_s / 3))
         late_fraction, count = total.delay_s / tick_s - 1, self._timely_wave_count
         self._timely_wave_count = count + 1 if count < 0 or late_fraction < _MIN_LATE_FRACTION else 0
         if count >= 0 and late_fraction > _MAX_LATE_FRACTION:
