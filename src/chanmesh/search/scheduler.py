@@ -127,6 +127,7 @@ class Scheduler:
 
     def step(self, now: float) -> None:
         scope, problem = self.scope, self.scope.problem
+        scope.started_at = min(scope.started_at, now)
         is_tick = self._ticker.take_tick(now)
         adopted = self._step_regions(now) if self._table is not None else {}
         if self._counting is not None and (moves := self._counting.step(now)):

@@ -6,9 +6,9 @@ from random import Random
 from msgspec.structs import replace
 
 from chanmesh.search.local_search.selection import find_best_lane, select_lanes
-from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import iterate_bits
 from chanmesh.search.regions.messages import MAX_DURATION_S, Echo, Phase, Plan
+from chanmesh.search.scope import AttemptScope
 from chanmesh.search.ticker import INTERVAL_STEP_S, round_interval
 
 _MIN_LATE_FRACTION, _MAX_LATE_FRACTION = 0.07, 0.18
@@ -18,9 +18,11 @@ _MIN_PROBE_COUNT = 200
 
 
 class Planner:
-    def __init__(self, options: SearchOptions, random: Random, now: float, clock_offset_s: float) -> None:
-        self._options = options
-        self._wall_start = now + clock_offset_s
+    def __init__(self, scope: AttemptScope, random: Random, now: float) -> None:
+        options = self._options = scope.options
+        self._wall_start = now + scope.context.clock_offset_s
+        is_old = scope.context.is_cold and now > scope.started_at + options.scheduler.global_stall_age_s
+        self._sparse_size_limit = inf if is_old else options.regions.sparse_size_limit
         self._paused_s = 0.0
         """The times below exclude the pauses."""
         self._random = random
@@ -37,7 +39,7 @@ class Planner:
 
     def _get_size_limit(self, is_dense: bool) -> float:
         options = self._options.regions
-        return self._size_factor * min(options.size_limit, inf if is_dense else options.sparse_size_limit)
+        return self._size_factor * min(options.size_limit, inf if is_dense else self._sparse_size_limit)
 
     def plan_first_wave(self) -> Plan:
         return Plan(
@@ -65,7 +67,7 @@ class Planner:
         options, cell_count = self._options.regions, max(total.cell_count, 1)
         if plan.pause_s:
             self._paused_s += duration_s
-            duration_s, total = plan.duration_s, replace(total, probe_count=0)
+            duration_s, total = plan.duration_s, replace(total, probe_count=0, delay_s=0.0)
         now -= self._paused_s
         best_lane, best_cost = find_best_lane(total.costs, total.retunings)
         phase = self._choose_phase(plan, total, best_cost, now)

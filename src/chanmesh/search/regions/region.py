@@ -25,7 +25,7 @@ class Region:
         self._random = random
         self._planner: Planner | None = None
         if plan is None:
-            self._planner = Planner(scope.options, random, now, scope.context.clock_offset_s)
+            self._planner = Planner(scope, random, now)
             plan = self._planner.plan_first_wave()
         self._invitation_count = plan.growth if self._planner else 0.0
         """The cells that this agent may still invite in this wave: its share of the room."""
@@ -37,7 +37,7 @@ class Region:
         self.lanes.enter_wave(plan.wave, plan.sources, {})
         self.spaces = SpaceSearch(scope, plan.region, random)
         self.cells = self.lanes.cells.keys()
-        self.is_contested = True
+        self.is_contested = self.is_root
         """Whether backtracking has worked on a member since the last echo."""
         self.is_over = False
         self.result: Mapping[Cell, int] = {}
