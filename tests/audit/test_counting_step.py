@@ -23,11 +23,18 @@ from tests.search.network import ATTEMPT_TAG, SearchNetwork
 from tests.search.overfull_instances import (
     COUNTABLE_BUILDERS,
     OVERFULL_BUILDERS,
+    TRANSLATABLE_BUILDERS,
+    build_mixed_widths,
     build_unequal_lists,
     relax_instance,
 )
 from tests.search.random_instances import DIFFERENT, build_clique, build_documents, solve_centrally
-from tests.search.test_counting import EAGER
+from tests.search.test_counting import EAGER, assume_lists_are_sent
+
+
+@pytest.fixture(autouse=True)
+def translate_at_once(monkeypatch):
+    assume_lists_are_sent(monkeypatch)
 
 
 def verify_step(network, derivation, premises):
@@ -62,7 +69,7 @@ def iterate_satisfiable_relaxations(instance):
     return map(SearchNetwork, satisfiable)
 
 
-@pytest.mark.parametrize("build_instance", COUNTABLE_BUILDERS)
+@pytest.mark.parametrize("build_instance", COUNTABLE_BUILDERS + TRANSLATABLE_BUILDERS)
 def test_proof_fails_against_every_satisfiable_relaxation(build_instance):
     instance = build_instance(6, Random(1))
     network, proof = refute_instance(instance)
@@ -71,7 +78,7 @@ def test_proof_fails_against_every_satisfiable_relaxation(build_instance):
         assert not all(verify_step(network, *step) for step in proof)
 
 
-@pytest.mark.parametrize("build_instance", COUNTABLE_BUILDERS)
+@pytest.mark.parametrize("build_instance", COUNTABLE_BUILDERS + TRANSLATABLE_BUILDERS)
 def test_refutation_needs_every_member_exclusion_and_block(build_instance):
     network, [(derivation, premises), *_] = refute_instance(build_instance(7, Random(1)))
     *others, last = premises
@@ -82,6 +89,7 @@ def test_refutation_needs_every_member_exclusion_and_block(build_instance):
         [*others, replace(last, claim=replace(last.claim, blocks=blocks))],
         [replace(each, claim=replace(each.claim, blocks=blocks)) for each in premises],
         [replace_cells(each, excluded=()) for each in premises[:2]] + premises[2:],
+        [replace_cells(last, demand=0), *others],
     ):
         assert verify_step(network, derivation, forged) is None
 
@@ -104,6 +112,19 @@ def test_claim_with_a_false_range_exclusion_or_equality_is_refused():
         replace_cells(nogood, excluded=(b"unknown cell",)),
     ):
         assert verify_step(network, replace(derivation, nogood=forged), premises) is None
+
+
+def test_translated_claim_with_a_false_demand_or_other_slots_is_refused():
+    network, [_, *steps] = refute_instance(build_mixed_widths(7, Random(1)))
+    assert {derivation.nogood.claim.cells[0].demand for derivation, _ in steps} == {1, 2, 3}
+    for derivation, _ in steps:
+        nogood, (own, *others) = derivation.nogood, derivation.claim_slots
+        for forged in (
+            replace(derivation, nogood=replace_cells(nogood, demand=nogood.claim.cells[0].demand + 1)),
+            replace(derivation, claim_slots=(own,)),
+            replace(derivation, claim_slots=tuple(others)),
+        ):
+            assert verify_step(network, forged, []) is None
 
 
 @pytest.mark.parametrize("build_instance", OVERFULL_BUILDERS)

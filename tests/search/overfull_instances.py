@@ -150,13 +150,12 @@ COUNTABLE_BUILDERS = [
     build_several_cells,
     build_private_copies,
 ]
-"""Counting between operators refutes these. One operator's own counting also refutes the others."""
+TRANSLATABLE_BUILDERS = [build_mixed_widths, build_band_plans, build_mixed_bonding]
+"""Counting between operators refutes these two lists. One operator's own counting also refutes the others."""
 OVERFULL_BUILDERS = [
     *COUNTABLE_BUILDERS,
-    build_mixed_widths,
+    *TRANSLATABLE_BUILDERS,
     build_guard_bands,
-    build_band_plans,
-    build_mixed_bonding,
     build_partial_tables,
     build_adjacent_interference,
     build_unaligned_bonding,

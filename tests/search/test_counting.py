@@ -16,6 +16,7 @@ from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.search.counting.blocks import build_interval_blocks
 from chanmesh.search.counting.messages import CountingReply, CountingRequest
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
+from chanmesh.search.disclosure import DisclosureBudget
 from chanmesh.search.messages import SearchItem
 from chanmesh.search.options import SchedulerOptions, SearchOptions
 from chanmesh.search.wire_types import BlockClaim
@@ -24,6 +25,9 @@ from tests.search.network import ATTEMPT_TAG, SearchNetwork
 from tests.search.overfull_instances import (
     COUNTABLE_BUILDERS,
     OVERFULL_BUILDERS,
+    TRANSLATABLE_BUILDERS,
+    build_mixed_widths,
+    build_separation,
     build_unequal_lists,
     relax_instance,
 )
@@ -56,7 +60,14 @@ def record_items(network):
 
 def list_claims(network):
     rows = (row for rows in network.rows.values() for key, row in rows.items() if key.startswith(LOG_PREFIX))
-    return [each.nogood.claim for each in map(decode_derivation, rows) if each.nogood.claim is not None]
+    return [
+        (each.nogood.claim, each.claim_slots) for each in map(decode_derivation, rows) if each.nogood.claim
+    ]
+
+
+def assume_lists_are_sent(monkeypatch):
+    """Translate from the first count on, without waiting until the searches have sent the lists."""
+    monkeypatch.setattr(DisclosureBudget, "has_sent_values", lambda *_: True)
 
 
 def has_blocks(item):
@@ -84,19 +95,20 @@ def assert_claims_hold(network, claims):
     variables = dict(zip(problem.cells, encoder.literals, strict=True))
     by_alias = index_variables_by_alias(variables, keys, ATTEMPT_TAG)
     with Solver(name="minisat22", bootstrap_with=clauses) as solver:
-        for claim in set(claims):
-            assert not any(map(solver.solve, iterate_violations(claim, by_alias)))
+        for claim, claim_slots in set(claims):
+            assert not any(map(solver.solve, iterate_violations(claim, claim_slots, by_alias)))
 
 
-@pytest.mark.parametrize("build_instance", COUNTABLE_BUILDERS)
+@pytest.mark.parametrize("build_instance", COUNTABLE_BUILDERS + TRANSLATABLE_BUILDERS)
 def test_overfull_clique_is_refuted_by_counting_and_passes_the_audit(build_instance):
     network = SearchNetwork(build_documents(*build_instance(12, Random(1)))).start()
-    assert network.run(30) == "unsatisfiable"
+    assert network.run(60) == "unsatisfiable"
     assert network.get_total("counting_nogood_count")
     check_derivations(network)
 
 
-def test_claims_exclude_no_solution_and_refute_no_satisfiable_instance():
+def test_claims_exclude_no_solution_and_refute_no_satisfiable_instance(monkeypatch):
+    assume_lists_are_sent(monkeypatch)
     totals = Counter()
     for seed in range(160):
         random = Random(seed)
@@ -108,12 +120,14 @@ def test_claims_exclude_no_solution_and_refute_no_satisfiable_instance():
             assert verdict != "unsatisfiable", seed
             assert_claims_hold(network, claims := list_claims(network))
             totals["claim"] += len(claims)
+            totals["translated"] += sum(bool(claim_slots) for _, claim_slots in claims)
         totals["refutation"] += network.get_total("counting_nogood_count")
-    assert totals["claim"] > 50 and totals["refutation"] > 5
+    assert totals["claim"] > 50 + totals["translated"] > 100 and totals["refutation"] > 5
 
 
-def test_claim_is_true_whatever_the_request_conjectures():
+def test_claim_is_true_whatever_the_request_conjectures(monkeypatch):
     """Requests with random blocks reach cases that an initiator's guesses rarely do."""
+    assume_lists_are_sent(monkeypatch)
     totals = Counter()
     for seed in range(80):
         random = Random(seed)
@@ -127,12 +141,12 @@ def test_claim_is_true_whatever_the_request_conjectures():
             conjecture = BlockClaim(
                 build_interval_blocks(values, random.randint(1, 3)), item.conjecture.cells
             )
-            return CountingRequest(item.id, conjecture, 99)
+            return CountingRequest(item.id, conjecture, 99, item.anchors)
 
         network.on_frame = lambda sender, receiver, items, distort=distort_item: list(map(distort, items))
         network.start().run(1)
         assert_claims_hold(network, claims := list_claims(network))
-        totals["exclusion"] += sum(len(cell.excluded) for claim in claims for cell in claim.cells)
+        totals["exclusion"] += sum(len(cell.excluded) for claim, _ in claims for cell in claim.cells)
     assert totals["exclusion"] > 100
 
 
@@ -187,6 +201,24 @@ def test_member_takes_a_channel_outside_the_blocks_as_its_candidate():
     assert network.start().run(30) == "solved" and network.get_values()["op0"] == {"c0": 50}
     answers = [answer for *_, item in records for answer in getattr(item, "answers", ())]
     assert any(50 in answer.values for answer in answers)
+
+
+def test_slot_aliases_do_not_depend_on_a_private_rule(monkeypatch):
+    """The initiator has the key of its own link, and could find a distance by trying each."""
+    assume_lists_are_sent(monkeypatch)
+    owners, domains, edges = build_mixed_widths(9, Random(1))
+    owners[2] = owners[1]
+    claims = []
+    for distance in (5, 6):
+        edges = [(a, b, build_separation(distance) if (a, b) == (1, 2) else rule) for a, b, rule in edges]
+        network = SearchNetwork(build_documents(owners, domains, edges), EAGER)
+        records = record_items(network)
+        network.start().run(30)
+        replies = (item for sender, _, item in records if sender == owners[1] and is_claim(item))
+        claims.append(
+            {each.claimed for item in replies for each in item.answers if each.claimed != each.cell}
+        )
+    assert claims[0] & claims[1]
 
 
 def test_easy_solve_sends_no_counting_item():

@@ -102,7 +102,7 @@ def test_every_message_names_only_held_values_and_nothing_of_a_rule(audit):
         cooperative = exercise_protocol(documents, AgentOptions(search=SEARCHES[index % len(SEARCHES)]))
         save_refuted_link(cooperative, *list(documents)[-2:])
         assert audit.leaks == [], index
-    expected = {"SealedEnd", "interval literal"} | {
+    expected = {"SealedEnd", "interval literal", "translated blocks"} | {
         name
         for name, wire_type in list_wire_types().items()
         if getattr(wire_type, "tag", None) is not None or CONTENTS[name] is not Content.METADATA

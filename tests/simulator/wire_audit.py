@@ -248,6 +248,10 @@ class WireAudit:
                 numbers -= _list_explained(
                     sum(struct.blocks, ()), self._list_visible(receiver), is_half_open=True
                 )
+            elif name == "CountingRequest" and struct.anchors and struct.conjecture.blocks:
+                self.counts["translated blocks"] += 1
+                bounds = sum(struct.conjecture.blocks, ())
+                numbers |= set(bounds) - _list_explained(bounds, self._list_held(sender, receiver), True)
             elif content is Content.LITERALS:
                 self._check_literals(struct, attempt)
             elif content is None:  # `test_every_message_type_is_classified` fails too.

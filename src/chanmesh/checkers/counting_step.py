@@ -31,13 +31,12 @@ class Occupant(NamedTuple):
 
 
 class CellFacts(NamedTuple):
-    """`occupant` has the channel of its `copies`, overlaps none of `excluded`, and is within `boundaries`."""
+    """`occupant` has the channel of its `copies`, overlaps none of `excluded`, and is in `demand` slots."""
 
     occupant: Occupant
     copies: Sequence[str]
     excluded: Sequence[Occupant]
-    boundaries: tuple[int, ...]
-    """Those of the intervals of its possible channels, in increasing order."""
+    demand: int
 
 
 class Entry(NamedTuple):
@@ -48,41 +47,31 @@ class Entry(NamedTuple):
     definition: JsonObject
 
 
-def unite_slots(*slots: Sequence[int]) -> tuple[int, ...]:
-    """Return the boundaries of the union of `slots`, each of which is the boundaries of its intervals."""
-    boundaries: list[int] = []
-    for start, stop in sorted(pair for slot in slots for pair in zip(slot[::2], slot[1::2], strict=True)):
-        if boundaries and start <= boundaries[-1]:
-            boundaries[-1] = max(boundaries[-1], stop)
-        else:
-            boundaries += (start, stop)
-    return tuple(boundaries)
-
-
-def unite_channels(channels: Iterable[int]) -> tuple[int, ...]:
-    return unite_slots(*((channel, channel + 1) for channel in channels))
+def _unite_channels(channels: Iterable[int]) -> tuple[int, ...]:
+    """Return the boundaries of the intervals of `channels`."""
+    starts = set(channels)
+    return tuple(sorted(starts ^ {channel + 1 for channel in starts}))
 
 
 def _exclude_channels(cell: str, channels: Iterable[int]) -> Membership:
     """Return the atom "`cell` has none of `channels`"."""
-    return Membership(cell, (0, *unite_channels(channels), CHANNEL_LIMIT))
+    return Membership(cell, (0, *_unite_channels(channels), CHANNEL_LIMIT))
 
 
 def are_claims_contradictory(claims: Sequence[CellFacts]) -> bool:
-    """Return whether `claims` confine more cells to the same slots than there are, and no two to one slot."""
-    slots = claims[0].occupant.slots if claims else ()
-    union = unite_slots(*slots)
-    cells = [
-        (
-            {facts.occupant.cell, *facts.copies},
-            {other.cell for other in facts.excluded if other[1:] == (0, slots)},
+    """Return whether the cells of `claims` need more units than there are, and no two can share one.
+
+    Their names must be aliases, each of which stands for one cell with the same slots in every claim.
+    """
+    cells = [({each.occupant.cell, *each.copies}, {other.cell for other in each.excluded}) for each in claims]
+    unit_count = max([len(facts.occupant.slots) for facts in claims], default=0)
+    return (
+        len({facts.occupant[1:] for facts in claims}) == 1
+        and sum(facts.demand for facts in claims) > unit_count
+        and all(
+            first_names & second_excluded or second_names & first_excluded
+            for (first_names, first_excluded), (second_names, second_excluded) in combinations(cells, 2)
         )
-        for facts in claims
-        if facts.occupant[1:] == (0, slots) and facts.boundaries == union
-    ]
-    return len(cells) > len(slots) and all(
-        first_names & second_excluded or second_names & first_excluded
-        for (first_names, first_excluded), (second_names, second_excluded) in combinations(cells, 2)
     )
 
 
@@ -123,15 +112,16 @@ class CountingReduction:
 
     def add_claim(self, facts: CellFacts) -> bool:
         """Return whether `facts` are well formed and about an own cell."""
-        occupant, copies, excluded, boundaries = facts
+        occupant, copies, excluded, demand = facts
         domain = self._domains.get(occupant.cell)
         if domain is None or not _have_same_units([occupant, *excluded]):
             return False
         self.named_cells.add(occupant.cell)
         self.goals += _expand_equalities(occupant.cell, copies, domain)
         self._add_exclusions(occupant, copies, excluded, domain)
-        if not all(bisect_right(boundaries, each) % 2 for each in domain):
-            self.goals.append([[Membership(occupant.cell, (0, *boundaries, CHANNEL_LIMIT))]])
+        units = range(len(occupant.slots))
+        if short := [each for each in domain if sum(occupant.occupies_unit(each, x) for x in units) < demand]:
+            self.goals.append([[Membership(occupant.cell, _unite_channels(short))]])
         return True
 
     def add_certificate(

@@ -22,6 +22,7 @@ from chanmesh.search.wire_types import (
     Nogood,
     SealedLiteral,
     SealedTerm,
+    Slots,
 )
 
 LOG_PREFIX = "log/"
@@ -37,7 +38,7 @@ class Footprint(Struct, frozen=True, array_like=True, gc=False, cache_hash=True)
 
     width: int = 0
     """Unless 0: channel c occupies the units from 2c - width up to, but excluding, 2c + width."""
-    slots: tuple[ChannelSet, ...] = ()
+    slots: Slots = ()
     """Otherwise: the channels in the set `slots[i]` occupy unit i."""
 
 
@@ -68,6 +69,8 @@ class Derivation(Struct, frozen=True, array_like=True, gc=False):
     certificates: tuple[Certificate, ...] = ()
     codebooks: tuple[Codebook, ...] = ()
     """In a step of the concurrent spaces: the meaning of the coded literals that it needs to read."""
+    claim_slots: tuple[Slots, ...] = ()
+    """Those that the aliases of its claim name, other than the blocks."""
 
     def compute_id(self, attempt_tag: bytes) -> bytes:
         """Return the id that `nogood` must have."""

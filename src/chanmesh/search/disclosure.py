@@ -4,7 +4,7 @@ A link starts with none, and earns it through dead ends, where textbook ABT woul
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from chanmesh.search.outbox import Outbox
 from chanmesh.search.problem import Arc, Cell, Peer
@@ -18,7 +18,10 @@ class DisclosureBudget:
         self._cell_dead_end_counts: defaultdict[Cell, float] = defaultdict(float)
         self._disclosed: dict[tuple[str, str], set[int]] = {}
         """The channels that were charged to the budget, by (peer, own cell)."""
+        self._sent_values: dict[tuple[str, Cell], set[int]] = {}
         self._peer_values: dict[Arc, set[int]] = {}
+        self.exhausted_cells: dict[Cell, None] = {}
+        """The cells that have newly held their whole list on a link. Counting clears it."""
 
     def record_dead_end(self, peers: Iterable[Peer]) -> None:
         """Count one dead end, of this agent or of the peer, on the link to each of `peers`."""
@@ -47,8 +50,20 @@ class DisclosureBudget:
         earned_count = self._dead_end_counts[peer.name] // self._dead_ends_per_channel
         return earned_count - len(self._disclosed.get((peer.name, cell.name), ()))
 
-    def record_channels(self, peer: Peer, cell: Cell, channels: Iterable[int]) -> None:
+    def has_sent_values(self, peer: Peer, cell: Cell, channels: Iterable[int]) -> bool:
+        return self._sent_values.get((peer.name, cell), set()).issuperset(channels)
+
+    def record_channels(self, peer: Peer, cell: Cell, channels: Sequence[int]) -> None:
         """Charge and report the held values `channels` of `cell`, which an item shows to `peer`."""
+        sent = self._sent_values.setdefault((peer.name, cell), set())
+        if not sent.issuperset(channels):
+            sent.update(channels)
+            self.charge_channels(peer, cell, channels)
+            if len(sent) >= len(cell.channels):
+                self.exhausted_cells[cell] = None
+
+    def charge_channels(self, peer: Peer, cell: Cell, channels: Iterable[int]) -> None:
+        """Charge and report the `channels` of `cell`, which `peer` receives or can infer."""
         disclosed = self._disclosed.setdefault((peer.name, cell.name), set())
         if added := set(channels) - disclosed:
             disclosed |= added

@@ -15,7 +15,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
 from chanmesh.model.channel_sets import ChannelSet
-from chanmesh.search.wire_types import ALIAS_BYTES, TOKEN_BYTES, Counter
+from chanmesh.search.wire_types import ALIAS_BYTES, TOKEN_BYTES, Counter, Slots
 
 PSEUDONYM_BYTES = 8
 _CELL_DIGEST_BYTES = 12
@@ -43,6 +43,12 @@ def derive_pseudonym(link_key: bytes, attempt_tag: bytes, owner: str) -> bytes:
 def derive_cell_alias(link_key: bytes, attempt_tag: bytes, owner: str, cell: str) -> bytes:
     message = f"{owner}/{cell}/".encode() + attempt_tag
     return blake2b(message, key=link_key, person=b"alias", digest_size=ALIAS_BYTES).digest()
+
+
+def derive_slot_alias(link_key: bytes, cell_alias: bytes, blocks: Slots, slots: Slots) -> bytes:
+    """Return an alias of the cell that both ends derive only if they give it the same `slots`."""
+    message = msgspec.msgpack.encode((cell_alias, blocks, slots))
+    return blake2b(message, key=link_key, person=b"slots", digest_size=ALIAS_BYTES).digest()
 
 
 def _encode_set(channels: ChannelSet, kept_channel: int) -> bytes:

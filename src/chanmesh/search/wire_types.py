@@ -40,6 +40,8 @@ SealedTerm = Annotated[
 Alias = Annotated[bytes, Meta(min_length=ALIAS_BYTES, max_length=ALIAS_BYTES)]
 """Names a cell on one link in one attempt. A third party can only compare it with another."""
 Boundary = Annotated[int, Meta(ge=0, le=limits.MAX_CHANNEL + 1)]
+Slots = tuple[tuple[Boundary, ...], ...]
+"""Sets of channels."""
 
 
 class Codebook(Struct, frozen=True, array_like=True, gc=False):
@@ -52,20 +54,27 @@ class Codebook(Struct, frozen=True, array_like=True, gc=False):
 
 
 class ClaimedCell(Struct, frozen=True, array_like=True, gc=False):
+    """Each alias names a cell and its *slots*: one set of channels for each block.
+
+    They are the blocks themselves, unless the alias is from `sealing.derive_slot_alias`.
+    """
+
     aliases: Annotated[tuple[Alias, ...], Meta(min_length=1)]
     """These cells have the same channel."""
     excluded: tuple[Alias, ...]
-    """The cells that are never in the same block as it."""
+    """The cells that are never in the slot of the same block as it."""
+    demand: Counter = 1
+    """It is always in at least this many of its slots."""
 
 
 class BlockClaim(Struct, frozen=True, gc=False):
-    """One operator's part of a count: in every solution, each of `cells` is in one of `blocks`.
+    """One operator's part of a count: `cells` hold in every solution.
 
     It is encoded as a map, so that the claims that version 0.3.0 stored as arrays are not read as one.
     """
 
-    blocks: tuple[tuple[Boundary, ...], ...]
-    """Sets of channels. Each of their intervals lies between two values that the clique's cells have held."""
+    blocks: Slots
+    """Each of their intervals lies between two values that the clique's cells have held."""
     cells: tuple[ClaimedCell, ...]
 
     def __post_init__(self) -> None:

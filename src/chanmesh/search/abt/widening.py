@@ -78,7 +78,7 @@ class LiteralWidener:
                     intervals.append((start, last))
                 elif not supports & (arc.cell.value | arc.cell.initial_value):
                     channel = arc.cell.channels[supports.bit_length() - 1]
-                    disclosure.record_channels(arc.peer, arc.cell, [channel])
+                    disclosure.charge_channels(arc.peer, arc.cell, [channel])
         return build_union(intervals)
 
     def _find_supports(self, arc: Arc, mask: int, start: int, stop: int) -> int:

@@ -1,12 +1,15 @@
 """Extends the conflict graph across links, where a cell has an alias that only the link's ends read."""
 
+from collections.abc import Collection
 from functools import cached_property
 from typing import NamedTuple
 
+from chanmesh.search.counting.blocks import pad_blocks
 from chanmesh.search.counting.conflict_graph import Edge, Vertex, build_vertices
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.sealing import derive_cell_alias
+from chanmesh.search.wire_types import Slots
 
 
 class Neighbour(NamedTuple):
@@ -68,3 +71,18 @@ class AliasGraph:
                 neighbour = neighbours.setdefault(alias, Neighbour(arc.peer, Edge(vertex.channels), None))
                 neighbour.edge.add_rule(arc.constraint, arc.index)
         return self._neighbours[vertex]
+
+    def translate_blocks(
+        self, vertex: Vertex, initiator: Peer | None, anchors: Collection[bytes], blocks: Slots
+    ) -> Slots:
+        """Return the slots of `vertex` for `blocks` of the cell of `initiator` with the aliases `anchors`."""
+        edge = Edge(())
+        if initiator is None:
+            if not self.get_aliases(vertex).keys().isdisjoint(anchors):
+                return pad_blocks(blocks)
+            for anchor in (each for each in vertex.edges if self.get_aliases(each).keys() & anchors):
+                edge = anchor.edges.get(vertex, edge)
+        for arc in (arc for cell in vertex.cells for arc in cell.arcs if arc.peer is initiator):
+            if self._derive_alias(arc.peer, arc.peer.name, arc.peer_cell) in anchors:
+                edge.add_rule(arc.constraint, 1 - arc.index)
+        return edge.translate_slots(pad_blocks(blocks))

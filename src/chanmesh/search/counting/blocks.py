@@ -2,8 +2,9 @@
 
 from collections.abc import Iterable, Sequence
 
-from chanmesh.model.channel_sets import ChannelSet, build_set, has_channel
+from chanmesh.model.channel_sets import ChannelSet, build_interval, build_set, has_channel
 from chanmesh.search.counting.conflict_graph import Edge
+from chanmesh.search.wire_types import Slots
 
 
 def build_interval_blocks(values: Iterable[int], distance: int) -> tuple[ChannelSet, ...]:
@@ -33,3 +34,9 @@ def build_conflict_blocks(values: Iterable[int], edges: Sequence[Edge]) -> tuple
         else:
             blocks.append([value])
     return tuple(map(build_set, blocks))
+
+
+def pad_blocks(blocks: Slots) -> Slots:
+    """Give all of the interval `blocks` the same length. Some are short, since they end on a held value."""
+    length = max([block[-1] - block[0] for block in blocks if block], default=0)
+    return tuple([block and build_interval(block[0], block[0] + length) for block in blocks])

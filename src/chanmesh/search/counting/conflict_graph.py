@@ -25,6 +25,7 @@ from chanmesh.search.counting.footprints import compute_overlaps
 from chanmesh.search.derivation import Footprint
 from chanmesh.search.local_solver.arc_consistency import compute_mask
 from chanmesh.search.problem import Cell, LocalProblem
+from chanmesh.search.wire_types import Slots
 
 
 class Vertex:
@@ -93,6 +94,14 @@ class Edge:
         if channel not in self._conflicts:
             self._conflicts[channel] = unite_sets([relation(channel) for relation in self._relations])
         return self._conflicts[channel]
+
+    def translate_slots(self, slots: Slots) -> Slots:
+        """Return, for each of the vertex's `slots`, the neighbour's channels that conflict with all of it.
+
+        It reads only the ends of each interval, so under a table the result is a guess.
+        """
+        ends = ({bound - index % 2 for index, bound in enumerate(slot)} for slot in slots)
+        return tuple([intersect_sets([self.admitted, *map(self.get_conflicts, each)]) for each in ends])
 
     @cached_property
     def distance(self) -> int:

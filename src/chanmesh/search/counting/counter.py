@@ -7,6 +7,8 @@ depend on it, and any of its state may be lost: a lost reply is a timeout, and a
 from collections.abc import Generator, Iterable, Mapping
 from functools import partial
 
+from msgspec.structs import replace
+
 from chanmesh.search.counting.aliases import AliasGraph
 from chanmesh.search.counting.conflict_graph import Vertex
 from chanmesh.search.counting.initiator import CliqueCount, Owner, Replies
@@ -14,7 +16,6 @@ from chanmesh.search.counting.messages import CountingItem, CountingRequest
 from chanmesh.search.counting.responder import Responder, SelectedCells
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.wire_types import BlockClaim
 
 _FIRST_REQUEST_ID_LIMIT = 2**62
 
@@ -48,10 +49,6 @@ class CliqueCounter:
                 )
                 self._scope.outbox.request_step(now)
 
-    def stop(self) -> None:
-        """End the own counts. The neighbours' requests are still answered."""
-        self._counts, self._replies = {}, {}
-
     def receive_item(self, sender: Peer, item: CountingItem) -> None:
         if isinstance(item, CountingRequest):
             self._requests.append((sender, item))
@@ -70,6 +67,12 @@ class CliqueCounter:
         """Return the masks of the values that the candidate should take and hold, finitely often."""
         scope, responder, self._now = self._scope, self._responder, now
         responder.record_values()
+        for cell in list(exhausted := scope.disclosure.exhausted_cells):
+            if (vertex := self._graph.vertices.get(cell)) not in self._counts:
+                del exhausted[cell]
+                if vertex is not None:
+                    self._next_count_at.pop(vertex, None)
+                    self.start([cell], now)
         for sender, request in self._moved_requests:
             self._send_reply(sender, request, responder.select_cells(sender, request))
         self._moved_requests = []
@@ -104,14 +107,16 @@ class CliqueCounter:
     def _count_clique(self, vertex: Vertex, first_at: float) -> Generator[None, None, None]:
         """Count once. The timeout grows with the time since `first_at`, for overloaded peers."""
         options = self._scope.options
-        if self._graph.get_aliases(vertex) and self._responder.may_be_overfull(vertex):
-            ask = partial(self._ask_owners, options.counting_timeout_s + self._now - first_at)
-            yield from CliqueCount(self._scope, self._graph, vertex, ask).refute_clique()
+        ask = partial(self._ask_owners, options.counting_timeout_s + self._now - first_at)
+        for is_translated in (False, True) if self._graph.get_aliases(vertex) else ():
+            if self._responder.may_be_overfull(vertex, is_translated):
+                count = CliqueCount(self._scope, self._graph, vertex, ask)
+                yield from count.refute_translated_clique() if is_translated else count.refute_clique()
         age_s = options.counting_timeout_s + self._now - first_at
         self._next_count_at[vertex] = first_at + age_s * options.counting_backoff_factor
 
     def _ask_owners(
-        self, timeout_s: float, conjectures: Mapping[Owner, BlockClaim], clique_size: int
+        self, timeout_s: float, requests: Mapping[Owner, CountingRequest]
     ) -> Generator[None, None, Replies]:
         outbox = self._scope.outbox
         while self._now < self._deferred_until:
@@ -119,8 +124,8 @@ class CliqueCounter:
             yield
         request_id = self._request_id = self._request_id + 1
         replies = self._replies[request_id] = {}
-        for owner, conjecture in conjectures.items():
-            request = CountingRequest(request_id, conjecture, clique_size)
+        for owner, unnumbered in requests.items():
+            request = replace(unnumbered, id=request_id)
             if owner is None:
                 self._requests.append((None, request))
             else:
@@ -128,9 +133,9 @@ class CliqueCounter:
                 outbox.send_item(owner, ("counting-request", request_id), request)
         deadline = self._now + timeout_s
         try:
-            while conjectures.keys() - replies.keys() and self._now < deadline:
+            while requests.keys() - replies.keys() and self._now < deadline:
                 outbox.request_step(deadline)
                 yield
         finally:
             self._replies.pop(request_id, None)
-        return {owner: replies[owner] for owner in conjectures if owner in replies}
+        return {owner: replies[owner] for owner in requests if owner in replies}

@@ -3,26 +3,37 @@
 Each round selects a clique with more members than its held values have blocks, and asks the members whether
 they are confined to those blocks. Every other answer adds a value, or removes an edge or a member, so the
 rounds are finite. A member is sent only values of its own neighbours.
+
+Where members differ in width or in how they number channels, no blocks fit all. Once the vertex has held its
+whole list, it sends blocks of that list instead, and each member *translates* them through the constraint
+that it has with the vertex. Slot aliases tell the initiator only whether two members' translations agree.
 """
 
-from collections.abc import Callable, Generator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
+
+from msgspec.structs import replace
 
 from chanmesh.search.counting.aliases import AliasGraph
-from chanmesh.search.counting.blocks import build_conflict_blocks, build_interval_blocks
+from chanmesh.search.counting.blocks import build_conflict_blocks, build_interval_blocks, pad_blocks
 from chanmesh.search.counting.conflict_graph import Edge, Vertex
-from chanmesh.search.counting.footprints import compute_capacity, compute_max_demand
+from chanmesh.search.counting.footprints import (
+    compute_capacity,
+    compute_max_demand,
+    compute_units,
+    count_units,
+)
 from chanmesh.search.counting.full_cliques import Candidate, iterate_full_cliques
-from chanmesh.search.counting.messages import CountingReply
+from chanmesh.search.counting.messages import CellAnswer, CountingReply, CountingRequest
 from chanmesh.search.derivation import Footprint, Premise
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.wire_types import BlockClaim, ClaimedCell
+from chanmesh.search.wire_types import BlockClaim, ClaimedCell, Slots
 
 Owner = Peer | None
 """None is this agent."""
 Replies = dict[Owner, CountingReply]
-Ask = Callable[[Mapping[Owner, BlockClaim], int], Generator[None, None, Replies]]
-"""Sends each owner its conjecture with the size of the clique, and yields until they answer or time out."""
+Ask = Callable[[Mapping[Owner, CountingRequest]], Generator[None, None, Replies]]
+"""Sends each owner its request under a new id, and yields until they answer or time out."""
 Cells = dict[bytes, ClaimedCell]
 """By their first aliases. The initiator's vertex is the first."""
 
@@ -30,6 +41,7 @@ Cells = dict[bytes, ClaimedCell]
 class CliqueCount:
     def __init__(self, scope: AttemptScope, graph: AliasGraph, vertex: Vertex, ask: Ask) -> None:
         self._scope = scope
+        self._graph = graph
         self._vertex = vertex
         self._ask = ask
         self._alias = next(iter(graph.get_aliases(vertex)))
@@ -42,14 +54,14 @@ class CliqueCount:
             elif alias == next(iter(graph.get_aliases(sibling))):
                 self._owners[alias] = None
         self._values: dict[bytes, set[int]] = {alias: set() for alias in self._owners}
+        self._anchors: dict[Owner, list[bytes]] = {}
 
     def refute_clique(self) -> Generator[None, None, None]:
-        blank = {alias: ClaimedCell((alias,), ()) for alias in self._owners}
-        topology, _ = yield from self._ask_owners(blank, ())
+        """Count with the same blocks for all members."""
+        topology = yield from self._ask_topology(self._owners)
         edges = [edge for alias, edge in self._edges.items() if alias in topology]
         tables = {edge.capacity: edge for edge in edges if edge.table_channels}
-        distances = sorted({1, *(edge.distance for edge in edges)} - {0}, reverse=True)
-        guesses: list[Edge | int] = [*tables.values(), *distances]
+        guesses: list[Edge | int] = [*tables.values(), *self._list_distances(topology)]
         for guess in guesses:
             footprint = self._build_footprint(guess)
             cells = {
@@ -60,6 +72,34 @@ class CliqueCount:
             while (yield from self._run_round(cells, self._build_footprint(guess))):
                 pass
 
+    def refute_translated_clique(self) -> Generator[None, None, None]:
+        """Count with blocks of the vertex's list, among the neighbours that have been sent all of it."""
+        vertex, disclosure = self._vertex, self._scope.disclosure
+        for alias, peer in self._graph.get_aliases(vertex).items():
+            if any(disclosure.has_sent_values(peer, cell, vertex.channels) for cell in vertex.cells):
+                self._anchors.setdefault(peer, []).append(alias)
+        if not self._anchors:
+            return
+        self._anchors[None] = list(self._graph.get_aliases(vertex))
+        topology = yield from self._ask_topology(
+            [alias for alias, owner in self._owners.items() if owner in self._anchors]
+        )
+        neighbours = self._graph.get_neighbours(vertex)
+        for distance in self._list_distances(topology) if self._alias in topology else ():
+            blocks = build_interval_blocks(vertex.channels, distance)
+            own_slots = pad_blocks(blocks)
+            footprints = {
+                alias: Footprint(slots=neighbours[alias].edge.translate_slots(own_slots))
+                for alias in topology.keys() - {self._alias}
+            } | {self._alias: Footprint(slots=own_slots)}
+            cells = dict(topology)
+            while (yield from self._run_translated_round(cells, footprints, blocks)):
+                pass
+
+    def _list_distances(self, cells: Cells) -> list[int]:
+        distances = {edge.distance for alias, edge in self._edges.items() if alias in cells}
+        return sorted((distances | {1}) - {0}, reverse=True)
+
     def _build_footprint(self, guess: Edge | int) -> Footprint:
         """Return the units that a cell occupies if one table, or one distance, holds for the whole clique."""
         if isinstance(guess, int):
@@ -69,7 +109,9 @@ class CliqueCount:
 
     def _run_round(self, cells: Cells, footprint: Footprint) -> Generator[None, None, bool]:
         """Ask one clique of `cells`, update `cells` by its answers, and return whether to ask again."""
-        clique = self._find_clique(cells, footprint)
+        if len(cells) * compute_max_demand(footprint) <= compute_capacity(footprint, self._vertex.channels):
+            return False
+        clique = self._find_clique(cells, dict.fromkeys(cells, footprint))
         values = set().union(*(self._values[alias] for alias in clique))
         if not (edges := [self._edges[alias] for alias in clique if alias in self._edges]):
             return False
@@ -79,39 +121,33 @@ class CliqueCount:
             blocks = build_conflict_blocks(values, edges)
         if len(blocks) >= len(clique):
             return False
-        answers, replies = yield from self._ask_owners(clique, blocks)
-        if answers.keys() == clique.keys() and _is_clique(answers):
-            premises = [
-                Premise(reply.nogood_id, self._scope.operator if owner is None else owner.name)
-                for owner, reply in replies.items()
-                if reply.nogood_id is not None
-            ]
-            if len(premises) == len(replies):
-                self._scope.counters["counting_nogood_count"] += 1
-                self._scope.log_nogood((), premises, (), ())
-                return False
-        has_changed = any(self._values[alias] - values for alias in clique)
-        for alias, conjecture in clique.items():
-            if alias not in answers:
-                del cells[alias]
-                has_changed = True
-            elif failed := set(conjecture.excluded).difference(answers[alias].excluded):
-                excluded = tuple([each for each in cells[alias].excluded if each not in failed])
-                cells[alias], has_changed = ClaimedCell(cells[alias].aliases, excluded), True
-        return has_changed
+        has_changed = yield from self._ask_clique(cells, clique, blocks)
+        return not self._scope.is_refuted and (
+            has_changed or any(self._values[alias] - values for alias in clique)
+        )
 
-    def _find_clique(self, cells: Cells, footprint: Footprint) -> Cells:
+    def _run_translated_round(
+        self, cells: Cells, footprints: Mapping[bytes, Footprint], blocks: Slots
+    ) -> Generator[None, None, bool]:
+        """Like `_run_round`. Each member's demand is the least that its held values have."""
+        clique = self._find_clique(cells, footprints)
+        for alias, cell in clique.items():
+            units = (compute_units(footprints[alias], value) for value in self._values[alias])
+            clique[alias] = replace(cell, demand=min(map(count_units, units), default=1))
+        if sum(cell.demand for cell in clique.values()) <= len(blocks):
+            return False
+        return (yield from self._ask_clique(cells, clique, blocks))
+
+    def _find_clique(self, cells: Cells, footprints: Mapping[bytes, Footprint]) -> Cells:
         """Return the largest clique found that overfills its values and the vertex's list, or no cells.
 
         Its cells keep only the aliases and exclusions that name each other.
         """
-        options, channels = self._scope.options, self._vertex.channels
-        max_demand = len(cells) * compute_max_demand(footprint)
-        if self._alias not in cells or max_demand <= compute_capacity(footprint, channels):
+        if self._alias not in cells:
             return {}
-        candidates = [Candidate(footprint, list(self._values[alias])) for alias in cells]
-        candidates[0] = Candidate(footprint, channels)
-        ordered = list(cells.values())
+        options, ordered = self._scope.options, list(cells.values())
+        candidates = [Candidate(footprints[alias], list(self._values[alias])) for alias in cells]
+        candidates[0] = Candidate(footprints[self._alias], self._vertex.channels)
         found = iterate_full_cliques(
             candidates, _build_adjacency(ordered), 1, options.max_clique_search_nodes
         )
@@ -126,20 +162,61 @@ class CliqueCount:
             for cell in (members if len(members) >= options.min_clique_size else ())
         }
 
+    def _ask_clique(self, cells: Cells, clique: Cells, blocks: Slots) -> Generator[None, None, bool]:
+        """Refute `clique`, or remove what it denies from `cells`. Return whether anything was removed."""
+        answers, replies = yield from self._ask_owners(clique, blocks)
+        claimed = [answer.claimed for answer in answers.values()]
+        adjacency = dict(zip(answers, _build_adjacency(claimed), strict=True))
+        premises = [
+            Premise(reply.nogood_id, self._scope.operator if owner is None else owner.name)
+            for owner, reply in replies.items()
+            if reply.nogood_id is not None
+        ]
+        is_clique = all(mask.bit_count() == len(clique) - 1 for mask in adjacency.values())
+        if answers and is_clique and len(premises) == len(replies):
+            self._scope.counters["counting_nogood_count"] += 1
+            self._scope.log_nogood((), premises, (), ())
+            return False
+        has_changed = False
+        for alias, conjecture in clique.items():
+            if alias not in answers:
+                del cells[alias]
+                has_changed = True
+                continue
+            failed = set(conjecture.excluded).difference(answers[alias].cell.excluded)
+            for index, other in enumerate(answers):
+                if not adjacency[alias] >> index & 1:
+                    failed.update(set(conjecture.excluded).intersection(clique[other].aliases))
+            if failed:
+                excluded = tuple([each for each in cells[alias].excluded if each not in failed])
+                cells[alias], has_changed = ClaimedCell(cells[alias].aliases, excluded), True
+        return has_changed
+
+    def _ask_topology(self, aliases: Iterable[bytes]) -> Generator[None, None, Cells]:
+        answers, _ = yield from self._ask_owners({alias: ClaimedCell((alias,), ()) for alias in aliases}, ())
+        return {alias: answer.cell for alias, answer in answers.items()}
+
     def _ask_owners(
-        self, cells: Cells, blocks: tuple[tuple[int, ...], ...]
-    ) -> Generator[None, None, tuple[Cells, Replies]]:
+        self, cells: Cells, blocks: Slots
+    ) -> Generator[None, None, tuple[dict[bytes, CellAnswer], Replies]]:
         """Record the values that the owners of `cells` report, and return their answers."""
         grouped: dict[Owner, list[ClaimedCell]] = {}
         for alias, cell in cells.items():
             grouped.setdefault(self._owners[alias], []).append(cell)
-        conjectures = {owner: BlockClaim(blocks, tuple(each)) for owner, each in grouped.items()}
-        replies = yield from self._ask(conjectures, len(cells) if blocks else 0)
-        answers: Cells = {}
+        size = len(cells) if blocks else 0
+        replies = yield from self._ask(
+            {
+                owner: CountingRequest(
+                    0, BlockClaim(blocks, tuple(each)), size, tuple(self._anchors.get(owner, ()))
+                )
+                for owner, each in grouped.items()
+            }
+        )
+        answers = {}
         for owner, reply in replies.items():
             for answer in reply.answers:
                 if (alias := answer.cell.aliases[0]) in cells and self._owners[alias] is owner:
-                    answers[alias] = answer.cell
+                    answers[alias] = answer
                     self._values[alias].update(answer.values)
         return {alias: answers[alias] for alias in cells if alias in answers}, replies
 
@@ -153,7 +230,3 @@ def _build_adjacency(cells: Sequence[ClaimedCell]) -> list[int]:
             adjacency[index] |= 1 << other
             adjacency[other] |= 1 << index
     return adjacency
-
-
-def _is_clique(cells: Cells) -> bool:
-    return all(mask.bit_count() == len(cells) - 1 for mask in _build_adjacency(list(cells.values())))

@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh import limits
-from chanmesh.search.wire_types import BlockClaim, Channel, ClaimedCell, Counter, NogoodId
+from chanmesh.search.wire_types import Alias, BlockClaim, Channel, ClaimedCell, Counter, NogoodId
 
 
 class CountingRequest(Struct, frozen=True, array_like=True, tag=40, gc=False):
@@ -14,6 +14,8 @@ class CountingRequest(Struct, frozen=True, array_like=True, tag=40, gc=False):
     id: Counter
     conjecture: BlockClaim
     clique_size: Counter = 0
+    anchors: tuple[Alias, ...] = ()
+    """Unless empty: the aliases of the initiator's cell. Each member translates the blocks from that cell."""
 
 
 class CellAnswer(Struct, frozen=True, array_like=True, gc=False):
@@ -21,6 +23,8 @@ class CellAnswer(Struct, frozen=True, array_like=True, gc=False):
     """With the exclusions that hold."""
     values: Annotated[tuple[Channel, ...], Meta(max_length=limits.MAX_CHANNEL_COUNT)]
     """The values that the cell has held on this link."""
+    claimed: ClaimedCell
+    """`cell` as it is in the claim: with slot aliases, if the blocks were translated."""
 
 
 class CountingReply(Struct, frozen=True, array_like=True, tag=41, gc=False):

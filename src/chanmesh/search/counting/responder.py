@@ -1,7 +1,8 @@
 """Answers a counting request with held values and with yes or no, and never with another channel."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from random import Random
+from typing import NamedTuple
 
 from chanmesh.model.channel_sets import ChannelSet, has_channel, unite_sets
 from chanmesh.search.counting.aliases import AliasGraph
@@ -9,9 +10,20 @@ from chanmesh.search.counting.conflict_graph import Vertex
 from chanmesh.search.counting.messages import CellAnswer, CountingReply, CountingRequest
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.wire_types import BlockClaim, ClaimedCell
+from chanmesh.search.sealing import derive_slot_alias
+from chanmesh.search.wire_types import BlockClaim, ClaimedCell, Slots
 
-SelectedCells = list[tuple[Vertex, ClaimedCell]]
+
+class SelectedCell(NamedTuple):
+    vertex: Vertex
+    cell: ClaimedCell
+    """With the exclusions that hold."""
+    slots: Slots = ()
+    excluded_slots: Sequence[tuple[bytes, Slots]] = ()
+    """For the aliases in `cell.excluded`: the slots that each never shares with it."""
+
+
+SelectedCells = list[SelectedCell]
 
 
 class Responder:
@@ -46,16 +58,21 @@ class Responder:
             values.add(channel)
         return values
 
-    def may_be_overfull(self, vertex: Vertex) -> bool:
-        """Return whether `vertex` has as many neighbours as its list has room for, and `min_clique_size`."""
+    def may_be_overfull(self, vertex: Vertex, is_translated: bool) -> bool:
+        """Return whether `vertex` has enough neighbours for `min_clique_size`, and to fill its list.
+
+        If `is_translated`, a neighbour may be wider, and take twice the room.
+        """
         edges = {each.edge: None for each in self._graph.get_neighbours(vertex).values()}
         min_degree = self._scope.options.min_clique_size - 1
         capacities = sorted(edge.capacity for edge in edges) if len(edges) >= min_degree else []
+        if is_translated:
+            return sum(2 / capacity for capacity in capacities) >= 1
         return any(degree >= max(capacity, min_degree) for degree, capacity in enumerate(capacities, 1))
 
     def select_cells(self, sender: Peer | None, request: CountingRequest) -> SelectedCells:
-        """Return the cells of `request` that stay in the count, each with the exclusions that hold."""
-        graph, blocks, cells = self._graph, request.conjecture.blocks, []
+        """Return the cells of `request` that stay in the count."""
+        graph, cells = self._graph, []
         vertices: Mapping[bytes, Vertex]
         if sender is None:
             unique = dict.fromkeys(graph.vertices.values())
@@ -64,41 +81,61 @@ class Responder:
             vertices = graph.index_shared_vertices(sender)
         for cell in request.conjecture.cells:
             vertex = vertices.get(first_alias := cell.aliases[0])
-            if vertex is None or not self.may_be_overfull(vertex):
+            if vertex is None or not self.may_be_overfull(vertex, bool(request.anchors)):
                 continue
-            aliases, neighbours = graph.get_aliases(vertex), graph.get_neighbours(vertex)
-            if blocks:
-                pairs = [
-                    (each, block) for block in blocks for each in vertex.channels if has_channel(block, each)
-                ]
-                copies = [alias for alias in cell.aliases[1:] if alias in aliases]
-                excluded = [
-                    alias
-                    for alias in cell.excluded
-                    if alias in neighbours and neighbours[alias].edge.forbids_all(pairs)
-                ]
+            neighbours = graph.get_neighbours(vertex)
+            if request.conjecture.blocks:
+                selected = self._check_exclusions(sender, request, vertex, cell)
                 # A cell whose list has room for the whole clique is not needed to overfill it.
-                if all(neighbours[alias].edge.capacity < request.clique_size for alias in excluded):
-                    cells.append((vertex, ClaimedCell((first_alias, *copies), tuple(excluded))))
+                edges = (neighbours[alias].edge for alias in selected.cell.excluded)
+                if request.anchors or all(edge.capacity < request.clique_size for edge in edges):
+                    cells.append(selected)
             else:
                 values = self._get_held_values(vertex)
                 excluded = sorted(
                     alias
                     for alias, (peer, edge, sibling) in neighbours.items()
                     if (sibling is None or sender in (None, peer))
-                    and any(has_channel(edge.get_conflicts(value), value) for value in values)
+                    and (request.anchors or any(has_channel(edge.get_conflicts(x), x) for x in values))
                 )
-                copies = sorted(aliases.keys() - {first_alias})
-                cells.append((vertex, ClaimedCell((first_alias, *copies), tuple(excluded))))
+                copies = sorted(graph.get_aliases(vertex).keys() - {first_alias})
+                cells.append(SelectedCell(vertex, ClaimedCell((first_alias, *copies), tuple(excluded))))
         return cells
+
+    def _check_exclusions(
+        self, sender: Peer | None, request: CountingRequest, vertex: Vertex, cell: ClaimedCell
+    ) -> SelectedCell:
+        """Guess the slots of each neighbour that `cell` names, and keep those that `vertex` excludes."""
+        graph, anchors, blocks = self._graph, request.anchors, request.conjecture.blocks
+        aliases, neighbours = graph.get_aliases(vertex), graph.get_neighbours(vertex)
+        slots = graph.translate_blocks(vertex, sender, anchors, blocks) if anchors else blocks
+        occupied = [
+            (channel, index)
+            for index, slot in enumerate(slots)
+            for channel in vertex.channels
+            if has_channel(slot, channel)
+        ]
+        excluded = []
+        for alias in filter(neighbours.__contains__, cell.excluded):
+            (_, edge, sibling), guesses = neighbours[alias], [slots]
+            if anchors and sibling is not None:  # The initiator has this link's key, so no rule may shape it.
+                guesses = [graph.translate_blocks(sibling, sender, anchors, blocks)]
+            elif anchors:
+                guesses.append(edge.translate_slots(slots))
+            for guess in dict.fromkeys(guesses):
+                if edge.forbids_all((channel, guess[index]) for channel, index in occupied):
+                    excluded.append((alias, guess))
+        copies = [alias for alias in cell.aliases[1:] if alias in aliases]
+        checked = ClaimedCell((cell.aliases[0], *copies), tuple(dict(excluded)), cell.demand)
+        return SelectedCell(vertex, checked, slots, excluded)
 
     def choose_moves(self, request: CountingRequest, cells: SelectedCells) -> dict[Cell, int]:
         """Return a value outside the blocks for each cell that has one, and has held none."""
         moves: dict[Cell, int] = {}
-        if not request.conjecture.blocks:
+        if request.anchors or not request.conjecture.blocks:
             return moves
         counted = unite_sets(request.conjecture.blocks)
-        for vertex, cell in cells:
+        for vertex, cell, *_ in cells:
             if cell not in request.conjecture.cells or _list_outside(self._get_held_values(vertex), counted):
                 continue
             channels = _list_outside(vertex.channels, counted)
@@ -114,23 +151,46 @@ class Responder:
     def build_reply(self, request: CountingRequest, cells: SelectedCells) -> CountingReply:
         """Answer `request`, and log the claim if all its cells are confined to its blocks."""
         graph, blocks = self._graph, request.conjecture.blocks
-        counted, answers, confined_count = unite_sets(blocks), [], 0
+        answers, confined_count = [], 0
         peers: dict[Peer, None] = {}
-        for vertex, cell in cells:
-            values = sorted(self._get_held_values(vertex))
-            is_confined = not _list_outside(vertex.channels, counted)
+        for selected in cells:
+            vertex, cell, slots, _ = selected
+            values, counted = sorted(self._get_held_values(vertex)), unite_sets(slots)
+            is_confined = all(
+                sum([has_channel(slot, channel) for slot in slots]) >= cell.demand
+                for channel in vertex.channels
+            )
             if is_confined or _list_outside(values, counted) or cell not in request.conjecture.cells:
-                answers.append(CellAnswer(cell, tuple(values)))
+                claimed = self._derive_slot_aliases(selected, blocks) if request.anchors and blocks else cell
+                answers.append(CellAnswer(cell, tuple(values), claimed))
                 confined_count += is_confined
                 peers.update({graph.get_aliases(vertex)[alias]: None for alias in cell.aliases})
                 peers.update({graph.get_neighbours(vertex)[alias].peer: None for alias in cell.excluded})
                 for arc in (arc for each in vertex.cells for arc in each.arcs if not arc.peer.is_offline):
                     self._scope.disclosure.record_channels(arc.peer, arc.cell, values)
-        if not answers or confined_count < len(request.conjecture.cells):
+        if not (answers and blocks) or confined_count < len(request.conjecture.cells):
             return CountingReply(request.id, tuple(answers))
-        claim = BlockClaim(blocks, tuple([answer.cell for answer in answers]))
-        nogood = self._scope.log_nogood((), (), peers, (), claim=claim)
+        claim = BlockClaim(blocks, tuple([answer.claimed for answer in answers]))
+        named = [each.slots for each in cells] + [slots for each in cells for _, slots in each.excluded_slots]
+        claim_slots = tuple(dict.fromkeys(named if request.anchors else ()))
+        nogood = self._scope.log_nogood((), (), peers, (), claim=claim, claim_slots=claim_slots)
         return CountingReply(request.id, tuple(answers), nogood.id)
+
+    def _derive_slot_aliases(self, selected: SelectedCell, blocks: Slots) -> ClaimedCell:
+        vertex, cell, own_slots, excluded_slots = selected
+        peers, neighbours = self._graph.get_aliases(vertex), self._graph.get_neighbours(vertex)
+
+        def derive_alias(peer: Peer, alias: bytes, slots: Slots) -> bytes:
+            assert peer.key is not None
+            return derive_slot_alias(peer.key, alias, blocks, slots)
+
+        return ClaimedCell(
+            tuple([derive_alias(peers[alias], alias, own_slots) for alias in cell.aliases]),
+            tuple(
+                sorted(derive_alias(neighbours[alias].peer, alias, slots) for alias, slots in excluded_slots)
+            ),
+            cell.demand,
+        )
 
 
 def _list_outside(channels: Iterable[int], counted: ChannelSet) -> list[int]:

@@ -11,7 +11,7 @@ from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import AgentStatus, Result
 from chanmesh.model.what_if import WhatIfBudget, WhatIfResult
 from chanmesh.search.messages import Nogood
-from chanmesh.search.wire_types import Codebook
+from chanmesh.search.wire_types import Codebook, Slots
 
 Cell = tuple[str, str]
 
@@ -61,6 +61,8 @@ class Attempt:
     """Those with which each operator took part. An epoch can replace one while the attempt runs."""
     nogoods: dict[Nogood, None] = field(default_factory=dict)
     """Those that were sent or logged."""
+    claim_slots: dict[bytes, tuple[Slots, ...]] = field(default_factory=dict)
+    """Those that each logged nogood's claim names, by its id."""
     codebooks: dict[tuple[str, bytes], Codebook] = field(default_factory=dict)
     """By (owner, handle)."""
     linked_channels: dict[Cell, set[int]] = field(default_factory=dict)

@@ -166,6 +166,7 @@ class Recorder(Observer):
             elif table == "attempt" and data and name.partition("/")[2].startswith(LOG_PREFIX):
                 attempt, derivation = self._attempts[int(name.partition("/")[0])], decode_derivation(data)
                 attempt.nogoods[derivation.nogood] = None
+                attempt.claim_slots[derivation.nogood.id] = derivation.claim_slots
                 for codebook in derivation.codebooks:
                     _add_codebook(attempt, codebook)
             elif table == "vote" and data:

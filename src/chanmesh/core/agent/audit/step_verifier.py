@@ -13,7 +13,6 @@ from chanmesh.checkers.counting_step import (
     Entry,
     Occupant,
     are_claims_contradictory,
-    unite_slots,
 )
 from chanmesh.checkers.derivation_step import Atom, Membership, StepChecker, Terms
 from chanmesh.core.agent.audit.unsat_core import UsedEntries
@@ -22,28 +21,30 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.search.derivation import Derivation, open_literal
-from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym
+from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym, derive_slot_alias
 from chanmesh.search.wire_types import (
     BlockClaim,
     Nogood,
     SealedLiteral,
     SealedTerm,
+    Slots,
     decode_coded_token,
 )
 
 
-def _open_claim(claim: BlockClaim, names: Mapping[bytes, str]) -> Iterator[CellFacts]:
-    """Yield the facts of `claim`. An alias that is not in `names` is a cell of its own."""
+def _open_claim(claim: BlockClaim, occupants: Mapping[bytes, Occupant]) -> Iterator[CellFacts]:
+    """Yield the facts of `claim`. An unknown alias, or a copy with other slots, is a cell of its own."""
 
-    def open_aliases(aliases: Iterable[bytes]) -> list[str]:
-        return list(dict.fromkeys(names.get(alias) or f"/{alias.hex()}" for alias in aliases))
+    def open_alias(alias: bytes, expected_slots: Slots | None = None) -> Occupant:
+        if alias in occupants and expected_slots in (None, occupants[alias].slots):
+            return occupants[alias]
+        return Occupant(f"/{alias.hex()}", 0, claim.blocks)
 
     for cell in claim.cells:
-        name, *copies = open_aliases(cell.aliases)
-        occupant, *excluded = (
-            Occupant(each, 0, claim.blocks) for each in (name, *open_aliases(cell.excluded))
-        )
-        yield CellFacts(occupant, copies, excluded, unite_slots(*claim.blocks))
+        occupant = open_alias(cell.aliases[0])
+        copies = {open_alias(alias, occupant.slots).cell for alias in cell.aliases} - {occupant.cell}
+        excluded = list(dict.fromkeys(map(open_alias, cell.excluded)))
+        yield CellFacts(occupant, sorted(copies), excluded, cell.demand)
 
 
 def _open_codes(nogood: Nogood) -> CodedNogood:
@@ -110,16 +111,20 @@ class ProofStepVerifier:
                 self._atoms[literal] = self._open_literal(literal)
         return [[self._atoms[literal] for literal in term] for term in nogood.terms]
 
-    def _open_aliases(self, peers: Iterable[str]) -> dict[bytes, str]:
-        """Return the cells of the aliases on the links to `peers`."""
-        names = {}
+    def _open_aliases(
+        self, peers: Iterable[str], blocks: Slots, claim_slots: Iterable[Slots]
+    ) -> dict[bytes, Occupant]:
+        """Return what each alias on the links to `peers` stands for."""
+        occupants, claim_slots = {}, [slots for slots in claim_slots if len(slots) == len(blocks)]
         for peer in peers:
             key = self._derive_key(peer)
-            for cell in self._index.get_declaration(peer).cells:
-                names[derive_cell_alias(key, self._tag, self._operator, cell)] = cell
-            for cell in self.declarations[peer].cells:
-                names[derive_cell_alias(key, self._tag, peer, cell)] = f"{peer}/{cell}"
-        return names
+            cells = [(self._operator, cell, cell) for cell in self._index.get_declaration(peer).cells]
+            cells += [(peer, cell, f"{peer}/{cell}") for cell in self.declarations[peer].cells]
+            for owner, cell, name in cells:
+                occupants[alias := derive_cell_alias(key, self._tag, owner, cell)] = Occupant(name, 0, blocks)
+                for slots in claim_slots:
+                    occupants[derive_slot_alias(key, alias, blocks, slots)] = Occupant(name, 0, slots)
+        return occupants
 
     def _list_constraints(self, peer: str) -> list[Entry]:
         """Return the constraints with `peer`, each with its cells in the order of its declarer."""
@@ -188,7 +193,8 @@ class ProofStepVerifier:
         reduction = CountingReduction(self._checker.domains, entries)
         if (claim := derivation.nogood.claim) is not None:
             self.used.links.update(peers)  # A repeated audit needs their keys to open the aliases.
-            return reduction, all(map(reduction.add_claim, _open_claim(claim, self._open_aliases(peers))))
+            occupants = self._open_aliases(peers, claim.blocks, derivation.claim_slots)
+            return reduction, all(map(reduction.add_claim, _open_claim(claim, occupants)))
         clauses = []
         for certificate in derivation.certificates:
             members = [

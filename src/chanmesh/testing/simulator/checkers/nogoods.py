@@ -102,11 +102,11 @@ def _check_attempt(tag: bytes, attempt: Attempt, epochs: Sequence[Epoch], histor
                 return
             for term in nogood.terms:
                 solver.add_clause([-selector, *(each for literal in term for each in opened[literal] or ())])
-            claim = nogood.claim
+            claim, slots = nogood.claim, attempt.claim_slots.get(nogood.id, ())
             if all(
                 any(
                     solver.solve(premise + each)
-                    for each in (iterate_violations(claim, aliases) if claim else [[selector]])
+                    for each in (iterate_violations(claim, slots, aliases) if claim else [[selector]])
                 )
                 for premise in _iterate_premises(nogood, attempt, variables)
             ):
