@@ -42,7 +42,7 @@ class Exchange:
         self._incarnation = incarnation
         self._overlay = overlay
         self._outgoing: dict[str, None] = {}
-        self._is_quiet = attempt.initiators == (context.operator,)
+        self._is_announcement_deferred = attempt.initiators == (context.operator,)
         """While a change fits the committed links, their other ends hear of it only through the registry."""
         self._started_at = now
 
@@ -70,8 +70,8 @@ class Exchange:
 
     def announce_changes(self) -> None:
         """Send the own end of every changed link from now on, because other agents take part."""
-        if self._is_quiet:
-            self._is_quiet = False
+        if self._is_announcement_deferred:
+            self._is_announcement_deferred = False
             self._outgoing.update(dict.fromkeys(self._overlay.links))
 
     def resend_ends(self, peers: Iterable[str]) -> None:
@@ -117,7 +117,7 @@ class Exchange:
             ):
                 session.has_replied = True
                 self.resend_ends((peer,))
-        if self._is_quiet and not link.is_full:
+        if self._is_announcement_deferred and not link.is_full:
             self.announce_changes()
         if frames and session.is_paced != (load.pace_ms > 0):
             stream.is_frame_due = True
@@ -183,7 +183,9 @@ class Exchange:
     def _needs_session(self, peer: str, link: TentativeLink) -> bool:
         if link.is_full:
             return True
-        is_ready = not self._is_quiet and link.is_verified and self._overlay.values is not None
+        is_ready = (
+            not self._is_announcement_deferred and link.is_verified and self._overlay.values is not None
+        )
         return is_ready and self._context.peers.is_reachable(peer, self._attempt)
 
     def _enqueue_end(self, peer: str, link: TentativeLink, session: PeerSession) -> None:

@@ -1,0 +1,88 @@
+# Recovery by copying
+
+## Problem
+
+In 0.3.0, recovery discarded committed state and solved for it again. It could therefore be blocked, refuted or timed out, and meanwhile a member
+that the registry did not know counted as absent. Two neighbours could report `solved` on conflicting channels, a member with an intact disk could be
+retuned, and one member's wrong store took everybody out of force. Five routes led back into force: rejoin, repair, rebuild, individual join and
+joint attempt. Sixteen variables in half of the files of `core` held the state of a recovery.
+
+## Decision
+
+**Unknown means offline, never absent. Recovery copies state and never searches.** [Protocol](../docs/protocol.md#recovery) has the steps.
+One enum, `Standing`, has a transition table on each side. A lost store and a lost registry take the same steps, and a link is verified or not.
+
+## Options
+
+| Question | Option | Outcome |
+| --- | --- | --- |
+| How is a link verified after a registry loss? | The registry stores a digest for each link | Rejected by estimate: 300,000 rows at 20,000 operators, and a digest for each link in every vote of a cold solve. |
+| | The ends run a repair attempt | Rejected. It starts an attempt for each member at once, although nearly all links agree. It remains for links that differ. |
+| | A report counts only once all its links agree | Rejected. One offline neighbour keeps a member out of force, which is the rebuild again. |
+| | Both ends send a digest, which the leader compares in memory | Chosen. It needs no peer message and no vote. |
+| Who tells a lost member its neighbours? | The neighbours push a notice | Rejected. An offline neighbour cannot, and its link then looks absent. |
+| | The registry stores each member's neighbour names | Chosen. The leader already saw them in votes. |
+| What is a name that no record has, after a registry loss? | An offline member that pins the own end | Tried. A mistyped name blocked its declarer for ever. |
+| | Listed as unverified, and pinning nothing | Chosen. A link that the agent holds still pins. |
+| When is a member answered that lost its state with the registry? | At once | Tried. It came into force without the neighbours that were only reconnecting. |
+| | After 30 s at the agent | Tried and replaced. An agent cannot tell when the others have reported. |
+| | After 4 s without a report at the leader | Chosen. |
+| How is a coordinator's old directory detected? | Treat every start of a leader as a rollback | Rejected. Every failover would unverify every link. |
+| | Flags that mark a state as doubtful or forked | Tried and removed. A disk that is silently old cannot set them. |
+| | A marker file, and the change time of a file that is written once | Chosen. A copy cannot keep that time. A move or `chown` starts a needless recovery, which is safe. |
+
+## Flaws in the rule as proposed
+
+The proposal was: a member that lost state copies each link from the other end, a registry copies each member's revision and digests, and
+differing digests start a repair.
+
+1. **Both ends can be lost.** Each would wait for the other's copy. An own end is therefore free beside a neighbour that is connected and `LOST`.
+2. **Copied states can contradict each other**, if one comes from an old disk. No repair exists then, and both would stay unverified for ever.
+   An audited proof on revisions in force now takes one end out of force. This is the only reset that recovery causes.
+3. **A lost member cannot copy from neighbours whose names it lost.** The registry has to store them.
+4. **The fingerprint covered only the declarations.** It could confirm a guess with the wrong channels, so it now covers the shared values.
+5. **A verification can overtake a report.** Spin found a store that applies an old verification after it became `UNREPORTED`, and then calls a stale
+   link verified (`NO_REPORT_BEFORE_VERIFICATION`).
+
+`models/recovery.pml` has nine safeguards and six assertions. Removing a safeguard violates the assertion that names it, which
+`tests/chaos/test_model.py` checks. The model has one link, so it shows neither flaw 2 nor any progress.
+
+## What the seeds found
+
+The first run of the new code failed 11 of 400 seeds with faults, and 48 of 200 with lost disks and registries. Two later states failed 31 of 2,000 and
+10 of 1,500 with losses. The faults of the system included these:
+
+- A vote that created a link to an unreported name did not write the link's key, so a conflicting attempt could commit beside it.
+- The leader compared the digest of a member that had not reported yet.
+- A request for a copy was not repeated after its timeout.
+- A lost revision stayed in force after the band plan had made it unsatisfiable, and got no verdict.
+- A replacement reused a revision number that a recovering registry named later.
+- On real processes, a hub that had lost its disk with the registry deferred all its neighbours, because it was answered before they had reconnected.
+
+## Measurements
+
+One run each. A lost registry is the simulator's workload `medium` with 2,000 operators and seed 1, in simulated time.
+
+| | 0.3.0 | Copying |
+| --- | --- | --- |
+| Lost registry: time until every member is `solved` | 7.0 s | 3.25 s |
+| Peer messages | 20,236 | 0 |
+| Votes | 2,000 | 0 |
+| Control messages | 6,000 | 11,453 |
+| Epochs | 1 | 13 |
+| CPU time of all agents | 9.0 s | 4.6 s |
+| CPU time of the leader | 0.22 s | 0.75 s |
+| Addition in a scripted star: messages | 4 | 4 |
+| Their sizes in bytes | 75, 363, 118, 363 | 81, 380, 133, 378 |
+| The initiator's fsyncs before its vote, and after the commit | 1, 1 | 1, 1 |
+
+A lost registry was not measured at 20,000 operators. The leader's share of the work grew, so that is where to look first.
+
+## Wrong guesses and costs
+
+- **`core` did not shrink.** The estimate was 600 to 800 lines less. The change deleted 898 lines and added 1,193: the copies, the eviction and the rules
+  for unreported names are new. It had 7,836 lines in 0.3.0, 8,392 just before this change, and 8,561 after it and its fixes, although the conversion of old formats moved to `migration/`.
+- A new leader commits only once every member has reconnected or 4 s have passed, so that one of them can reveal a rollback. A failover therefore
+  takes up to 4 s longer while a member is offline.
+- After a registry loss, a name that was never a member stays in `unverified` until it is removed from the document.
+- If a registry's rollback went unnoticed and that registry is then lost too, nothing shows which of two contradictory states is the later one. Either may yield.
