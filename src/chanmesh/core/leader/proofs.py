@@ -124,10 +124,10 @@ class ProofTable:
         for operator in [name for name in registry.refuted if name not in refuted]:
             registry.set_refuted(operator, NO_REVISION, {})
         for operator, revision in refuted.items():
-            exclusions = self._find_exclusions(operator) or {}
+            exclusions = self._find_exclusions(operator)
             if registry.refuted.get(operator) != revision:
-                registry.set_refuted(operator, revision, exclusions)
-            elif exclusions:
+                registry.set_refuted(operator, revision, exclusions or {})
+            elif exclusions is not None:
                 self._publish_resealed(operator, exclusions)
         for number, proof in self.proofs.items():
             owners = self._list_unrefuted_owners(proof)
@@ -141,9 +141,11 @@ class ProofTable:
         return list(notified)
 
     def _publish_resealed(self, owner: str, exclusions: dict[str, bytes]) -> None:
-        """The refuted `owner` has learnt further keys, or forgotten some in a restart."""
+        """The refuted `owner` has learnt further keys, forgotten some in a restart, or regained its state."""
         unsealed, published = (b"", UNSEALED_WITHOUT_CONSTRAINTS), self._registry.get_exclusions(owner)
-        merged = published | {peer: each for peer, each in exclusions.items() if each not in unsealed}
+        merged = {
+            peer: published.get(peer, each) if each in unsealed else each for peer, each in exclusions.items()
+        }
         if merged != published:
             self._registry.set_refuted(owner, self._registry.refuted[owner], merged)
 
