@@ -59,3 +59,5 @@ It had its own attempt kind, and its own refutation rules in five files of the l
 `chanmesh run` must still report every line of a contradictory scenario as `unsatisfiable`. The ordinary rules could refute one owner only after a second search had solved the rest, which for a
 nearly satisfiable instance is as hard as the first. If the launcher wrote those lines itself, they would not be the agents' answers, and `chanmesh explain` would have nothing to show. That
 one rule therefore remains, in `testing/held_leader.py`, and the production leader keeps only the flag that makes members wait.
+
+On `cold/medium` of the matrix, seeds 1 to 3 and alternating, the first solve took 7.5, 7.4 and 6.5 s before this change, and 6.6, 6.7 and 6.7 s after it. Start-up took 28 to 29 s in both.
