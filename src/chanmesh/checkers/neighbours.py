@@ -8,7 +8,10 @@ _LINK_SECTIONS = ("constraints", "accepted", "declined")
 
 
 def list_named_neighbours(document: JsonObject) -> set[str]:
-    entries = (entry for section in _LINK_SECTIONS for entry in document.get(section, {}).values())
+    """A refusal shares no cell, so it needs no link."""
+    entries = (
+        entry for section in ("constraints", "accepted") for entry in document.get(section, {}).values()
+    )
     shares = (cell.get("shared_with", ()) for cell in document["cells"].values())
     return set(map(get_neighbour, entries)).union(*shares)
 
