@@ -19,7 +19,11 @@ def check_refutations(history: History) -> Iterator[str]:
     for epoch in history.epochs:
         if not is_satisfiable(history.list_documents(epoch).values()):
             yield f"the revisions in force in epoch {epoch.number} are unsatisfiable"
-        if epoch.refuted:
+        # A test cluster that silently goes back to its first solve repeats that verdict for whoever is left.
+        is_repeated = epoch.is_first_solve and any(
+            each.time < epoch.time <= each.revealed_at for each in history.rollbacks
+        )
+        if epoch.refuted and not is_repeated:
             yield from _check_epoch(history, epoch)
 
 
