@@ -171,8 +171,10 @@ inline keep_end(i, value) {
 
 inline move_alone(i, value) {
     epoch++;
-    /* With the disks intact, nobody takes a channel that a neighbour was told to use: NO_PIN. */
-    assert(disk_loss_count || !IS_ANSWERING(OTHER) && stores[i].is_verified || value != stores[OTHER].channel);
+    /* Nobody takes a channel that a neighbour was told to use, unless that neighbour's disk and the
+       registry were both lost: NO_PIN. */
+    assert(has_lost_disk[OTHER] && registry_loss_count ||
+           !IS_ANSWERING(OTHER) && stores[i].is_verified || value != stores[OTHER].channel);
     commit_channel(i, value);
     logs[OTHER].peer_channel = (stores[i].is_verified -> value : logs[OTHER].peer_channel)
 }

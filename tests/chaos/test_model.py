@@ -30,7 +30,7 @@ SAFEGUARDS = {
     },
     "recovery": {
         "|| has_lost_disk": "NO_STATE_COPY",
-        "disk_loss_count ||": "NO_PIN",
+        "&& registry_loss_count ||": "NO_PIN",
         "value == records[i].channel": "NO_COPY_AGE_CHECK NO_FINGERPRINT",
         "digests[i].peer_channel == records": "NO_DIGEST_AGE_CHECK NO_DIGEST_COMPARISON",
         "stores[i].channel == records": "NO_STATE_COMPARISON",

@@ -2,6 +2,7 @@
 
 import pytest
 
+from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.model.parsing import parse_document
 from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
 
@@ -62,6 +63,40 @@ def test_neighbour_returns_the_lost_consent(document, is_offline):
         cooperative.start_agent("b")
         cooperative.run_for(10)
     assert_bound(cooperative, True)
+
+
+def lose_disk_and_registry(document, keeps_consent=True):
+    """Return a cooperative in which the replacement of a has come into force while b is offline."""
+    cooperative = create_cooperative(document)
+    cooperative.stop_agent("b")
+    cooperative.stop_agent("a", {})
+    cooperative.replace_registry({RESTORED_KEY: b""})
+    cooperative.start_agent("a")
+    save_document(cooperative, document, keeps_consent=keeps_consent)
+    assert cooperative.agents["a"].agent.in_force.assignment["x"] == 1
+    return cooperative
+
+
+@for_both_documents
+@pytest.mark.parametrize("keeps_consent", [True, False])
+def test_neighbour_that_a_lost_registry_could_not_name_returns_the_consent_later(document, keeps_consent):
+    cooperative = lose_disk_and_registry(document, keeps_consent)
+    cooperative.stop_agent("a")
+    cooperative.start_agent("a")
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert_bound(cooperative, keeps_consent)
+    save_document(cooperative, document, is_replacement=False)
+    assert_bound(cooperative, False)
+
+
+@for_both_documents
+def test_later_replacement_that_lists_its_consent_regains_none(document):
+    cooperative = lose_disk_and_registry(document)
+    save_document(cooperative, document)
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert_bound(cooperative, False)
 
 
 @for_both_documents

@@ -12,6 +12,7 @@ from math import inf
 from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
 from chanmesh.core.agent.storage.history import Entry, History
@@ -21,6 +22,8 @@ from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.model.consent import restore_accepted
 from chanmesh.model.document import Document
 from chanmesh.protocol.control import NO_REVISION, Standing, StateSummary, Update
+from chanmesh.protocol.declaration import NamedConstraints
+from chanmesh.protocol.peer import CopyReply
 
 
 class Event(Enum):
@@ -55,6 +58,8 @@ class StoreRecovery:
         self.has_reported = False
         """A report has left since the last gap or start, so that an answer can be to this store."""
         self.copier = LinkCopier(context)
+        self._late_copies: dict[str, NamedConstraints] = {}
+        """The `accepted` entries that neighbours have returned since the replacement came into force."""
 
     def _apply_event(self, event: Event) -> None:
         header = self._header
@@ -70,6 +75,7 @@ class StoreRecovery:
             header.verified_epoch = header.state_epoch
         if is_state_lost or header.standing is _LOST:
             header.state_epoch = 0
+        header.awaits_consent = False
         self._apply_event(Event.GAP)
         self.has_reported = False
         self._history.append(Entry(epoch))
@@ -83,6 +89,7 @@ class StoreRecovery:
             return  # The answer is to a delayed report of another disk.
         self._apply_event(Event.STATE_MATCHES if update.standing is _CURRENT else Event.STATE_DIFFERS)
         header.state_epoch, self.copier = update.state_epoch, LinkCopier(self._context)
+        self._late_copies = {}
         committed.set_state(update.in_force, header.values)
         for peer, link in list(committed.links.items()):
             other = link.peer if committed.is_in_force else UNKNOWN_END
@@ -106,7 +113,9 @@ class StoreRecovery:
         return build_end(self._committed.index.get_declaration(peer), self._header.values)
 
     def on_new_state(self, epoch: int) -> None:
-        self._header.state_epoch, self._header.restored_consent = epoch, None
+        header = self._header
+        header.awaits_consent |= header.standing is _LOST and self._is_consent_lost
+        header.state_epoch, header.restored_consent = epoch, None
         self._apply_event(Event.NEW_STATE)
 
     def on_update_applied(self, update: Update, first_epoch: int) -> None:
@@ -198,22 +207,53 @@ class StoreRecovery:
             return inf
         return self.copier.step(now, output)
 
+    # Lost consent
+
+    @property
+    def _is_consent_lost(self) -> bool:
+        return self._header.restored_consent is not None and not self._committed.index.document.cells
+
+    def owes_consent(self, peer: str) -> bool:
+        """Return whether `peer` has to return its copy before any attempt may replace that."""
+        if not self._header.awaits_consent or peer in self._late_copies:
+            return False
+        link = self._committed.links.get(peer)
+        return link is not None and link.peer == UNKNOWN_END
+
+    def receive_copy(self, peer: str, reply: CopyReply) -> None:
+        if not self.owes_consent(peer):
+            self.copier.receive_copy(peer, reply)
+        elif reply.declaration is None:
+            self._late_copies[peer] = ()
+        else:
+            validate_declaration(reply.declaration, peer)
+            self._late_copies[peer] = reply.declaration.accepted
+
+    def on_save(self, document: Document, has_own_consent: bool) -> None:
+        """Stop regaining consent if `document` states or withdraws any. Call it before the save."""
+        saved = self._context.revisions.saved_document
+        if self._header.awaits_consent and (has_own_consent or saved.accepted.keys() - document.accepted):
+            self._header.awaits_consent = False
+            self._committed.save_header()
+
     def find_restored_document(self) -> Document | None:
         """Return the saved document with the lost `accepted` entries of the new copies, if they change it.
 
         Each neighbour's are taken once, so that a later withdrawal lasts.
         """
         committed, header = self._committed, self._header
-        if header.restored_consent is None or committed.index.document.cells or not self.copier.copied:
+        held = {peer: entries for peer, entries in self._late_copies.items() if entries}
+        self._late_copies.update(dict.fromkeys(held, ()))
+        if self.copier.copied and header.restored_consent is not None and self._is_consent_lost:
+            peers = self.copier.copied.intersection(committed.links).difference(header.restored_consent)
+            held = {peer: committed.links[peer].own.declaration.accepted for peer in sorted(peers)}
+            if held:
+                header.restored_consent += tuple(held)
+                committed.save_header()
+        if not held:
             return None
-        peers = sorted(self.copier.copied.intersection(committed.links).difference(header.restored_consent))
-        if not peers:
-            return None
-        header.restored_consent += tuple(peers)
-        committed.save_header()
         saved = self._context.revisions.saved_document
         try:
-            held = {peer: committed.links[peer].own.declaration.accepted for peer in peers}
             document = restore_accepted(saved, held)
         except InputError:
             return None  # The constraints then wait for consent, and their declarers report that.

@@ -229,6 +229,7 @@ class Agent:
             self._recovery.take_revision_number(is_replacement, keeps_consent),
         )
         old_locks = find_held_locks(self.document, committed.header.values)
+        self._recovery.on_save(document, is_replacement and not keeps_consent)
         self._revisions.save(document, number, idempotency)
         committed.apply_restrictions()
         if find_held_locks(document, committed.header.values).keys() - old_locks.keys():
@@ -447,10 +448,12 @@ class Agent:
         self._announced = ()
         messages, self._messages = self._messages, []
         for sender, message in messages:
-            if isinstance(message, Frame):
-                attempts.deliver_frame(sender, message, now)
-            else:
+            if not isinstance(message, Frame):
                 auditor.receive_message(sender, message, now)
+            elif self._recovery.owes_consent(sender):
+                output.peer_messages.append((sender, CopyRequest(0)))  # It retransmits the frame.
+            else:
+                attempts.deliver_frame(sender, message, now)
         wake_at = inf if attempts.is_held else self._change.schedule_attempts(now)
         if self._what_ifs.what_ifs:
             self._what_ifs.start_attempts(now)
@@ -463,7 +466,7 @@ class Agent:
         for (sender, _), message in messages.items() if self._is_reported else ():
             try:
                 if not isinstance(message, CopyRequest):
-                    self._recovery.copier.receive_copy(sender, message)
+                    self._recovery.receive_copy(sender, message)
                 elif message.epoch > self.applied_epoch:
                     self._session.request_catch_up()
                 else:

@@ -38,6 +38,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     """The neighbours whose lost `accepted` entries the replacement has regained. None if it has its own."""
     has_implied_consent: bool = False
     """The store had format 1, and unapplied link updates may hold constraints bound by implication."""
+    awaits_consent: bool = False
+    """A lost document is replaced, and a neighbour that was not reached may still hold its `accepted`."""
 
     @property
     def covered_number(self) -> int:
