@@ -276,6 +276,8 @@ class ProofNotice(Struct, frozen=True, array_like=True, gc=False):
     """The operators whose saved revisions may end the contradiction. Empty once its owners are refuted."""
     is_joint: bool = False
     """It has several owners, each of which may be satisfiable alone."""
+    digest: bytes = b""
+    """That of the receiver's report which the audit ended with. Empty after a change of leader."""
 
 
 class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):

@@ -12,7 +12,8 @@ from chanmesh.protocol.peer import DIGEST_MODULUS
 
 
 class FinishedAudit(NamedTuple):
-    participants: list[str]
+    digests: dict[str, bytes]
+    """Of each participant's last report."""
     depth: int
     failed_at: str | None
 
@@ -27,14 +28,15 @@ class AuditTracker:
             return None
         reports = self._reports.setdefault(report.attempt, {})
         reports[operator] = report
-        results = [each.audit for each in reports.values() if each.audit is not None]
-        depth = max(result.depth for result in results)
+        results = {name: each.audit for name, each in reports.items() if each.audit is not None}
+        digests = {name: result.digest for name, result in results.items()}
+        depth = max(result.depth for result in results.values())
         if report.audit.is_failed:
-            return FinishedAudit(list(reports), depth, operator)
-        digest_sum = sum(int.from_bytes(result.digest) for result in results)
+            return FinishedAudit(digests, depth, operator)
+        digest_sum = sum(map(int.from_bytes, digests.values()))
         if digest_sum % DIGEST_MODULUS or not any(each.is_root for each in reports.values()):
             return None
-        return FinishedAudit(list(reports), depth, None)
+        return FinishedAudit(digests, depth, None)
 
     def has_reports(self, attempt: int) -> bool:
         return attempt in self._reports

@@ -125,14 +125,14 @@ class AttemptDecider:
             return
         is_proved = finished.failed_at is None and (
             attempt.id.kind is AttemptKind.WHAT_IF
-            or self._proofs.add_proof(attempt.id, finished.participants, finished.depth)
+            or self._proofs.add_proof(attempt.id, finished.digests, finished.depth)
         )
         if not is_proved and finished.failed_at is None:
-            self.ownerless_proofs.append(self._proofs.build_proof(attempt.id, finished.participants, 0))
+            self.ownerless_proofs.append(self._proofs.build_proof(attempt.id, finished.digests, 0))
         name = "proof" if is_proved else "failed_audit" if finished.failed_at else "outdated_proof"
         self._counters[f"{name}_count"] += 1
         is_what_if = is_proved and attempt.id.kind is AttemptKind.WHAT_IF
-        relaxations = self._proofs.list_relaxations(attempt.id, finished.participants) if is_what_if else ()
+        relaxations = self._proofs.list_relaxations(attempt.id, finished.digests) if is_what_if else ()
         self.close_attempt(attempt, Outcome.REFUTED if is_proved else Outcome.ABORTED, relaxations)
 
     def close_attempt(

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
 
 from chanmesh.core.io import format_number
 from chanmesh.core.leader import verdicts
@@ -26,6 +27,7 @@ class ProofTable:
         self.proofs: dict[int, ProofRecord] = {}
         self.notices: dict[int, ProofNotice] = {}
         self._by_member: dict[str, dict[int, None]] = {}
+        self._digests: dict[int, dict[str, bytes]] = {}
         self._notified: dict[str, None] = {}
         self.is_changed = True
         for key in sorted(key for key in stored if key.startswith("proof/")):
@@ -33,6 +35,10 @@ class ProofTable:
 
     def list_proofs(self, operator: str) -> list[int]:
         return list(self._by_member.get(operator, ()))
+
+    def build_notice(self, number: int, operator: str, round_number: int) -> ProofNotice:
+        digest = self._digests.get(number, {}).get(operator, b"")
+        return replace(self.notices[number], round=round_number, digest=digest)
 
     def list_standing(self) -> list[int]:
         return [number for number, notice in self.notices.items() if not notice.waiting_for]
@@ -69,15 +75,16 @@ class ProofTable:
         proof = self.build_proof(attempt, sorted(set(participants).difference(attempt.initiators)), 0)
         return tuple(verdicts.list_relaxations(proof, ())[:MAX_WAITING_FOR_COUNT])
 
-    def add_proof(self, attempt: AttemptId, participants: Iterable[str], depth: int) -> bool:
+    def add_proof(self, attempt: AttemptId, digests: dict[str, bytes], depth: int) -> bool:
         """Return False if the proof is about no saved revision any more."""
-        proof = self.build_proof(attempt, participants, depth)
+        proof = self.build_proof(attempt, digests, depth)
         if verdicts.is_void(proof):
             return False
         if attempt.number in self.proofs:
             self.remove_proof(attempt.number)  # An earlier leader accepted it, maybe with other participants.
         self._index_proof(proof)
         self._save_proof(proof)
+        self._digests[attempt.number] = digests
         return True
 
     def _get_role(self, operator: str, number: int) -> tuple[ProofRole, Revision]:
@@ -103,6 +110,7 @@ class ProofTable:
     def remove_proof(self, number: int) -> None:
         proof = self.proofs.pop(number)
         self.notices.pop(number, None)
+        self._digests.pop(number, None)
         for operator in proof.members:
             del self._by_member[operator][number]
             self._notified[operator] = None

@@ -3,8 +3,6 @@
 from collections.abc import Iterable
 from itertools import islice
 
-from msgspec.structs import replace
-
 from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER, AttemptTable
 from chanmesh.core.leader.changes import ChangeTable
 from chanmesh.core.leader.nightly import NightlyRun
@@ -129,8 +127,8 @@ class UpdateQueue:
 
     def _list_proofs(self, operator: str, audit: RepeatedAudit | None) -> tuple[ProofNotice, ...]:
         return tuple(
-            replace(notice, round=audit.status.round)
-            if audit and notice.attempt in audit.remaining
-            else notice
-            for notice in map(self._proofs.notices.__getitem__, self._proofs.list_proofs(operator))
+            self._proofs.build_notice(
+                number, operator, audit.status.round if audit and number in audit.remaining else 0
+            )
+            for number in self._proofs.list_proofs(operator)
         )

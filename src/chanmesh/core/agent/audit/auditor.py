@@ -25,6 +25,7 @@ from chanmesh.protocol.peer import (
 )
 
 REPORT_INTERVAL_S = 0.1
+MAX_SNAPSHOT_COUNT = 32
 
 
 class StoredProof(Struct, array_like=True):
@@ -47,6 +48,8 @@ class Auditor:
         self._notices = {number: ProofNotice(number, 0, ()) for number in stored}
         self._traces: dict[int, Trace] = {}
         self._results: dict[int, AuditResult | None] = {}
+        self._snapshots: dict[int, dict[bytes, StoredProof]] = {}
+        """By reported digest. The audit of a second empty nogood can add entries that the verdict lacks."""
         self._report_at = -inf
         self._containment: dict[tuple[int, DeclarationIndex], bool] = {}
         self.sealer = ExclusionSealer(context)
@@ -66,6 +69,8 @@ class Auditor:
                 continue
             if number not in previous:
                 self._attempts.leave_attempt(number)
+                proof = self.proofs[number] = self._snapshots.pop(number, {}).get(notice.digest, proof)
+                self._containment = {}
                 transaction.put(f"proof/{format_number(number)}", proof)
                 transaction.require_sync()
             # A peer's request can start a round before the leader's notice of it arrives.
@@ -83,6 +88,7 @@ class Auditor:
         del self.proofs[number]
         self._traces.pop(number, None)
         self._results.pop(number, None)
+        self._snapshots.pop(number, None)
         if is_stored:
             self._context.transaction.delete(f"proof/{format_number(number)}")
 
@@ -148,6 +154,8 @@ class Auditor:
                 if now >= self._report_at:
                     self._results[number], self._report_at = trace.result, now + REPORT_INTERVAL_S
                     self._containment = {}
+                    if trace.result is not None and number not in self._notices:
+                        self._take_snapshot(number, trace.result.digest)
                 else:
                     wake_at = min(wake_at, self._report_at)
         owned = [
@@ -158,6 +166,16 @@ class Auditor:
             and self._is_owner(number)
         ]
         return min(wake_at, self.sealer.step([] if self._attempts.is_held else owned, now, output))
+
+    def _take_snapshot(self, number: int, digest: bytes) -> None:
+        snapshots, proof = self._snapshots.setdefault(number, {}), self.proofs[number]
+        constraints = {peer: used.copy() for peer, used in proof.core.constraints.items()}
+        core = UnsatCore(
+            dict(proof.core.cells), dict(proof.core.rules), constraints, dict(proof.core.declarations)
+        )
+        snapshots[digest] = StoredProof(proof.attempt, core, proof.empty_nogood_id)
+        if len(snapshots) > MAX_SNAPSHOT_COUNT:
+            del snapshots[next(iter(snapshots))]
 
     # Reports
 
