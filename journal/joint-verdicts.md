@@ -36,6 +36,12 @@ outside operator, the proof names it as a pending relaxation, and the component 
 A set was also never retried while any proof of its attempt existed, even after one initiator had saved a revision that relaxes it. The test is now whether a proof
 holds on the set's saved revisions.
 
+## Two empty nogoods
+
+Two agents can each derive an empty nogood in one attempt. The leader accepts the first set of reports whose digests cancel, but the other audit may already have added entries to a
+participant's core, whose explanation then named an operator outside the proof (seed 5489, with losses). Voiding the proof would repeat a search that can take minutes. The leader
+now returns each participant's accepted digest, and the participant keeps the core that it had then. If the leader fails before that notice, the larger core stays, which is sound.
+
 ## `operator/*`
 
 The owner seals its refuted declarations with each neighbour's nonce. A save that extends a refutation runs no attempt, so it had no nonce for a newly named neighbour,

@@ -107,3 +107,21 @@ def test_neighbour_without_a_link_learns_the_excluded_constraints(is_offline, ce
     cooperative.start_agent("b")
     cooperative.start_agent("a")
     assert cooperative.read_latest("a").epoch == epoch
+
+
+def test_refutation_is_not_extended_with_the_exclusions_of_an_earlier_revision():
+    documents = (create_document(name, [channel], "b") for name, channel in (("a", 1), ("c", 3)))
+    cooperative = Cooperative(create_document("b", [2], "ac"), *documents)
+    cooperative.stop_agent("c")
+    cooperative.stop_agent("b", rows={})
+    cooperative.start_agent("b")
+    cooperative.patch_document("b", CONTRADICTION | {"constraints": {"old": create_separation("x", "a/x")}})
+    cooperative.run_for(10)
+    assert cooperative.read_latest("a").excluded == ("b/old",)
+    copies = cooperative.hold_messages("c", "b")
+    cooperative.start_agent("c")
+    cooperative.patch_document("b", {"constraints": {"old": None, "new": create_separation("x", "a/x")}})
+    cooperative.run_for(1)
+    copies.release()
+    cooperative.check_promises()
+    assert cooperative.read_latest("a").excluded == ("b/new",)

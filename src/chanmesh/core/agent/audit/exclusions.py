@@ -16,8 +16,8 @@ from chanmesh.protocol.peer import NonceMessage, PeerMessage
 
 class ExclusionSealer:
     def __init__(self, context: AgentContext) -> None:
-        self.exclusions: dict[str, bytes] | None = None
-        """None without a proof against the saved revision, and while a connected neighbour owes its nonce."""
+        self._exclusions: dict[str, bytes] | None = None
+        self._sealed_for: object = None
         self._context = context
         self._nonces: dict[str, bytes] = {}
         self._answered: set[str] = set()
@@ -26,6 +26,15 @@ class ExclusionSealer:
         self._replies: list[tuple[str, PeerMessage]] = []
         self._inputs: object = None
         self._deadline = self._retry_at = inf
+
+    @property
+    def exclusions(self) -> dict[str, bytes] | None:
+        """None without a proof against the saved revision, and until a step has sealed its declarations."""
+        is_current = self._exclusions is not None and self._sealed_for == self._get_versions()
+        return self._exclusions if is_current else None
+
+    def _get_versions(self) -> object:
+        return self._context.revisions.saved, self._context.committed.header.state_epoch
 
     def receive_nonce(self, sender: str, message: NonceMessage) -> None:
         if message.nonce is None:
@@ -43,14 +52,14 @@ class ExclusionSealer:
 
     def step(self, owned: Sequence[UnsatCore], now: float, output: AgentOutput) -> float:
         """`owned` has the cores of the proofs against the saved revision. Return when to step again."""
-        context, committed = self._context, self._context.committed
+        context = self._context
         output.peer_messages += self._replies
         self._replies = []
         if not owned:
-            self.exclusions, self._inputs, self._deadline, self._awaited = None, None, inf, []
+            self._exclusions, self._inputs, self._deadline, self._awaited = None, None, inf, []
             return inf
         self._deadline = min(self._deadline, now + context.options.peer_timeout_s)
-        inputs = (context.revisions.saved, committed.header.state_epoch, now < self._deadline)
+        inputs = (self._get_versions(), now < self._deadline)
         if inputs != self._inputs:
             self._inputs, previous = inputs, set(self._awaited)
             self._seal_declarations(owned, may_wait=now < self._deadline)
@@ -79,9 +88,9 @@ class ExclusionSealer:
             if not (peer in linked or peer in self._answered)
             and context.peers.presence.get(peer, Presence.ONLINE).is_connected
         ]
-        self.exclusions = None
+        self._exclusions, self._sealed_for = None, self._get_versions()
         if not may_wait or all(peer in nonces for peer in self._awaited):
-            self.exclusions = {
+            self._exclusions = {
                 peer: seal_exclusion(index.get_declaration(peer), nonces.get(peer), context.operator)
                 for peer in peers
             }
