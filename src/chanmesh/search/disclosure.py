@@ -20,7 +20,7 @@ class DisclosureBudget:
         """The channels that were charged to the budget, by (peer, own cell)."""
         self._sent_values: dict[tuple[str, Cell], set[int]] = {}
         self._peer_values: dict[Arc, set[int]] = {}
-        self.exhausted_cells: dict[Cell, None] = {}
+        self.exhausted_cells: set[Cell] = set()
         """The cells that have newly held their whole list on a link. Counting clears it."""
 
     def record_dead_end(self, peers: Iterable[Peer]) -> None:
@@ -60,7 +60,7 @@ class DisclosureBudget:
             sent.update(channels)
             self.charge_channels(peer, cell, channels)
             if len(sent) >= len(cell.channels):
-                self.exhausted_cells[cell] = None
+                self.exhausted_cells.add(cell)
 
     def charge_channels(self, peer: Peer, cell: Cell, channels: Iterable[int]) -> None:
         """Charge and report the `channels` of `cell`, which `peer` receives or can infer."""

@@ -73,7 +73,7 @@ class AliasGraph:
         return self._neighbours[vertex]
 
     def translate_blocks(
-        self, vertex: Vertex, initiator: Peer | None, anchors: Collection[bytes], blocks: Slots
+        self, initiator: Peer | None, anchors: Collection[bytes], blocks: Slots, vertex: Vertex
     ) -> Slots:
         """Return the slots of `vertex` for `blocks` of the cell of `initiator` with the aliases `anchors`."""
         edge = Edge(())

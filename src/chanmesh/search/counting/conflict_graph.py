@@ -72,6 +72,7 @@ class Edge:
         self._relations: list[Callable[[int], ChannelSet]] = []
         self._separations: list[int] = []
         self._conflicts: dict[int, ChannelSet] = {}
+        self._translations: dict[ChannelSet, ChannelSet] = {}
         self._exclusions: dict[tuple[Footprint, Footprint], bool] = {}
 
     def add_rule(self, rule: BaseRule, index: int) -> None:
@@ -100,8 +101,11 @@ class Edge:
 
         It reads only the ends of each interval, so under a table the result is a guess.
         """
-        ends = ({bound - index % 2 for index, bound in enumerate(slot)} for slot in slots)
-        return tuple([intersect_sets([self.admitted, *map(self.get_conflicts, each)]) for each in ends])
+        for slot in slots:
+            if slot not in self._translations:
+                ends = {bound - index % 2 for index, bound in enumerate(slot)}
+                self._translations[slot] = intersect_sets([self.admitted, *map(self.get_conflicts, ends)])
+        return tuple(map(self._translations.__getitem__, slots))
 
     @cached_property
     def distance(self) -> int:

@@ -41,9 +41,14 @@ class CliqueCounter:
         """Those that caused a move in the last step. Their replies follow the new value."""
 
     def start(self, cells: Iterable[Cell], now: float) -> None:
-        """Count around each of the contested own `cells`, unless it has done so recently."""
-        for vertex in map(self._graph.vertices.__getitem__, cells):
-            if vertex not in self._counts and now >= self._next_count_at.get(vertex, now):
+        """Count around each of the contested own `cells`, with a backoff unless its list is exhausted."""
+        exhausted = self._scope.disclosure.exhausted_cells
+        for cell in cells:
+            vertex = self._graph.vertices[cell]
+            if vertex not in self._counts and (
+                cell in exhausted or now >= self._next_count_at.get(vertex, now)
+            ):
+                exhausted.discard(cell)
                 self._counts[vertex] = self._count_clique(
                     vertex, self._first_count_at.setdefault(vertex, now)
                 )
@@ -67,12 +72,6 @@ class CliqueCounter:
         """Return the masks of the values that the candidate should take and hold, finitely often."""
         scope, responder, self._now = self._scope, self._responder, now
         responder.record_values()
-        for cell in list(exhausted := scope.disclosure.exhausted_cells):
-            if (vertex := self._graph.vertices.get(cell)) not in self._counts:
-                del exhausted[cell]
-                if vertex is not None:
-                    self._next_count_at.pop(vertex, None)
-                    self.start([cell], now)
         for sender, request in self._moved_requests:
             self._send_reply(sender, request, responder.select_cells(sender, request))
         self._moved_requests = []

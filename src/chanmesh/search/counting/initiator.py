@@ -93,8 +93,9 @@ class CliqueCount:
                 for alias in topology.keys() - {self._alias}
             } | {self._alias: Footprint(slots=own_slots)}
             cells = dict(topology)
-            while (yield from self._run_translated_round(cells, footprints, blocks)):
-                pass
+            # A crowded town has many cliques that only look overfull, so a denial earns just one more round.
+            if (yield from self._run_translated_round(cells, footprints, blocks)):
+                yield from self._run_translated_round(cells, footprints, blocks)
 
     def _list_distances(self, cells: Cells) -> list[int]:
         distances = {edge.distance for alias, edge in self._edges.items() if alias in cells}
@@ -134,6 +135,8 @@ class CliqueCount:
         for alias, cell in clique.items():
             units = (compute_units(footprints[alias], value) for value in self._values[alias])
             clique[alias] = replace(cell, demand=min(map(count_units, units), default=1))
+        if len({footprints[alias] for alias in clique}) < 2:
+            return False  # The same blocks fit all members.
         if sum(cell.demand for cell in clique.values()) <= len(blocks):
             return False
         return (yield from self._ask_clique(cells, clique, blocks))

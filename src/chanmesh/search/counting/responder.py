@@ -1,6 +1,7 @@
 """Answers a counting request with held values and with yes or no, and never with another channel."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import cache, partial
 from random import Random
 from typing import NamedTuple
 
@@ -79,13 +80,15 @@ class Responder:
             vertices = {alias: vertex for vertex in unique for alias in graph.get_aliases(vertex)}
         else:
             vertices = graph.index_shared_vertices(sender)
+        blocks = request.conjecture.blocks
+        translate = cache(partial(graph.translate_blocks, sender, request.anchors, blocks))
         for cell in request.conjecture.cells:
             vertex = vertices.get(first_alias := cell.aliases[0])
             if vertex is None or not self.may_be_overfull(vertex, bool(request.anchors)):
                 continue
             neighbours = graph.get_neighbours(vertex)
-            if request.conjecture.blocks:
-                selected = self._check_exclusions(sender, request, vertex, cell)
+            if blocks:
+                selected = self._check_exclusions(request, translate, vertex, cell)
                 # A cell whose list has room for the whole clique is not needed to overfill it.
                 edges = (neighbours[alias].edge for alias in selected.cell.excluded)
                 if request.anchors or all(edge.capacity < request.clique_size for edge in edges):
@@ -103,12 +106,16 @@ class Responder:
         return cells
 
     def _check_exclusions(
-        self, sender: Peer | None, request: CountingRequest, vertex: Vertex, cell: ClaimedCell
+        self,
+        request: CountingRequest,
+        translate: Callable[[Vertex], Slots],
+        vertex: Vertex,
+        cell: ClaimedCell,
     ) -> SelectedCell:
         """Guess the slots of each neighbour that `cell` names, and keep those that `vertex` excludes."""
         graph, anchors, blocks = self._graph, request.anchors, request.conjecture.blocks
         aliases, neighbours = graph.get_aliases(vertex), graph.get_neighbours(vertex)
-        slots = graph.translate_blocks(vertex, sender, anchors, blocks) if anchors else blocks
+        slots = translate(vertex) if anchors else blocks
         occupied = [
             (channel, index)
             for index, slot in enumerate(slots)
@@ -119,7 +126,7 @@ class Responder:
         for alias in filter(neighbours.__contains__, cell.excluded):
             (_, edge, sibling), guesses = neighbours[alias], [slots]
             if anchors and sibling is not None:  # The initiator has this link's key, so no rule may shape it.
-                guesses = [graph.translate_blocks(sibling, sender, anchors, blocks)]
+                guesses = [translate(sibling)]
             elif anchors:
                 guesses.append(edge.translate_slots(slots))
             for guess in dict.fromkeys(guesses):
