@@ -90,9 +90,7 @@ class Planner:
             cell_count,
             is_dense,
             max(0.0, self._get_size_limit(is_dense) / cell_count - 1) * is_growing,
-            self._advance_round(
-                cell_count, is_dense or tick_s > 2 * self._options.scheduler.tick_s, tick_s, now
-            ),
+            self._advance_round(cell_count, is_dense or tick_s > 2 * self._options.scheduler.tick_s, now),
             self._select_space(total, now) if is_growing else None,
             min(max(duration_s, plan.duration_s / 2), MAX_DURATION_S),
             tick_s,
@@ -134,23 +132,21 @@ class Planner:
             self._had_room_at = now
         return Phase.COUNT if now >= self._had_room_at + options.failure_timeout_s else Phase.SEARCH
 
-    def _advance_round(self, cell_count: int, has_periods: bool, tick_s: float, now: float) -> int:
+    def _advance_round(self, cell_count: int, has_periods: bool, now: float) -> int:
         """Return the round of the spaces, or 0 while the lanes run alone.
 
         The spaces double the CPU time, and the lanes solve most towns without them. So in a dense or slow
-        region they get periods that grow, and only a quarter of each in a city or with slow ticks.
+        region they get periods. These triple, since a refutation takes minutes, except in a city: only the
+        lanes decide one.
         """
         options, spaces = self._options.regions, self._options.spaces
         if not spaces.count or now < self._started_at + options.space_delay_s:
             return 0
         if has_periods and now >= self._period_ends_at:
             self._period_index += 1
-            length_s = options.space_period_s * (
-                3 if self._period_index % 2 == 0 else (self._period_index + 1) / 2
-            )
-            is_spare = tick_s < 1.3 * self._options.scheduler.tick_s and 2 * cell_count < options.size_limit
-            self._period_ends_at = now + (
-                length_s if is_spare or self._period_index % 2 == 0 else length_s / 4
+            exponent = self._period_index // 2 * (2 * cell_count < options.size_limit) - 1
+            self._period_ends_at = now + options.space_period_s * 3.0 ** (
+                exponent if self._period_index % 2 else 1
             )
         if has_periods and self._period_index % 2 == 0:
             return 0
