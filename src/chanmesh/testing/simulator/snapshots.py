@@ -37,6 +37,7 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         ],
         history.band_plans[-1][1],
         bool(history.registry_losses),
+        any(epoch.is_first_solve for epoch in history.epochs[-1:]),
     )
 
 
