@@ -135,8 +135,8 @@ class CommittedState:
         excluded = []
         for peer, refuted in self.exclusions.items():
             own, link = self.index.get_declaration(peer), self.links.get(peer)
-            is_unknown = refuted == UNKNOWN_CONSENT and bool(own.constraints)
-            if refuted is None or is_unknown or (link is not None and link.peer == UNKNOWN_END):
+            needs_terms = refuted == UNKNOWN_CONSENT or (link is not None and link.peer == UNKNOWN_END)
+            if refuted is None or (needs_terms and (own.constraints or refuted.constraints)):
                 excluded += [f"{peer}/*"] if own.cells else []
                 continue
             bound = bind_constraints(own, link.peer.declaration) if link else ()
