@@ -7,6 +7,7 @@ from chanmesh.core.leader import rows as registry_rows
 from chanmesh.errors import UndecidedError
 from chanmesh.model.parsing import parse_document
 from chanmesh.protocol.control import Vote
+from chanmesh.protocol.peer import Frame
 from tests.core.cooperative import (
     LEADER,
     Cooperative,
@@ -184,3 +185,29 @@ def test_state_from_an_old_disk_yields_if_it_contradicts_an_intact_one():
     assert (cooperative.list_refuted(), cooperative.read_latest("a").channels) == ("a", None)
     assert cooperative.read_latest("b").channels == {"x": 1}
     assert cooperative.sum_counters()["eviction_count"] == 1
+
+
+def test_refuted_repair_of_a_lost_state_is_repeated_only_once_its_proof_ends():
+    cooperative = Cooperative(create_document("a", [1, 2], "b", "b"), create_document("b", [2], "a"))
+    old_disk = dict(cooperative.agents["a"].store.rows)
+    cooperative.set_channels("b", [1])
+    cooperative.run_for(5)
+    cooperative.stop_agent("a", old_disk)
+    cooperative.stop_agent("b", {})
+    votes = cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.start_agent("a")
+    cooperative.start_agent("b")
+    cooperative.run_for(5)
+    contradictory = create_document("b", [1], "a") | {"constraints": {"k": create_separation("x", "a/x", 5)}}
+    cooperative.agents["b"].agent.save_document(parse_document(contradictory))
+    cooperative.agents["b"].request_step()
+    cooperative.run_for(10)
+    votes.discard()
+    cooperative.run_for(120)
+    assert cooperative.list_refuted() == "a"
+    attempts = {frame.attempt for frame in cooperative.list_messages(Frame)}
+    cooperative.run_for(300)
+    assert {frame.attempt for frame in cooperative.list_messages(Frame)} == attempts
+    cooperative.patch_document("b", {"constraints": {"k": None}})
+    cooperative.run_for(30)
+    assert cooperative.read_statuses() == {"solved"}

@@ -64,6 +64,8 @@ class ChangeScheduler:
         self._abort_count = self._retry_count = self._block_count = self._repair_count = 0
         self._retry_at = self._repair_at = -inf
         self._repair: AttemptState | None = None
+        self._repair_proof: int | None = None
+        """The proof that refuted the last repair, while it holds. Another repair would only add a copy."""
 
     def _apply_event(self, event: Event) -> None:
         self.state = TRANSITIONS[self.state].get(event, self.state)
@@ -78,6 +80,8 @@ class ChangeScheduler:
         """Follow the saved revision, the applied epochs, and the proofs in `owned` against the revision."""
         context, saved = self._context, self._context.revisions.saved
         committed = context.committed
+        if all(notice.attempt != self._repair_proof for notice in owned):
+            self._repair_proof = None
         if not saved.number or (committed.is_in_force and committed.header.in_force == saved):
             self._apply_event(Event.COMMIT)
             return
@@ -98,6 +102,8 @@ class ChangeScheduler:
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
         if attempt is self._repair and closure.outcome is Outcome.SOLVED:
             self._repair_count, self._repair_at = 0, -inf
+        if attempt is self._repair and closure.outcome is Outcome.REFUTED:
+            self._repair_proof = attempt.id.number
         if attempt is self._repair or not self._is_own(attempt) or not self._is_latest(attempt):
             return
         if closure.outcome is Outcome.CANCELLED:
@@ -199,7 +205,6 @@ class ChangeScheduler:
     def _needs_repair(self) -> bool:
         committed, peers = self._context.committed, self._context.peers
         if not committed.is_in_force:
-            return bool(committed.held_revision.number) and self._revision.is_newer_than(
-                committed.held_revision
-            )
+            held = committed.held_revision
+            return bool(held.number) and self._revision.is_newer_than(held) and self._repair_proof is None
         return any(peer in peers.presence and peer not in peers.unreachable for peer in committed.unverified)
