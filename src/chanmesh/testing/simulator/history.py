@@ -118,9 +118,11 @@ class Rollback:
     epoch: int
     revealed_at: float = inf
     """When the leader first heard from such a member."""
+    hidden: frozenset[int] = frozenset()
+    """The older epochs that an earlier rollback had hidden when `epoch` was decided."""
 
     def has_lost(self, epoch: Epoch) -> bool:
-        return epoch.number > self.epoch and epoch.time < self.time
+        return (epoch.number > self.epoch and epoch.time < self.time) or epoch.number in self.hidden
 
 
 class Snapshot(NamedTuple):

@@ -138,7 +138,14 @@ class Recorder(Observer):
         header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader) if HEADER_KEY in rows else None
         self._last_epoch = header.epoch if header else 0
         if rows and RESTORED_KEY not in rows:
-            self.history.rollbacks.append(Rollback(self._scheduler.now, self._last_epoch))
+            hidden = frozenset(
+                lost.number
+                for restored in self.history.epochs
+                if restored.number == self._last_epoch
+                for lost in self.history.epochs
+                if self.history.is_hidden_from(lost, restored)
+            )
+            self.history.rollbacks.append(Rollback(self._scheduler.now, self._last_epoch, hidden=hidden))
         else:
             for rollback in self.history.rollbacks:
                 rollback.revealed_at = min(rollback.revealed_at, self._scheduler.now)
