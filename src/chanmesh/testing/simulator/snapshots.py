@@ -6,6 +6,7 @@ from chanmesh.model.result import Result
 from chanmesh.testing.simulator.clients import get_saved_revision
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.history import History, OperatorState, Snapshot
+from chanmesh.testing.simulator.oracle import is_satisfiable
 from chanmesh.testing.simulator.recorder import Recorder
 
 
@@ -50,6 +51,13 @@ def _find_state(history: History, operator: str, is_erased: bool) -> OperatorSta
 
 
 def _can_regain_state(history: History, operator: str, state: OperatorState) -> bool:
-    """A stored document is of no use if the registry forgot it, or if it needs a withdrawn channel."""
-    withdrawn = history.band_plans[-1][1]
-    return operator in history.epochs[-1].in_force and withdrawn.isdisjoint(state.channels.values())
+    """A stored document is of no use if the registry forgot it, or if it needs a withdrawn channel.
+
+    Nor is it if a neighbour that lost their link too has put a contradicting revision in force.
+    """
+    withdrawn, in_force = history.band_plans[-1][1], history.epochs[-1].in_force
+    return (
+        operator in in_force
+        and withdrawn.isdisjoint(state.channels.values())
+        and is_satisfiable(revision.document for revision in in_force.values())
+    )
