@@ -38,11 +38,11 @@ def check_nogoods(history: History) -> Iterator[str]:
 
 
 def _list_offline_documents(attempt: Attempt, history: History) -> list[JsonObject]:
-    """A link outlasts a lost registry, so its end can be of a revision that only a lost epoch has."""
+    """A link outlasts a lost registry, so its end can be of any lost epoch: the last that it applied."""
     offline = sorted({name for nogood in attempt.nogoods for name in nogood.offline})
     earlier = [epoch for epoch in history.epochs if epoch.number <= attempt.last_epoch]
     last = {
-        (name, each.history_id): each.in_force[name]
+        (name, None if each.history_id == earlier[-1].history_id else each.number): each.in_force[name]
         for each in earlier
         for name in offline
         if name in each.in_force
