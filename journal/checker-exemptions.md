@@ -38,6 +38,7 @@ Also removed, because no promise grants them:
 | Exemption | Checker | Grant |
 | --- | --- | --- |
 | A change stays blocked. It must name a member that lost its rules, directly or through other blocked changes, and no set of pending revisions with it may fit that member's fixed channels. | Both | P6 |
+| The deferred links of a revision in force, or the repair of a link, stay blocked. The same oracle must confirm it. | Simulator | P6 |
 | A member with a replaced disk answers without `in_force`, until a later revision is in force. | Both | P6: nobody else holds its private cells. |
 | A constraint is violated, if every end that answers lists the other as `unverified`, or the declarer lists it as `unbound` or `excluded`. That needs a lost registry or a lost disk. | Both | P12: the result says so and is not `solved`. |
 | `unbound` and `excluded` are inexact towards an unverified neighbour. | Both | P12 |
@@ -46,6 +47,9 @@ Also removed, because no promise grants them:
 | A lock ends with a later save that lacks it, or with its disk. | Both | P12 speaks of acknowledged locks. P4 does not cover a lost disk. |
 | A revision that was not in force, and the results of past epochs, vanish with a disk. | Both | P4 covers crashes, power loss and restarts. |
 | A refutation rests on a lock or a band plan that was lifted since. Once all agents are up, it must hold on the present ones. | Both | P3: "does not stay refuted". |
+| An agent saves a revision by itself, to move off a withdrawn channel. | Simulator | The band plan's interface. |
+| Two operators have no link, if one only declines the other's constraints. | Both | Nothing is bound between them. |
+| A what-if that `fits` need not cover a constraint that it lists in `requests`. | Simulator | The what-if's interface. |
 | A test cluster's first solve refutes all members together. | Both | The interface of `chanmesh run`. |
 
 ## Exemptions that no promise grants
@@ -54,14 +58,16 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 
 | Exemption | Checker | Reason |
 | --- | --- | --- |
-| Until a member that applied a lost epoch connects, a silently rolled-back registry may miss that epoch's channels and saves. If it went back to before the first epoch, a read may give epoch 0. | Simulator | Nothing distinguishes it from a new leader. The recorder finds the end of that window by itself. Real coordinators detect a copied directory, so chaos runs have no such exemption. |
-| A member leaves force, and loses its channels. Its own disk must have been replaced beside a second loss, or its state must be from such a window. | Simulator | Two surviving states can contradict each other. An intact disk that was decided in full knowledge never yields. |
+| Until a member that applied a lost epoch connects, a silently rolled-back registry may miss that epoch's channels and saves. If it went back to before the first epoch, a read may give epoch 0, and a test cluster may be held again. A backup from such a window lacks those epochs too. | Simulator | Nothing distinguishes it from a new leader. The recorder finds the end of that window by itself. Real coordinators detect a copied directory, so chaos runs have no such exemption. |
+| A member leaves force, and loses its channels. Its own disk must have been replaced beside a second loss, or its state must be from such a window. If that registry is lost too, either of the two states may yield. | Simulator | Two surviving states can contradict each other. An intact disk that was decided in full knowledge never yields. |
 | A revision number restarts, or an earlier state counts as held, after both an operator's disk and the registry were lost. | Both | Those are the only two copies. |
+| A replacement that an old disk acknowledged gets a higher number later. | Both | The agent learns of the lost numbers from the registry. The document must stay the same. |
+| After a lost registry, a link stays unverified towards any member without channels. | Simulator | An old disk from before the first commit looks like that of a new member. |
 | An unverified link blocks a change with an earlier state of a lost member. | Simulator | The updates of that link were lost too. |
-| An old disk counts as lost rules, if the registry forgot its revision or its revocation, or if it held a withdrawn channel. | Simulator | Nothing shows that its document was in force. The oracle still has to confirm each blocked change. |
+| An old disk counts as lost rules, if the registry forgot its revision or its revocation, if it has only that revision's identifier, if it held a withdrawn channel, or if the revisions in force contradict each other. | Simulator | Nothing shows that its document was in force, or no channels satisfy it. The oracle still has to confirm each blocked change. |
 | After a lost registry, the cooperative removes unknown names: at once if a member without channels waits for one, and otherwise after all verdicts were checked. | Simulator | An unknown name cannot be told from an offline member. |
 | `operator/*` stands for nothing beside a declared constraint, while the two ends share no key. Once all are online, that needs an end that has lost its channels. | Both | The terms cannot be sealed. It errs towards `incomplete`. |
-| An agent whose last write failed may forget an epoch that it reported. | Simulator | It keeps answering with a full disk. Its channels are still checked. |
+| An agent whose last write failed may forget an epoch that it reported. | Both | It keeps answering with a full disk. Its channels are still checked. |
 | A what-if is undecided on a lossy network, or if the neighbour's stored budget is really exceeded. | Simulator | What-ifs have a timeout and a privacy budget. |
 
 ## What is not checked exactly
@@ -70,6 +76,7 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 | --- | --- |
 | A document or link is relaxed during an attempt. | Its nogoods are checked against the conjunction of the versions. |
 | An epoch moves a fixed cell during an attempt, or a premise names a channel outside that conjunction. | Nogoods that assume it hold vacuously. They can only block a change. |
+| An operator is offline after a lost registry. | Its constraints are those of every lost epoch, since the link can be of any. |
 | An operator that was taken for offline sent other channels. | A nogood must hold for one combination of the channels that it had. |
 | A history lacks an operator's result for an epoch. | Its revision is bounded by its other results. A verdict that this leaves open is `undecided`, and the run exits with 4. |
 | An operator has no result for an epoch, after a loss. | A history checks only channels that it has before and after, or that its lost store held last. |
