@@ -120,9 +120,11 @@ class Rollback:
     epoch: int
     revealed_at: float = inf
     """When the leader first heard from such a member."""
+    hidden: frozenset[int] = frozenset()
+    """The older epochs that an earlier rollback had hidden when `epoch` was decided."""
 
     def has_lost(self, epoch: Epoch) -> bool:
-        return epoch.number > self.epoch and epoch.time < self.time
+        return (epoch.number > self.epoch and epoch.time < self.time) or epoch.number in self.hidden
 
 
 class Snapshot(NamedTuple):
@@ -142,6 +144,7 @@ class Snapshot(NamedTuple):
     withdrawn: frozenset[int]
     """The channels that the band plan lacks."""
     is_registry_lost: bool
+    is_first_solve: bool
 
     def has_lost_end(self, *ends: str) -> bool:
         """Return whether one of `ends` may have lost its channels, and so cannot verify a link.
