@@ -6,12 +6,15 @@ from random import Random
 import pytest
 
 from chanmesh.model.document import Cell
+from chanmesh.model.rules import Separation
 from chanmesh.search.abt.analysis import DeadEnd
 from chanmesh.search.abt.backtracking import Backtracking
 from chanmesh.search.abt.exchange import NogoodExchange
 from chanmesh.search.abt.messages import Backtrack, PriorityUpdate
 from chanmesh.search.abt.store import NogoodStore
 from chanmesh.search.abt.subscriptions import Subscriber
+from chanmesh.search.interface import BoundConstraint
+from chanmesh.search.options import GUESS_DELAY_S
 from chanmesh.search.priority import MAX_GENERATION, MAX_HOP_COUNT, Generation, build_priority, get_generation
 from chanmesh.search.sealing import LiteralCipher
 from chanmesh.search.wire_types import Nogood
@@ -117,6 +120,21 @@ def test_generations_are_finite():
         if any(isinstance(item, Backtrack) for _, _, item in output.items):
             break
     assert numbers[-2:] == [MAX_GENERATION] * 2
+
+
+def test_the_delay_of_a_guess_ends_while_a_lower_neighbour_keeps_moving():
+    """Every free channel of x conflicts with that neighbour, whose values arrive faster than the delay."""
+    engine = start_engine({"x": Cell((1, 10, 11, 12))}, committed={"x": 1})
+    constraint = BoundConstraint("x", "x", Separation(("x", "low/x"), 5), "k", True)
+    engine.set_link("low", [constraint], bytes(32))
+    engine.set_view("b", {"x": 1})
+    engine.receive("b", build_priority(Generation(20, 2, 0), 9, 1), [])
+    channels = []
+    for index in range(8):
+        engine.set_view("low", {"x": 10 + index % 3})
+        engine.step(index * 0.6 * GUESS_DELAY_S)
+        channels.append(engine.values["x"])
+    assert channels == [1] * 4 + [10] * 4
 
 
 def test_restorations_are_finite():
