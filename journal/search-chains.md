@@ -140,4 +140,22 @@ to ABT was found for those, or tried for `small-operators`.
 
 ## Real processes
 
-Measured on the matrix; see below.
+`python -m benchmarks.matrix`, under the reference WAN, with every answer verified. Changes and cold solves have 20,000 operators on four machines of
+8 cores. A ring alone has three processes on a loaded machine. The builds differ in the number of exempt dead ends, which was still being tuned.
+
+| Case | Seconds | Limit, aim |
+| --- | --- | --- |
+| `chain-halves`, sides of 100 and 150 | 28.1, 30.8, 33.6; the shorter side | 60, 20 |
+| `chain-shift` | 18.1, 19.4, 27.7; the shorter side | |
+| `chain-tables`, held out | 13.0, 34.2 | |
+| `chain-corridor`, held out | **68.9**; after the change below **62.9** on that seed, and 28.5, 31.6; the shorter side | |
+| `ring_3`; `ring_7` | 3.3-4.6; 9.8-13.2 | 60, 10 |
+| Rings of 7 and of 15 sites, six runs each | 9.2-12.5; 16.3-25.9 | |
+| Rings of 15 sites as a change | 26.3, 28.2, 28.2 | |
+| Cold `medium`, `tight`, `duplex`, one run each | **7.9, 11.6, 23.7** | 7, 11, 15.5 |
+
+After the corridor's miss, the prototype's corridor was traced again with hops of 75 ms. 5 of 48 runs reached the CPU limit, and the traced one had promotions. With 64
+exempt dead ends past the second hop limit, one run in 48 is still slow. The real miss remains: that run had 469 promotions and five regions. Where its
+first stall began is not known. One simulated run in 160 started a region beside the changed cell, on dead ends with over three culprits.
+
+The merged budgets of the SAT solver were not compared with the earlier ones on the FCC problems.
