@@ -8,6 +8,7 @@ from click.testing import CliRunner
 
 from chanmesh.cli.main import main
 from tests.product.live import poll_until
+from tests.product.test_lost_disk import delete_store
 
 WITHOUT_NINE = [{"first": 1, "last": 8}]
 WITH_NINE = [{"first": 1, "last": 9}]
@@ -65,6 +66,18 @@ def test_agents_leave_a_withdrawn_channel_by_themselves_and_keep_their_documents
     document["cells"]["x"]["current"] = 1  # The export has the channel in force.
     assert (birch.get_result().assignment, alder.read_json("get document")) == ({"y": 2}, document)
     poll_until(lambda: not read_conditions(live))
+
+
+def test_lost_document_is_replaced_although_it_lists_a_withdrawn_channel(live, operators):
+    alder, _ = operators
+    cells = alder.read_json("get document")["cells"]
+    publish_plan(live, WITHOUT_NINE)
+    poll_until(lambda: alder.read_json("status").get("band_plan"))
+    delete_store(alder)
+    alder.start_agent(is_connected=False)
+    poll_until(lambda: alder.read_json("status")["lost_revisions"])
+    alder.apply_document(cells=cells)
+    assert alder.get_result().assignment == {"x": 1}
 
 
 def test_operator_that_cannot_comply_is_told_why_and_is_seen_by_the_cooperative(live):

@@ -257,7 +257,8 @@ class AgentService:
         require_memory(estimate_growth_bytes(saved, document), "the change")
         if document.operator != self.operator:
             raise InputError(f"operator is {document.operator!r}; expected {self.operator!r}")
-        check_document(self.get_band_plan(), document, saved)
+        if not (edit.is_replacement and self.has_lost_revisions):  # Those may list withdrawn channels.
+            check_document(self.get_band_plan(), document, saved)
         # A replacement can withdraw by omission, and an agent without a session may lack the newest links.
         is_strict = edit.is_replacement or not core.is_ready
         changes = consent.find_consent_changes(
