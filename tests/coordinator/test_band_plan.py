@@ -43,10 +43,30 @@ async def test_join_delivers_the_plan_and_an_old_registry_does_not_replace_it(tm
         assert read_band_plan(tmp_path / "alder") == WIDE_PLAN
         await cooperative.stop_replica()
         shutil.copy(tmp_path / "old", cooperative.directories[0].registry_path)
+        cooperative.directories[0].band_plan_path.unlink()
         await cooperative.start_replica()
         host = await cooperative.connect_host(cooperative.provision("alder"))
         assert host.client.policy.band_plan.plan == NARROW_PLAN
         assert read_band_plan(tmp_path / "alder") == WIDE_PLAN
+
+
+@pytest.mark.parametrize("loss", ["old", "empty"])
+@run_async
+async def test_lost_registry_gives_a_new_member_no_withdrawn_channel(tmp_path, loss):
+    async with Cooperative(tmp_path) as cooperative:
+        registry_path = cooperative.directories[0].registry_path
+        await cooperative.client.publish_band_plan(WIDE_PLAN)
+        await cooperative.stop_replica()
+        shutil.copy(registry_path, tmp_path / "old")
+        await cooperative.start_replica()
+        await cooperative.client.publish_band_plan(NARROW_PLAN)
+        await cooperative.stop_replica()
+        registry_path.unlink()
+        if loss == "old":
+            shutil.copy(tmp_path / "old", registry_path)
+        await cooperative.start_replica()
+        await join_cooperative(await create_token(cooperative, "alder"), tmp_path / "alder")
+        assert read_band_plan(tmp_path / "alder") == NARROW_PLAN
 
 
 @run_async

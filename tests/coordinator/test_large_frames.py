@@ -4,6 +4,7 @@ from collections import Counter
 from unittest.mock import Mock
 
 from chanmesh.coordinator import uplink, wire
+from chanmesh.coordinator.band_plan_file import ReplicaBandPlan
 from chanmesh.coordinator.replica_revocations import ReplicaRevocations
 from chanmesh.coordinator.router import Host, Router
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS
@@ -14,7 +15,8 @@ from chanmesh.protocol.control import LogEntry, Update
 
 
 def test_full_logs_of_co_hosted_members_are_sent_in_frames_within_the_limit(tmp_path):
-    router = Router(ReplicaRevocations(tmp_path / "revocations", pki.Authority.create()), Counter())
+    revocations = ReplicaRevocations(tmp_path / "revocations", pki.Authority.create())
+    router = Router(revocations, ReplicaBandPlan(tmp_path / "band-plan"), Counter())
     router.open_uplink("replica", lambda event: None)
     host = Host(Mock(), Mock(), sessions=set("abcde"))
     router.routes = dict.fromkeys(host.sessions, host)

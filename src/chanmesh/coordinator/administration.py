@@ -52,6 +52,10 @@ class Administration:
     def band_plan(self) -> VersionedBandPlan:
         return self._band_plans["current"] if self._band_plans else VersionedBandPlan()
 
+    def merge_band_plan(self, copy: VersionedBandPlan) -> None:
+        if copy.version > self.band_plan.version:
+            self._band_plans["current"] = copy
+
     @property
     def requirements(self) -> Requirements:
         published = self.band_plan

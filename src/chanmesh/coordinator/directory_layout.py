@@ -48,6 +48,11 @@ class CooperativeDirectory:
         return self.path / "revocations.json"
 
     @property
+    def band_plan_path(self) -> Path:
+        """The same for the band plan."""
+        return self.path / "last-band-plan.json"
+
+    @property
     def epoch_marker_path(self) -> Path:
         """The latest epoch that this replica committed, which reveals a lost or older registry."""
         return self.path / "last-epoch"

@@ -270,10 +270,11 @@ class Leadership:
                     self._handle_call(link, event)
                 case uplink.Refusal(operator, _, build):
                     self._administration.health.record_refusal(operator, build, time.time())
-                case uplink.Hello(address, revocations, build):
+                case uplink.Hello(address, revocations, build, band_plan):
                     link.address, link.build, link.publication.is_snapshot = address, build, True
                     self._links.append(link)
                     self._record_replicas()
+                    self._administration.merge_band_plan(band_plan)
                     self._membership.merge_revocations(revocations)
                     self._end_revoked_sessions()
                 case uplink.Revocations(generations):

@@ -9,6 +9,7 @@ from functools import partial
 
 import msgspec
 
+from chanmesh.coordinator.band_plan_file import ReplicaBandPlan
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.endpoints import Endpoints
 from chanmesh.coordinator.epoch_marker import EpochMarker
@@ -50,7 +51,8 @@ class Replica:
         self.directory = directory
         self.authority = directory.load_authority()
         self.counters: Counter[str] = Counter()
-        self.router = Router(ReplicaRevocations(directory.revocations_path, self.authority), self.counters)
+        revocations = ReplicaRevocations(directory.revocations_path, self.authority)
+        self.router = Router(revocations, ReplicaBandPlan(directory.band_plan_path), self.counters)
         self.leadership: Leadership | None = None
         self.address = ""
         self._registry = registry

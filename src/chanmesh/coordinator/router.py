@@ -10,6 +10,7 @@ from typing import TypeVar
 import msgspec
 
 from chanmesh.coordinator import admin, balancing, uplink, wire
+from chanmesh.coordinator.band_plan_file import ReplicaBandPlan
 from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.refusals import reject_build, reject_duplicate, reject_revoked
 from chanmesh.coordinator.relay_queue import RelayQueue
@@ -52,7 +53,9 @@ class Host:
 
 
 class Router:
-    def __init__(self, revocations: ReplicaRevocations, counters: Counter[str]) -> None:
+    def __init__(
+        self, revocations: ReplicaRevocations, band_plan: ReplicaBandPlan, counters: Counter[str]
+    ) -> None:
         self.hosts: set[Host] = set()
         self.routes: dict[str, Host] = {}
         self.policy = Policy()
@@ -61,6 +64,7 @@ class Router:
         self.on_revocation: Callable[[], None] = lambda: None
         self.on_rotation: Callable[[bytes], None] = lambda _: None
         """Gets `Publication.rotation`, before hosts get that publication's policy."""
+        self._band_plan = band_plan
         self._counters = counters
         self._send_event: Callable[[uplink.Event], None] | None = None
         self._relay_queue = RelayQueue(self._relay_event)
@@ -77,7 +81,9 @@ class Router:
 
     def open_uplink(self, address: str, send_event: Callable[[uplink.Event], None]) -> None:
         self._send_event = send_event
-        send_event(uplink.Hello(address, self.revocations.get_generations(), get_build()))
+        send_event(
+            uplink.Hello(address, self.revocations.get_generations(), get_build(), self._band_plan.latest)
+        )
 
     def close_uplink(self) -> None:
         """End all sessions. The directory stays, so a change of leader marks nobody offline."""
@@ -254,6 +260,7 @@ class Router:
 
     def _apply_policy(self, policy: Policy) -> None:
         self.policy = policy
+        self._band_plan.save_if_newer(policy.band_plan)
         for host in self.hosts:
             if host.policy is not None:
                 supports_level = host.connection.peer_build.supports_level

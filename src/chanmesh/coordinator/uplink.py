@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from chanmesh.coordinator.admin import AnyRequest
+from chanmesh.coordinator.band_plan_file import VersionedBandPlan
 from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.wire import DirectoryEntry, Rejected
 from chanmesh.model.connectivity import RefusalKind
@@ -21,6 +22,8 @@ class Hello(Struct, array_like=True, tag=0):
     revocations: dict[str, int]
     """The replica's own copy, which restores revocations that the registry has lost."""
     build: Build
+    band_plan: VersionedBandPlan
+    """The same for the band plan."""
 
 
 class Attach(Struct, frozen=True, array_like=True, tag=1, gc=False):
