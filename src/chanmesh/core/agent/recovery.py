@@ -155,7 +155,8 @@ class StoreRecovery:
                     revisions.save(revisions.saved_document, lost + 1, None)
                 header.lost_revision, header.replacement = 0, revisions.saved.number
             self._committed.save_header()
-        if self._is_restored or header.has_unchecked_replacement:
+        is_recorded = any(each.number >= header.replacement and revisions.contains(each) for each in named)
+        if self._is_restored or (header.has_unchecked_replacement and is_recorded):
             self._is_restored = header.has_unchecked_replacement = False
             self._context.transaction.delete(RESTORED_KEY)
             self._committed.save_header()
@@ -182,7 +183,7 @@ class StoreRecovery:
         if is_replacement and (
             header.lost_revision or not (self._is_checked and self._committed.is_in_force)
         ):
-            header.has_unchecked_replacement = not self._is_checked
+            header.has_unchecked_replacement = True
             header.restored_consent = () if keeps_consent else None
             header.lost_revision, header.replacement = 0, number
             self._committed.save_header()

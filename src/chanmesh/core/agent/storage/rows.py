@@ -33,7 +33,7 @@ class Header(Struct, gc=False, omit_defaults=True):
     replacement: int = 0
     """The last revision with which the operator replaced the document while the store held no state."""
     has_unchecked_replacement: bool = False
-    """The document was replaced before the agent had reached a leader."""
+    """The registry has not named `replacement` yet, so a revision that it names instead is an older one."""
     restored_consent: tuple[str, ...] | None = None
     """The neighbours whose lost `accepted` entries the replacement has regained. None if it has its own."""
     has_implied_consent: bool = False
