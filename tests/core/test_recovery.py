@@ -6,7 +6,7 @@ from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.leader import rows as registry_rows
 from chanmesh.errors import UndecidedError
 from chanmesh.model.parsing import parse_document
-from chanmesh.protocol.control import Vote
+from chanmesh.protocol.control import Sync, Vote
 from chanmesh.protocol.peer import Frame
 from tests.core.cooperative import (
     LEADER,
@@ -211,3 +211,43 @@ def test_refuted_repair_of_a_lost_state_is_repeated_only_once_its_proof_ends():
     cooperative.patch_document("b", {"constraints": {"k": None}})
     cooperative.run_for(30)
     assert cooperative.read_statuses() == {"solved"}
+
+
+def test_restored_commit_that_a_later_history_undid_takes_no_state_from_an_intact_disk():
+    cooperative = create_pair()
+    earlier = dict(cooperative.cluster.registry)
+    updates = cooperative.hold_messages(LEADER, "a")
+    cooperative.patch_document("a", {"cells": {"y": {"channels": [7]}}})
+    cooperative.run_for(1)
+    later = dict(cooperative.cluster.registry)
+    assert later != earlier
+    cooperative.set_channels("a", [2])
+    updates.discard()
+    for rows in (earlier, later):
+        cooperative.replace_registry(rows | {registry_rows.RESTORED_KEY: b""})
+        cooperative.run_for(15)
+        result = cooperative.read_latest("a")
+        assert (result.status, result.channels) == ("unsatisfiable", {"x": 1})
+
+
+def test_replacement_survives_a_restart_after_a_delayed_sync_of_the_lost_disk():
+    cooperative = create_pair()
+    syncs = cooperative.hold_messages("a", LEADER)
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(1)
+    delayed_sync = cooperative.list_messages(Sync)[-1]
+    assert delayed_sync.saved.number == 2
+    cooperative.stop_agent("a", {})
+    syncs.discard()
+    cooperative.start_agent("a")
+    later_syncs = cooperative.hold_messages("a", LEADER)
+    cooperative.agents["a"].save_document(parse_document(create_document("a", [4], (), "b")), lambda: None)
+    cooperative.run_for(1)
+    cooperative.stop_agent("a")
+    later_syncs.discard()
+    cooperative.cluster.leader.leader.receive("a", delayed_sync)
+    cooperative.cluster.leader.request_step()
+    cooperative.run_for(2)
+    cooperative.start_agent("a")
+    cooperative.run_for(15)
+    assert cooperative.read_latest("a").assignment == {"x": 4}

@@ -104,6 +104,8 @@ class StateSummary(Struct, frozen=True, array_like=True, gc=False):
     """The operators that it shares a cell with. None in a vote that leaves them unchanged."""
     verified_epoch: Counter = 0
     """The last state epoch at which the member knew all its links to be verified."""
+    held_epoch: Counter = 0
+    """The last epoch in which the member knew this state to be in force. An earlier record is outdated."""
 
 
 class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):

@@ -73,6 +73,8 @@ class StoreRecovery:
         committed, header = self._committed, self._header
         if header.standing is _CURRENT and not committed.link_digests:
             header.verified_epoch = header.state_epoch
+        if header.standing is _CURRENT:
+            header.held_epoch = min(header.applied_epoch, epoch - 1)
         if is_state_lost or header.standing is _LOST:
             header.state_epoch = 0
         header.awaits_consent = False
@@ -136,7 +138,7 @@ class StoreRecovery:
         elif not (committed.is_in_force and committed.fingerprint == b""):
             return None
         summary = committed.build_summary(header.in_force, committed.index, header.values, is_whole=True)
-        return replace(summary, verified_epoch=header.verified_epoch)
+        return replace(summary, verified_epoch=header.verified_epoch, held_epoch=header.held_epoch)
 
     # Lost revisions
 

@@ -125,7 +125,9 @@ class RegistryRecovery:
         registry, record, state_epoch = self._registry, self._registry.get_record(operator), sync.state_epoch
         standing = registry.get_standing(operator)
         was_unreported = standing is _UNREPORTED
-        is_newer = was_unreported and state_epoch > record.state_epoch
+        # A restored record can hold a commit that the member never learnt of, and a later history undid.
+        held_epoch = max(state_epoch, summary.held_epoch) if state_epoch not in (0, record.state_epoch) else 0
+        is_newer = was_unreported and held_epoch > record.state_epoch
         is_equal = (state_epoch, summary.in_force) == (record.state_epoch, record.in_force)
         is_held = state_epoch > 0 and (is_newer or is_equal)
         if is_held:

@@ -27,7 +27,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     refuted: Revision = NO_REVISION
     standing: Standing = Standing.CURRENT
     verified_epoch: int = 0
-    """As in `StateSummary`."""
+    held_epoch: int = 0
+    """Both as in `StateSummary`."""
     lost_revision: int = 0
     """The highest revision that the registry names and this store lacks, until it is replaced."""
     replacement: int = 0
