@@ -36,9 +36,9 @@ class StateReporter:
         self._reported: object = None
         self._was_outside_band_plan = False
         self._reported_attempts: set[int] = set()
-        self._exclusions: dict[str, bytes] | None = None
+        self._sealed: object = (None, False)
         self._exclusions_sequence = 0
-        """The first sync that has the present `_exclusions`."""
+        """The first sync that has the present exclusions."""
 
     def on_update(self, update: Update, now: float) -> None:
         self._reported_attempts.difference_update(closure.attempt for closure in update.closures)
@@ -62,11 +62,12 @@ class StateReporter:
                 (header.refuted, header.state_epoch) if reports else None,
             ),
         )
-        if auditor.sealer.exclusions is not self._exclusions:
-            if auditor.sealer.exclusions != self._exclusions:
-                self._exclusions_sequence = self._session.sequence + 1
-                self._session.request_sync()
-            self._exclusions = auditor.sealer.exclusions
+        # The leader ignores the exclusions of a sync whose state an epoch has replaced.
+        exclusions = auditor.sealer.exclusions
+        if (sealed := (exclusions, exclusions is not None and header.state_epoch)) != self._sealed:
+            self._exclusions_sequence = self._session.sequence + 1
+            self._session.request_sync()
+        self._sealed = sealed
         initiated = {each.number for each in self._attempts.list_ids() if context.operator in each.initiators}
         if state != self._reported or initiated != self._reported_attempts:
             self._reported, self._reported_attempts = state, initiated
@@ -132,7 +133,7 @@ class StateReporter:
             attempts.vote_count,
             tuple(votes.values()),
             self._auditor.list_reports() if self._auditor.proofs else (),
-            self._exclusions if not is_published else None,
+            None if is_published else self._auditor.sealer.exclusions,
             context.committed.restrictions.plan_version,
             self._was_outside_band_plan,
             () if session.is_answered else tuple(context.committed.candidates),
