@@ -73,6 +73,8 @@ class StoreRecovery:
         committed, header = self._committed, self._header
         if header.standing is _CURRENT and not committed.link_digests:
             header.verified_epoch = header.state_epoch
+        if header.standing is _CURRENT:
+            header.held_epoch = min(header.applied_epoch, epoch - 1)
         if is_state_lost or header.standing is _LOST:
             header.state_epoch = 0
         header.awaits_consent = False
@@ -136,7 +138,7 @@ class StoreRecovery:
         elif not (committed.is_in_force and committed.fingerprint == b""):
             return None
         summary = committed.build_summary(header.in_force, committed.index, header.values, is_whole=True)
-        return replace(summary, verified_epoch=header.verified_epoch)
+        return replace(summary, verified_epoch=header.verified_epoch, held_epoch=header.held_epoch)
 
     # Lost revisions
 
@@ -155,7 +157,8 @@ class StoreRecovery:
                     revisions.save(revisions.saved_document, lost + 1, None)
                 header.lost_revision, header.replacement = 0, revisions.saved.number
             self._committed.save_header()
-        if self._is_restored or header.has_unchecked_replacement:
+        is_recorded = any(each.number >= header.replacement and revisions.contains(each) for each in named)
+        if self._is_restored or (header.has_unchecked_replacement and is_recorded):
             self._is_restored = header.has_unchecked_replacement = False
             self._context.transaction.delete(RESTORED_KEY)
             self._committed.save_header()
@@ -182,7 +185,7 @@ class StoreRecovery:
         if is_replacement and (
             header.lost_revision or not (self._is_checked and self._committed.is_in_force)
         ):
-            header.has_unchecked_replacement = not self._is_checked
+            header.has_unchecked_replacement = True
             header.restored_consent = () if keeps_consent else None
             header.lost_revision, header.replacement = 0, number
             self._committed.save_header()
