@@ -37,7 +37,8 @@ class HeldLeader(Leader):
         previous = self._sessions.find_sync(operator)
         super()._handle_sync(operator, sync, now)
         if self._is_held:
-            self._is_solve_outdated |= previous is not None and previous.saved != sync.saved
+            is_solving = self._solves.roster is not None
+            self._is_solve_outdated |= is_solving and previous is not None and previous.saved != sync.saved
             self._proofs.is_changed |= bool(self._proofs.proofs)
 
     def _run_maintenance(self, now: float) -> None:

@@ -72,14 +72,14 @@ class CellLanes:
         indices: Iterable[int] = range(len(self.edges)) if self._rows.evict_rows() else self.outdated_edges
         for index in indices:
             neighbours = self.edges[index].neighbours
-            if (item := values.get(neighbours[0])) is not None and len(neighbours) == 1:
+            if len(neighbours) == 1 and (item := values.get(neighbours[0])) is not None:
                 items = [item]
                 self.frozen_edges.discard(index)
             else:
                 items = [values.get(each) or self._read_candidate(each) for each in neighbours]
                 is_frozen = not all(each in values for each in neighbours)
                 (self.frozen_edges.add if is_frozen else self.frozen_edges.discard)(index)
-            if not all(item.channels for item in items):
+            if not (items and all(item.channels for item in items)):  # A rule on one cell has no items.
                 self.lanes.set_rows(index, self._rows.get_row(index, (None,) * len(items)))
             elif all(item.wave == wave for item in items if item.indices):
                 self.lanes.set_rows(index, self._rows.get_lane_rows(index, items))

@@ -72,7 +72,12 @@ class Planner:
         best_lane, best_cost = find_best_lane(total.costs, total.retunings)
         phase = self._choose_phase(plan, total, best_cost, now)
         slice_s, run_s = self._options.scheduler.time_slice_s, now - self._started_at
-        if phase is Phase.SEARCH and 2 * total.busy_cell_count > cell_count and run_s > options.space_delay_s:
+        if (
+            phase is Phase.SEARCH
+            and best_cost
+            and 2 * total.busy_cell_count > cell_count
+            and run_s > options.space_delay_s
+        ):
             return replace(
                 plan, wave=plan.wave + 1, sources=bytes(4), phase=phase, growth=0.0, pause_s=slice_s
             )
