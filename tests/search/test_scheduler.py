@@ -107,43 +107,6 @@ def test_adoptions_are_finite(max_adoption_count, verdict, monkeypatch):
     assert SearchNetwork(build_clique(list("abcde"), 4), options).start().run(30) == verdict
 
 
-@pytest.mark.parametrize(("virtual_time", "is_paused"), [(-1.0, True), (1e6, False)])
-def test_a_region_pauses_behind_the_regions_of_other_attempts(virtual_time, is_paused):
-    options = replace(LANES, regions=ALWAYS_DENSE)
-    documents = build_clique([f"op{index}" for index in range(8)], 7)
-    network = SearchNetwork(documents, options).start()
-    queues = [engine._run_queue for engine in network.engines.values()]
-    for queue, document in zip(queues, documents, strict=True):
-        queue.set_region(b"other", 1, virtual_time, document.cells)
-    network.run(8.0)
-    item_count = network.item_counts["LaneValues"]
-    network.run(12.0)
-    assert (network.item_counts["LaneValues"] == item_count) == is_paused
-    for queue in queues:
-        queue.remove_attempt(b"other")
-    item_count = network.item_counts["LaneValues"]
-    network.run(28.0)
-    assert network.item_counts["LaneValues"] > item_count
-    assert network.get_total("wave_timeout_count") == 0
-
-
-def test_the_virtual_time_of_a_region_overtakes_the_clock_so_that_later_regions_run():
-    network = SearchNetwork(build_clique(list("abcdefgh"), 7), replace(LANES, regions=ALWAYS_DENSE))
-    records = record_items(network)
-    network.start().run(25.0)
-    assert max(plan.virtual_time for plan in list_plans(records)) > 2 * network.now
-
-
-def test_an_attempt_that_ends_leaves_the_run_queue():
-    network = SearchNetwork(build_clique(list("abcdefgh"), 7), LANES).start()
-    network.run(5.0)
-    engine = network.engines["a"]
-    cells = list(engine.values)
-    assert engine._run_queue.count_busy_cells(b"other", inf, cells, 1) == 1
-    engine.end_attempt()
-    assert engine._run_queue.count_busy_cells(b"other", inf, cells, 1) == 0
-
-
 def test_an_old_global_attempt_stalls_after_less_work():
     stall_counts = []
     for age_s in (0.3, 30.0):

@@ -9,7 +9,6 @@ from chanmesh.search.messages import SearchItem
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.priority import compute_weight
 from chanmesh.search.problem import LocalProblem
-from chanmesh.search.run_queue import RunQueue
 from chanmesh.search.scheduler import Scheduler
 from chanmesh.search.scope import AttemptScope
 
@@ -28,7 +27,6 @@ _COUNTER_NAMES = (
     "region_join_count",
     "solver_call_count",
     "solver_count",
-    "region_pause_count",
     "space_import_count",
     "space_nogood_count",
     "stall_count",
@@ -37,16 +35,12 @@ _COUNTER_NAMES = (
 
 
 class SearchEngine:
-    def __init__(
-        self, operator: str, options: SearchOptions, seed: int, run_queue: RunQueue | None = None
-    ) -> None:
-        """The engines of one agent share `run_queue`."""
+    def __init__(self, operator: str, options: SearchOptions, seed: int) -> None:
         self.values: Mapping[str, int] | None = None
         self.counters = dict.fromkeys(_COUNTER_NAMES, 0)
         self._operator = operator
         self._options = options
         self._seed = seed
-        self._run_queue = run_queue or RunQueue()
         self._problem = LocalProblem()
         self._weight = 1
         self._is_rebased = False
@@ -93,14 +87,7 @@ class SearchEngine:
         self.end_attempt()
         self._attempt = Scheduler(
             AttemptScope(
-                self._operator,
-                self._problem,
-                self._weight,
-                context,
-                self._options,
-                self.counters,
-                self._seed,
-                self._run_queue,
+                self._operator, self._problem, self._weight, context, self._options, self.counters, self._seed
             )
         )
 

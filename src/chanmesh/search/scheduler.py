@@ -179,9 +179,7 @@ class Scheduler:
     def _is_suspended(self, now: float) -> bool:
         """Return whether another search has this agent's conflicts, in place of backtracking."""
         regions, problem = self._list_regions(), self.scope.problem
-        if any(
-            region.plan.is_dense or region.plan.pause_s or now < self._resting_until for region in regions
-        ):
+        if any(region.plan.is_dense or now < self._resting_until for region in regions):
             self._resting_until = now + self._options.rest_s
         if now < self._resting_until:
             return bool(

@@ -48,10 +48,6 @@ class Plan(Struct, frozen=True, array_like=True, gc=False):
     """How long the recent waves took."""
     tick_s: Duration = 0.0
     """The length of a tick, from the delays in the previous wave."""
-    virtual_time: Annotated[float, Meta(ge=-MAX_TOTAL, le=MAX_TOTAL**2)] = 0.0
-    """Of the regions of several attempts on the same cells, those with the earliest run."""
-    pause_s: Duration = 0.0
-    """If not 0, no search runs in this wave, and each agent delays its echo by this much."""
 
     def __post_init__(self) -> None:
         if len(self.sources) % 4:
@@ -101,8 +97,6 @@ class Echo(Struct, frozen=True, array_like=True, tag=22, gc=False):
     probe_count: Total = 0
     delay_s: Duration = 0.0
     """The mean time from an agent's entering the wave to each of `probe_count` probes of its neighbours."""
-    busy_cell_count: Total = 0
-    """The members that other attempts' regions with an earlier virtual time are running on."""
 
     def __post_init__(self) -> None:
         if len(self.costs) % 4 or len(self.retunings) != len(self.costs):

@@ -14,17 +14,14 @@ from chanmesh.search.ticker import INTERVAL_STEP_S, round_interval
 _MIN_LATE_FRACTION, _MAX_LATE_FRACTION = 0.07, 0.18
 """Of the frames, which miss their receiver's next tick. At 0.2 a town takes 1.6 times the ticks."""
 _MIN_PROBE_COUNT = 200
-"""If a cell joined, fewer probes may overestimate the delay threefold: a new link is asymmetric."""
+"""Fewer probes measure the delay only if no cell joined, because the two ends of a new link differ."""
 
 
 class Planner:
     def __init__(self, scope: AttemptScope, random: Random, now: float) -> None:
         options = self._options = scope.options
-        self._wall_start = now + scope.context.clock_offset_s
         is_old = scope.context.is_cold and now > scope.started_at + options.scheduler.global_stall_age_s
         self._sparse_size_limit = inf if is_old else options.regions.sparse_size_limit
-        self._paused_s = 0.0
-        """The times below exclude the pauses."""
         self._random = random
         self._size_factor = 1.0
         """It multiplies the size limits, and grows with each failure."""
@@ -48,7 +45,6 @@ class Planner:
             bytes(4),
             growth=self._get_size_limit(False),
             tick_s=self._options.scheduler.tick_s,
-            virtual_time=self._wall_start,
         )
 
     def plan_retry(self, plan: Plan, duration_s: float) -> Plan:
@@ -56,31 +52,15 @@ class Planner:
 
         An overloaded region never completes a wave, so each retry halves its load.
         """
-        duration_s = min(2 * (duration_s - plan.pause_s) / 3, MAX_DURATION_S)
+        duration_s = min(2 * duration_s / 3, MAX_DURATION_S)
         tick_s = round_interval(2 * plan.tick_s)
-        return replace(
-            plan, wave=plan.wave + 1, duration_s=duration_s, pause_s=0.0, growth=0.0, tick_s=tick_s
-        )
+        return replace(plan, wave=plan.wave + 1, duration_s=duration_s, growth=0.0, tick_s=tick_s)
 
     def plan_wave(self, plan: Plan, total: Echo, duration_s: float, now: float) -> Plan:
         """Return the plan that follows `plan`, whose wave took `duration_s` and had the echo `total`."""
         options, cell_count = self._options.regions, max(total.cell_count, 1)
-        if plan.pause_s:
-            self._paused_s += duration_s
-            duration_s, total = plan.duration_s, replace(total, probe_count=0, delay_s=0.0)
-        now -= self._paused_s
         best_lane, best_cost = find_best_lane(total.costs, total.retunings)
         phase = self._choose_phase(plan, total, best_cost, now)
-        slice_s, run_s = self._options.scheduler.time_slice_s, now - self._started_at
-        if (
-            phase is Phase.SEARCH
-            and best_cost
-            and 2 * total.busy_cell_count > cell_count
-            and run_s > options.space_delay_s
-        ):
-            return replace(
-                plan, wave=plan.wave + 1, sources=bytes(4), phase=phase, growth=0.0, pause_s=slice_s
-            )
         sources = best_lane
         if phase is not Phase.ADOPT:
             sources = select_lanes(total.costs, total.retunings, total.max_lane_count, self._options.lanes)
@@ -101,17 +81,16 @@ class Planner:
             self._select_space(total, now) if is_growing else None,
             min(max(duration_s, plan.duration_s / 2), MAX_DURATION_S),
             tick_s,
-            self._wall_start + 4 * slice_s * (run_s // slice_s),
         )
 
     def _adapt_tick(self, tick_s: float, total: Echo) -> float:
         """Return the shortest tick within which nearly all frames arrive. The lanes fail on late values."""
         if total.probe_count < (_MIN_PROBE_COUNT if total.is_changing else 1):
-            return max(tick_s, round_interval(total.delay_s / 3))
+            return tick_s
         late_fraction, count = total.delay_s / tick_s - 1, self._timely_wave_count
         self._timely_wave_count = count + 1 if count < 0 or late_fraction < _MIN_LATE_FRACTION else 0
         if count >= 0 and late_fraction > _MAX_LATE_FRACTION:
-            new_tick_s = round_interval(max(tick_s + INTERVAL_STEP_S, 0.85 * total.delay_s))
+            new_tick_s = round_interval(min(max(tick_s + INTERVAL_STEP_S, 0.85 * total.delay_s), 3 * tick_s))
         elif self._timely_wave_count >= 3 or (self._timely_wave_count and tick_s > 0.3):
             new_tick_s = round_interval(max(self._options.scheduler.tick_s, 0.85 * tick_s))
         else:

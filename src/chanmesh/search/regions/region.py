@@ -58,9 +58,7 @@ class Region:
         return self._planner is not None
 
     def request_tick(self, now: float) -> float:
-        """Return the time of the next tick, or of the end of a pause."""
-        if now < self._wave.resumes_at:
-            return self._wave.resumes_at
+        """Return the time of the next tick."""
         return self._ticker.request_tick(max(self.plan.tick_s, self._scope.options.scheduler.tick_s), now)
 
     def take_tick(self, now: float) -> bool:
@@ -152,8 +150,6 @@ class Region:
 
     def run_searches(self) -> list[Cell]:
         """Run a tick of the lanes and the spaces. Return the own cells that are to join."""
-        if self.plan.pause_s:
-            return []
         own_cells = self._run_lanes() if self.plan.phase is Phase.SEARCH else []
         if self.spaces.is_due(self.plan.round_number):
             self.send_probes()
@@ -231,20 +227,13 @@ class Region:
             self.is_over = True
             self.result = self.lanes.get_lane(plan.sources) if plan.phase is Phase.ADOPT else {}
             return
-        scope = self._scope
-        if plan.pause_s:
-            scope.counters["region_pause_count"] += self.is_root
-            scope.run_queue.remove_region(scope.context.tag, plan.region)
-            return
-        names = [cell.name for cell in self.cells]
-        scope.run_queue.set_region(scope.context.tag, plan.region, plan.virtual_time, names)
         if self._has_new_links:
             self._update_links()
         imported = {} if plan.solved_space is None else self.spaces.get_solution(plan.solved_space)
         self.lanes.enter_wave(plan.wave, plan.sources, imported)
 
     def _take_echo(self) -> Echo:
-        scope, plan, problem, links = self._scope, self.plan, self._scope.problem, self._wave.links
+        plan, problem, links = self.plan, self._scope.problem, self._wave.links
         conflict_count = 2 * sum(cell in self.cells for cell in problem.unchecked_cells)
         for arc in problem.violated_arcs:
             if arc.cell in self.cells:
@@ -260,12 +249,6 @@ class Region:
             conflict_count,
             self.is_contested or conflict_count > 0,
             self._is_changing,
-            busy_cell_count=scope.run_queue.count_busy_cells(
-                scope.context.tag,
-                plan.virtual_time,
-                [cell.name for cell in self.cells],
-                scope.options.scheduler.max_running_region_count,
-            ),
         )
         self.is_contested = self._is_changing = False
         return echo

@@ -98,7 +98,6 @@ class RegionTable:
         ended = [region for region in self.regions.values() if region.is_over]
         for region in ended:
             del self.regions[region.plan.region]
-            self._scope.run_queue.remove_region(self._scope.context.tag, region.plan.region)
             self.cell_regions = {cell: each for cell, each in self.cell_regions.items() if each is not region}
             last_wave = inf if region.is_root else region.plan.wave
             self._left_waves[region.plan.region] = max(last_wave, self._left_waves.get(region.plan.region, 0))

@@ -40,7 +40,6 @@ def merge_echoes(echoes: Sequence[Echo]) -> Echo:
         any(echo.is_changing for echo in echoes),
         min(probe_count, MAX_TOTAL),
         min(total_delay_s / max(probe_count, 1), MAX_DURATION_S),
-        min(sum(echo.busy_cell_count for echo in echoes), MAX_TOTAL),
     )
 
 
@@ -61,14 +60,10 @@ class Wave:
         """The agents that were linked when this one entered the wave, until their probes arrive."""
 
     @property
-    def resumes_at(self) -> float:
-        return self.entered_at + self.plan.pause_s
-
-    @property
     def timeout_at(self) -> float:
         """The root then starts another wave. Any other agent waits longer, and then leaves the region."""
         timeout_s = self._options.wave_timeout_s + 3 * self.plan.duration_s
-        return self.resumes_at + timeout_s * (1 if self._is_root else 3)
+        return self.entered_at + timeout_s * (1 if self._is_root else 3)
 
     def enter(self, plan: Plan, parent: Peer | None, now: float) -> None:
         self.plan, self.parent, self.entered_at = plan, parent, now

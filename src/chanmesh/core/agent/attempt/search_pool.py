@@ -11,7 +11,6 @@ from chanmesh.model.rules import Allowed
 from chanmesh.protocol.declaration import Declaration
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import BoundConstraint, Search
-from chanmesh.search.run_queue import RunQueue
 
 MAX_IDLE_COUNT = 2
 _PLACEHOLDER_CELL = "(unknown)"
@@ -70,15 +69,7 @@ class SearchAdapter:
 
 
 class SearchPool:
-    __slots__ = (
-        "_busy",
-        "_idle",
-        "_operator",
-        "_options",
-        "_random_bytes",
-        "_retired_counters",
-        "_run_queue",
-    )
+    __slots__ = ("_busy", "_idle", "_operator", "_options", "_random_bytes", "_retired_counters")
 
     def __init__(self, operator: str, options: AgentOptions, random_bytes: Callable[[int], bytes]) -> None:
         self._operator = operator
@@ -87,7 +78,6 @@ class SearchPool:
         self._idle: list[SearchAdapter] = []
         self._busy: list[SearchAdapter] = []
         self._retired_counters: Counter[str] = Counter()
-        self._run_queue = RunQueue()
 
     def sum_counters(self) -> Counter[str]:
         counters = self._retired_counters.copy()
@@ -100,8 +90,7 @@ class SearchPool:
         if len(self._busy) >= self._options.max_search_count:
             return None
         if not self._idle:
-            seed = int.from_bytes(self._random_bytes(8))
-            engine = SearchEngine(self._operator, self._options.search, seed, self._run_queue)
+            engine = SearchEngine(self._operator, self._options.search, int.from_bytes(self._random_bytes(8)))
             self._idle.append(SearchAdapter(engine, linked_peers))
         self._busy.append(self._idle.pop())
         return self._busy[-1]
