@@ -21,7 +21,7 @@ class DisclosureBudget:
         self._sent_values: dict[tuple[str, Cell], set[int]] = {}
         self._peer_values: dict[Arc, set[int]] = {}
         self.exhausted_cells: set[Cell] = set()
-        """The cells that have newly held their whole list on a link. Counting clears it."""
+        """The cells that have held their whole list on a link."""
 
     def record_dead_end(self, peers: Iterable[Peer]) -> None:
         """Count one dead end, of this agent or of the peer, on the link to each of `peers`."""

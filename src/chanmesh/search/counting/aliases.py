@@ -27,13 +27,14 @@ class AliasGraph:
         self._scope = scope
         self._aliases: dict[Vertex, dict[bytes, Peer]] = {}
         self._neighbours: dict[Vertex, dict[bytes, Neighbour]] = {}
+        self._capacities: dict[Vertex, list[int]] = {}
 
     @cached_property
     def vertices(self) -> dict[Cell, Vertex]:
         return build_vertices(self._scope.problem)
 
     def clear_links(self) -> None:
-        self._aliases, self._neighbours = {}, {}
+        self._aliases, self._neighbours, self._capacities = {}, {}, {}
 
     def _derive_alias(self, peer: Peer, owner: str, cell: str) -> bytes:
         assert peer.key is not None
@@ -71,6 +72,13 @@ class AliasGraph:
                 neighbour = neighbours.setdefault(alias, Neighbour(arc.peer, Edge(vertex.channels), None))
                 neighbour.edge.add_rule(arc.constraint, arc.index)
         return self._neighbours[vertex]
+
+    def get_capacities(self, vertex: Vertex) -> list[int]:
+        """Return the `Edge.capacity` for each neighbour of `vertex`, in increasing order."""
+        if vertex not in self._capacities:
+            edges = {each.edge for each in self.get_neighbours(vertex).values()}
+            self._capacities[vertex] = sorted(edge.capacity for edge in edges)
+        return self._capacities[vertex]
 
     def translate_blocks(
         self, initiator: Peer | None, anchors: Collection[bytes], blocks: Slots, vertex: Vertex

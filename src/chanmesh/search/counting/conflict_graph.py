@@ -123,6 +123,11 @@ class Edge:
         return distance
 
     @cached_property
+    def exclusive_channels(self) -> set[int]:
+        """The vertex's channels that the neighbour cannot have at the same time."""
+        return {channel for channel in self._channels if has_channel(self.get_conflicts(channel), channel)}
+
+    @cached_property
     def capacity(self) -> int:
         """How many cells fit into the vertex's channels, greedily, if the relations hold between all."""
         channels = sorted(self._channels)

@@ -30,9 +30,10 @@ class CliqueCounter:
         self._now = 0.0
         self._first_count_at: dict[Vertex, float] = {}
         self._next_count_at: dict[Vertex, float] = {}
-        self._counts: dict[Vertex, Generator[None, None, None]] = {}
+        self._exhausted_vertices: set[Vertex] = set()
+        self._count: tuple[Vertex, Generator[None, None, None]] | None = None
         self._deferred_until = 0.0
-        """The own counts send nothing before this time, because a neighbour is counting."""
+        """The own count sends nothing before this time, because a neighbour is counting."""
         self._request_id = scope.seed % _FIRST_REQUEST_ID_LIMIT
         """Random for each start, so that a reply from before a restart matches no request."""
         self._replies: dict[int, Replies] = {}
@@ -41,18 +42,19 @@ class CliqueCounter:
         """Those that caused a move in the last step. Their replies follow the new value."""
 
     def start(self, cells: Iterable[Cell], now: float) -> None:
-        """Count around each of the contested own `cells`, with a backoff unless its list is exhausted."""
-        exhausted = self._scope.disclosure.exhausted_cells
-        for cell in cells:
+        """Count around one of the contested own `cells`, so that a hub's counts do not flood its links.
+
+        A cell counts again after a backoff, or once it has held its whole list.
+        """
+        for cell in cells if self._count is None else ():
             vertex = self._graph.vertices[cell]
-            if vertex not in self._counts and (
-                cell in exhausted or now >= self._next_count_at.get(vertex, now)
-            ):
-                exhausted.discard(cell)
-                self._counts[vertex] = self._count_clique(
-                    vertex, self._first_count_at.setdefault(vertex, now)
-                )
+            if cell in self._scope.disclosure.exhausted_cells and vertex not in self._exhausted_vertices:
+                self._exhausted_vertices.add(vertex)
+                self._next_count_at.pop(vertex, None)
+            if now >= self._next_count_at.get(vertex, now) and self._responder.may_be_overfull(vertex, True):
+                self._count = vertex, self._count_clique(vertex, self._first_count_at.setdefault(vertex, now))
                 self._scope.outbox.request_step(now)
+                return
 
     def receive_item(self, sender: Peer, item: CountingItem) -> None:
         if isinstance(item, CountingRequest):
@@ -61,10 +63,10 @@ class CliqueCounter:
             self._replies[item.id][sender] = item
 
     def update_link(self, peer: Peer) -> None:
-        """The arcs to `peer` were replaced or removed. The counts that named its link end."""
-        for vertex in list(self._counts):
-            if any(each.peer is peer for each in self._graph.get_neighbours(vertex).values()):
-                del self._counts[vertex]
+        """The arcs to `peer` were replaced or removed. A count that named its link ends."""
+        neighbours = self._graph.get_neighbours(self._count[0]).values() if self._count else ()
+        if any(each.peer is peer for each in neighbours):
+            self._count = None
         self._graph.clear_links()
         self._responder.forget_values(peer)
 
@@ -78,11 +80,8 @@ class CliqueCounter:
         for sender, request in self._requests:
             if request.clique_size and sender is not None and sender.name > scope.operator:
                 self._deferred_until = now + scope.options.counting_timeout_s
-        self._counts = {
-            vertex: count
-            for vertex, count in self._counts.items()
-            if not scope.is_refuted and next(count, 1) is None
-        }
+        if self._count is not None and (scope.is_refuted or next(self._count[1], 1) is not None):
+            self._count = None
         moves: dict[Cell, int] = {}
         for sender, request in self._requests:
             cells = responder.select_cells(sender, request)

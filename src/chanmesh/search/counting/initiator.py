@@ -78,8 +78,9 @@ class CliqueCount:
         for alias, peer in self._graph.get_aliases(vertex).items():
             if any(disclosure.has_sent_values(peer, cell, vertex.channels) for cell in vertex.cells):
                 self._anchors.setdefault(peer, []).append(alias)
-        if not self._anchors:
-            return
+        edges = [edge for alias, edge in self._edges.items() if self._owners[alias] in self._anchors]
+        if len({tuple(map(edge.get_conflicts, vertex.channels)) for edge in edges}) < 2:
+            return  # The same blocks fit all.
         self._anchors[None] = list(self._graph.get_aliases(vertex))
         topology = yield from self._ask_topology(
             [alias for alias, owner in self._owners.items() if owner in self._anchors]
@@ -135,8 +136,6 @@ class CliqueCount:
         for alias, cell in clique.items():
             units = (compute_units(footprints[alias], value) for value in self._values[alias])
             clique[alias] = replace(cell, demand=min(map(count_units, units), default=1))
-        if len({footprints[alias] for alias in clique}) < 2:
-            return False  # The same blocks fit all members.
         if sum(cell.demand for cell in clique.values()) <= len(blocks):
             return False
         return (yield from self._ask_clique(cells, clique, blocks))

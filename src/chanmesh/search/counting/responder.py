@@ -36,6 +36,8 @@ class Responder:
         self._random = Random(scope.seed)
         self._held_values: dict[Vertex, set[int]] = {}
         """The candidate values of each vertex since it was first asked, or since its links last changed."""
+        self._reported_counts: dict[Vertex, int] = {}
+        """How many of its held values are in the disclosure record."""
         self._suggested: set[tuple[Vertex, int]] = set()
 
     def record_values(self) -> None:
@@ -44,6 +46,7 @@ class Responder:
 
     def forget_values(self, peer: Peer) -> None:
         """The link to `peer` is new, so the earlier values were not held on it."""
+        self._reported_counts = {}
         for vertex in self._graph.index_shared_vertices(peer).values() if self._held_values else ():
             self._held_values.pop(vertex, None)
 
@@ -64,9 +67,9 @@ class Responder:
 
         If `is_translated`, a neighbour may be wider, and take twice the room.
         """
-        edges = {each.edge: None for each in self._graph.get_neighbours(vertex).values()}
-        min_degree = self._scope.options.min_clique_size - 1
-        capacities = sorted(edge.capacity for edge in edges) if len(edges) >= min_degree else []
+        capacities, min_degree = self._graph.get_capacities(vertex), self._scope.options.min_clique_size - 1
+        if len(capacities) < min_degree:
+            return False
         if is_translated:
             return sum(2 / capacity for capacity in capacities) >= 1
         return any(degree >= max(capacity, min_degree) for degree, capacity in enumerate(capacities, 1))
@@ -99,7 +102,7 @@ class Responder:
                     alias
                     for alias, (peer, edge, sibling) in neighbours.items()
                     if (sibling is None or sender in (None, peer))
-                    and (request.anchors or any(has_channel(edge.get_conflicts(x), x) for x in values))
+                    and (request.anchors or not values.isdisjoint(edge.exclusive_channels))
                 )
                 copies = sorted(graph.get_aliases(vertex).keys() - {first_alias})
                 cells.append(SelectedCell(vertex, ClaimedCell((first_alias, *copies), tuple(excluded))))
@@ -159,11 +162,10 @@ class Responder:
         """Answer `request`, and log the claim if all its cells are confined to its blocks."""
         graph, blocks = self._graph, request.conjecture.blocks
         answers, confined_count = [], 0
-        peers: dict[Peer, None] = {}
         for selected in cells:
             vertex, cell, slots, _ = selected
             values, counted = sorted(self._get_held_values(vertex)), unite_sets(slots)
-            is_confined = all(
+            is_confined = bool(blocks) and all(
                 sum([has_channel(slot, channel) for slot in slots]) >= cell.demand
                 for channel in vertex.channels
             )
@@ -171,12 +173,16 @@ class Responder:
                 claimed = self._derive_slot_aliases(selected, blocks) if request.anchors and blocks else cell
                 answers.append(CellAnswer(cell, tuple(values), claimed))
                 confined_count += is_confined
-                peers.update({graph.get_aliases(vertex)[alias]: None for alias in cell.aliases})
-                peers.update({graph.get_neighbours(vertex)[alias].peer: None for alias in cell.excluded})
-                for arc in (arc for each in vertex.cells for arc in each.arcs if not arc.peer.is_offline):
-                    self._scope.disclosure.record_channels(arc.peer, arc.cell, values)
+                if self._reported_counts.get(vertex) != len(values):
+                    self._reported_counts[vertex] = len(values)
+                    for arc in (arc for each in vertex.cells for arc in each.arcs if not arc.peer.is_offline):
+                        self._scope.disclosure.record_channels(arc.peer, arc.cell, values)
         if not (answers and blocks) or confined_count < len(request.conjecture.cells):
             return CountingReply(request.id, tuple(answers))
+        peers: dict[Peer, None] = {}
+        for vertex, cell, *_ in cells:
+            peers.update({graph.get_aliases(vertex)[alias]: None for alias in cell.aliases})
+            peers.update({graph.get_neighbours(vertex)[alias].peer: None for alias in cell.excluded})
         claim = BlockClaim(blocks, tuple([answer.claimed for answer in answers]))
         named = [each.slots for each in cells] + [slots for each in cells for _, slots in each.excluded_slots]
         claim_slots = tuple(dict.fromkeys(named if request.anchors else ()))
