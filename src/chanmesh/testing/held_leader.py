@@ -18,8 +18,7 @@ class HeldLeader(Leader):
         self._is_solve_outdated = False
         super().__init__(stored, *arguments, **keywords)
         if HEADER_KEY not in stored and not self._registry.has_open_epoch:
-            self._registry.header.is_held = True
-            self._registry.save_header()
+            self._registry.update_header(is_held=True)
 
     @property
     def _is_held(self) -> bool:
@@ -55,18 +54,20 @@ class HeldLeader(Leader):
         super()._on_attempt_closed(attempt, outcome, now)
         self._is_solve_outdated = False
         if self._is_held and outcome is Outcome.REFUTED:
-            epoch, self._registry.header.is_cold_due = self._registry.open_epoch(), False
+            epoch = self._registry.open_epoch()
+            self._registry.update_header(is_cold_due=False)
             epoch.kind, epoch.duration_s = "cold", now - attempt.opened_at
         elif self._is_held and outcome is not Outcome.ABORTED:
-            self._registry.header.is_held, self._proofs.is_changed = False, True
-            self._registry.save_header()
+            self._registry.update_header(is_held=False)
+            self._proofs.is_changed = True
             voters = attempt.votes if outcome is Outcome.SOLVED else ()
             others = [name for name in self._sessions.sessions if name not in voters]
             self._sessions.republish(others)
             self._updates.add_broadcast(others)
 
     def _start_recovery(self, highest_epoch: int) -> None:
-        self._registry.header.is_held, self._proofs.is_changed = False, True
+        self._registry.update_header(is_held=False)
+        self._proofs.is_changed = True
         super()._start_recovery(highest_epoch)
 
     def _decide_refutations(self, now: float) -> None:

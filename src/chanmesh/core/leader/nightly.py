@@ -32,5 +32,5 @@ class NightlyRun:
         epoch.unanswered = tuple(sorted((registry.records.keys() | self.missing.keys()) - self._answered))
         epoch.voter_count = len(self._answered)
         epoch.initiator_count = epoch.voter_count + len(epoch.unanswered)
-        registry.header.is_nightly_due = False
+        registry.update_header(is_nightly_due=False)
         return True

@@ -70,8 +70,7 @@ class RegistryState:
             if self._is_new
             else decode(stored[HEADER_KEY], type=RegistryHeader)
         )
-        self.header.term = max(self.header.term + 1, minimum_epoch)
-        self.save_header()
+        self.update_header(term=max(self.header.term + 1, minimum_epoch))
         self.refuted = {
             name: record.refuted for name, record in self.records.items() if record.refuted.number
         }
@@ -92,7 +91,9 @@ class RegistryState:
             summary = decode(data, type=EpochSummary)
             self._summaries[summary.kind in ("nightly", "cold")].append(summary)
 
-    def save_header(self) -> None:
+    def update_header(self, **changes: object) -> None:
+        for name, value in changes.items():
+            setattr(self.header, name, value)
         self.writes[HEADER_KEY] = encode(self.header)
 
     # Queries
@@ -254,7 +255,7 @@ class RegistryState:
         self._minimum_epoch = max(self._minimum_epoch, highest_epoch + 1)
         self.open_epoch().kind = "recovery"
         self._add_reset(ALL_MEMBERS)
-        self.header.base_epoch = self.last_reset_epoch
+        self.update_header(base_epoch=self.last_reset_epoch)
 
     def close_epoch(self) -> OpenEpoch | None:
         """Write this step's epoch, if there is one, and return it."""
@@ -272,8 +273,7 @@ class RegistryState:
             self._delete_oldest_entries(operator, log.count_excess_entries(self._options.max_log_bytes))
         if self.timeline.set_verdict(epoch.number, len(self.refuted)):
             self.writes["verdicts"] = encode(self.timeline.changes)
-        self.header.epoch = epoch.number
-        self.save_header()
+        self.update_header(epoch=epoch.number)
         self._add_summary(epoch)
         return epoch
 

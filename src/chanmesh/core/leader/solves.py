@@ -75,12 +75,12 @@ class SolveScheduler:
             self._joint_blockers[attempt.id.initiators] = attempt.waiting_for
         if attempt.id != header.global_attempt:
             return
-        header.global_attempt = self.roster = None
+        self.roster = None
         self._counters["detached_count"] += len(attempt.detached)
         self._counters["global_retry_count"] += outcome is Outcome.ABORTED
         self._retry_count = min(self._retry_count + 1, MAX_RETRY_COUNT) if outcome is Outcome.ABORTED else 0
-        header.is_cold_due = header.is_cold_due and outcome in (Outcome.ABORTED, Outcome.REFUTED)
-        self._registry.save_header()
+        is_cold_due = header.is_cold_due and outcome in (Outcome.ABORTED, Outcome.REFUTED)
+        self._registry.update_header(global_attempt=None, is_cold_due=is_cold_due)
 
     def open_global_attempt(self, now: float) -> None:
         header, sessions = self._registry.header, self._sessions
@@ -88,10 +88,10 @@ class SolveScheduler:
             return
         members = [name for name in sessions.sessions if self._is_participant(name)]
         if members:
-            header.global_attempt = self._draw_attempt(AttemptKind.COLD, (), self._retry_count)
-            self._announce_global_attempt(header.global_attempt, members, now)
+            attempt_id = self._draw_attempt(AttemptKind.COLD, (), self._retry_count)
+            self._registry.update_header(global_attempt=attempt_id)
+            self._announce_global_attempt(attempt_id, members, now)
             self._updates.add_broadcast(members)
-            self._registry.save_header()
 
     def _is_participant(self, operator: str) -> bool:
         """Return whether a global attempt needs the vote of `operator`."""

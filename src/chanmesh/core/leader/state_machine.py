@@ -111,13 +111,11 @@ class Leader:
         self._sessions.band_plan_version = version
 
     def request_solve(self, is_cold: bool) -> None:
-        header = self._registry.header
         self._requested_solves.add(is_cold)
-        header.is_cold_due, header.is_nightly_due = (
-            header.is_cold_due or is_cold,
-            header.is_nightly_due or not is_cold,
-        )
-        self._registry.save_header()
+        if is_cold:
+            self._registry.update_header(is_cold_due=True)
+        else:
+            self._registry.update_header(is_nightly_due=True)
 
     def cancel_attempt(self, attempt_id: str) -> None:
         """End an attempt. Its owner retries after its next save or in the next nightly run."""
@@ -273,8 +271,8 @@ class Leader:
             self._decider.close_attempt(attempt, Outcome.ABORTED)
         for number in list(self._proofs.proofs):
             self._proofs.remove_proof(number)
-        header = self._registry.header
-        header.is_cold_due = header.is_cold_due and True in self._requested_solves
+        if True not in self._requested_solves:
+            self._registry.update_header(is_cold_due=False)
         self._nightly = None
         for operator in self._removed:
             self._registry.remove_member(operator)
