@@ -53,11 +53,11 @@ class HeldLeader(Leader):
     def _on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome, now: float) -> None:
         super()._on_attempt_closed(attempt, outcome, now)
         self._is_solve_outdated = False
-        if self._is_held and outcome is Outcome.REFUTED:
+        if self._is_held and outcome is Outcome.REFUTED and self._proofs.proofs:
             epoch = self._registry.open_epoch()
             self._registry.update_header(is_cold_due=False)
             epoch.kind, epoch.duration_s = "cold", now - attempt.opened_at
-        elif self._is_held and outcome is not Outcome.ABORTED:
+        elif self._is_held and outcome in (Outcome.SOLVED, Outcome.CANCELLED):
             self._registry.update_header(is_held=False)
             self._proofs.is_changed = True
             voters = attempt.votes if outcome is Outcome.SOLVED else ()
