@@ -44,13 +44,13 @@ def find_pending(self):
     in_force = {name: self._registry.get_record(name).in_force.number for name in syncs}
     return {name: sync.saved for name, sync in syncs.items() if sync.saved.number > in_force[name] > 0}
 
-ProofTable._find_refuted = find_pending
+ProofTable.find_refuted = find_pending
 ProofTable.update_roles = lambda self, operator: setattr(self, "is_changed", True)
 """
 REFUTE_BYSTANDERS = """
 from chanmesh.core.leader.proofs import ProofTable
 
-find_refuted, update_roles = ProofTable._find_refuted, ProofTable.update_roles
+find_refuted, update_roles = ProofTable.find_refuted, ProofTable.update_roles
 
 def add_pending(self):
     refuted = find_refuted(self)
@@ -63,7 +63,7 @@ def update_roles_always(self, operator):
     update_roles(self, operator)
     self.is_changed = True
 
-ProofTable._find_refuted, ProofTable.update_roles = add_pending, update_roles_always
+ProofTable.find_refuted, ProofTable.update_roles = add_pending, update_roles_always
 """
 HIDE_EXCLUSIONS = """
 from chanmesh.core.agent.storage.committed import CommittedState
