@@ -1,6 +1,7 @@
 """Seals the declarations of a refuted revision, so that each neighbour can list what it leaves out.
 
 The key is the neighbour's nonce. Without a link, the owner asks for it whenever that neighbour connects.
+A neighbour that cannot open the declarations also offers its nonce, in case the owner has missed that.
 """
 
 from collections.abc import Container, Sequence
@@ -12,6 +13,8 @@ from chanmesh.core.agent.link.sealing import seal_exclusion
 from chanmesh.core.io import AgentOutput
 from chanmesh.protocol.control import NO_REVISION, Presence
 from chanmesh.protocol.peer import NonceMessage, PeerMessage
+
+OFFER_INTERVAL_S = 10.0
 
 
 class ExclusionSealer:
@@ -26,6 +29,7 @@ class ExclusionSealer:
         self._replies: list[tuple[str, PeerMessage]] = []
         self._inputs: object = None
         self._deadline = self._retry_at = inf
+        self._offer_at = -inf
 
     @property
     def exclusions(self) -> dict[str, bytes] | None:
@@ -38,11 +42,22 @@ class ExclusionSealer:
 
     def receive_nonce(self, sender: str, message: NonceMessage) -> None:
         if message.nonce is None:
-            nonce = self._context.committed.index.get_declaration(sender).nonce
-            self._replies.append((sender, NonceMessage(nonce)))
-        elif sender in self._awaited:
+            self._send_nonce(sender)
+        elif sender in self._receivers:
             self._nonces[sender], self._inputs = message.nonce, None
             self._answered.add(sender)
+
+    def _send_nonce(self, peer: str) -> None:
+        self._replies.append((peer, NonceMessage(self._context.committed.index.get_declaration(peer).nonce)))
+
+    def _offer_nonces(self, now: float) -> float:
+        """Return when to offer them again."""
+        owners = [peer for peer, each in self._context.committed.exclusions.items() if each is None]
+        if owners and now >= self._offer_at:
+            self._offer_at = now + OFFER_INTERVAL_S
+            for owner in owners:
+                self._send_nonce(owner)
+        return self._offer_at if owners else inf
 
     def on_peer_changed(self, peer: str) -> None:
         """The presence or the link of `peer` has changed, so it may have another nonce."""
@@ -52,12 +67,12 @@ class ExclusionSealer:
 
     def step(self, owned: Sequence[UnsatCore], now: float, output: AgentOutput) -> float:
         """`owned` has the cores of the proofs against the saved revision. Return when to step again."""
-        context = self._context
+        context, offer_at = self._context, self._offer_nonces(now)
         output.peer_messages += self._replies
         self._replies = []
         if not owned:
             self._exclusions, self._inputs, self._deadline, self._awaited = None, None, inf, []
-            return inf
+            return offer_at
         self._deadline = min(self._deadline, now + context.options.peer_timeout_s)
         inputs = (self._get_versions(), now < self._deadline)
         if inputs != self._inputs:
@@ -66,11 +81,11 @@ class ExclusionSealer:
             self._retry_at = self._retry_at if previous.issuperset(self._awaited) else now
         if not self._awaited:
             self._deadline = inf
-            return inf
+            return offer_at
         if now >= self._retry_at:
             self._retry_at = now + context.options.retransmit_timeout_s
             output.peer_messages += [(peer, NonceMessage()) for peer in self._awaited]
-        return self._retry_at
+        return min(self._retry_at, offer_at)
 
     def _seal_declarations(self, owned: Sequence[UnsatCore], may_wait: bool) -> None:
         context, committed = self._context, self._context.committed
