@@ -1,6 +1,7 @@
 """Steps, frames and durable writes that an agent must not spend."""
 
 from chanmesh.core.agent.attempt import state
+from chanmesh.core.io import AgentOutput
 from chanmesh.protocol.control import Sync, Vote
 from chanmesh.protocol.peer import Frame
 from tests.core.cooperative import LEADER, create_pair, create_star
@@ -60,3 +61,18 @@ def test_backlog_that_never_ends_postpones_the_search_but_not_for_ever(monkeypat
     assert not cooperative.wait_for_commit("a", 0.4)
     assert cooperative.wait_for_commit("a", 2)
     cooperative.check_promises()
+
+
+def test_agent_in_a_dense_region_receives_its_backlog_for_as_long_as_its_tick_took(monkeypatch):
+    cooperative = create_pair()
+    cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.run_for(2)
+    (attempt,), search_times = cooperative.agents["b"].agent._attempts.open.values(), []
+    monkeypatch.setattr(
+        state.AttemptState, "_advance_search", lambda _, now, *__: search_times.append(now) or now
+    )
+    for now, has_backlog in ((100, False), (101, True), (101.9, True), (102.1, True)):
+        attempt._run.is_batching = True
+        attempt.step(now, AgentOutput(), has_backlog)
+    assert search_times == [100, 102.1]

@@ -91,7 +91,7 @@ class AttemptState:
             attempt.is_global
         )
         self._progress_at = now + self._progress_interval_s
-        self._timer_at = self._drain_started_at = inf
+        self._timer_at = self._drain_started_at = self._stepped_at = inf
         self._vote_count = 0
         if self._is_initiator:
             self._overlay.open_changed_links()
@@ -236,8 +236,12 @@ class AttemptState:
         """Add this step's messages to `output`, and set `wake_at`."""
         if has_backlog:
             self._drain_started_at = min(self._drain_started_at, now)
-            if now < self._drain_started_at + DRAIN_SECONDS_PER_SESSION * len(self._exchange.sessions):
+            # A hub whose tick takes a second receives for as long, or its inbox would only grow.
+            tick_s = self._drain_started_at - self._stepped_at if self._run and self._run.is_batching else 0.0
+            drain_s = max(DRAIN_SECONDS_PER_SESSION * len(self._exchange.sessions), tick_s)
+            if now < self._drain_started_at + drain_s:
                 return
+        self._stepped_at = now
         self._drain_started_at, self.is_vote_postponed = inf, False
         if not self._context.committed.index.declarations.keys().isdisjoint(self.revision.deferred):
             self._request_abort()  # An older revision has bound a deferred member, and this would unbind it.
