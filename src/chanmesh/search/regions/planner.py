@@ -2,6 +2,7 @@
 
 from math import inf
 from random import Random
+from statistics import median
 
 from msgspec.structs import replace
 
@@ -33,6 +34,10 @@ class Planner:
         self._period_index = 0
         """If they have periods, the spaces run in the odd periods."""
         self._period_ends_at = now + 5 * options.regions.space_delay_s
+        self._space_period_s = options.regions.space_period_s / 3
+        self._best_costs: list[int] = []
+        """Those of the waves in this period."""
+        self._previous_cost = 0.0
 
     def _get_size_limit(self, is_dense: bool) -> float:
         options = self._options.regions
@@ -77,7 +82,9 @@ class Planner:
             cell_count,
             is_dense,
             max(0.0, self._get_size_limit(is_dense) / cell_count - 1) * is_growing,
-            self._advance_round(cell_count, is_dense or tick_s > 2 * self._options.scheduler.tick_s, now),
+            self._advance_round(
+                cell_count, best_cost, is_dense or tick_s > 2 * self._options.scheduler.tick_s, now
+            ),
             self._select_space(total, now) if is_growing else None,
             min(max(duration_s, plan.duration_s / 2), MAX_DURATION_S),
             tick_s,
@@ -118,21 +125,26 @@ class Planner:
             self._had_room_at = now
         return Phase.COUNT if now >= self._had_room_at + options.failure_timeout_s else Phase.SEARCH
 
-    def _advance_round(self, cell_count: int, has_periods: bool, now: float) -> int:
+    def _advance_round(self, cell_count: int, best_cost: int, has_periods: bool, now: float) -> int:
         """Return the round of the spaces, or 0 while the lanes run alone.
 
         The spaces double the CPU time, and the lanes solve most towns without them. So in a dense or slow
-        region they get periods. These triple, since a refutation takes minutes, except in a city: only the
-        lanes decide one.
+        region they get periods. A refutation takes minutes, so a period triples if the lanes' costs keep
+        rising, as they do without a solution. Not in a city, which only the lanes decide.
         """
         options, spaces = self._options.regions, self._options.spaces
         if not spaces.count or now < self._started_at + options.space_delay_s:
             return 0
+        self._best_costs.append(best_cost)
         if has_periods and now >= self._period_ends_at:
             self._period_index += 1
-            exponent = self._period_index // 2 * (2 * cell_count < options.size_limit) - 1
-            self._period_ends_at = now + options.space_period_s * 3.0 ** (
-                exponent if self._period_index % 2 else 1
+            cost, self._best_costs = median(self._best_costs), []
+            if self._period_index % 2 and self._period_index > 1:
+                if cost > 1.5 * self._previous_cost and 2 * cell_count < options.size_limit:
+                    self._space_period_s *= 3
+                self._previous_cost = cost
+            self._period_ends_at = now + (
+                self._space_period_s if self._period_index % 2 else 3 * options.space_period_s
             )
         if has_periods and self._period_index % 2 == 0:
             return 0
