@@ -37,6 +37,7 @@ from chanmesh.net import pki
 from chanmesh.net.descriptors import raise_open_file_limit
 from chanmesh.protocol.control import LeaderMessage
 from chanmesh.testing.launcher.etcd import LocalEtcdCluster, reserve_loopback_port
+from chanmesh.testing.launcher.keys import provision_operator
 from chanmesh.testing.launcher.layout import count_cores
 from chanmesh.testing.simulator.store import SimulatedStore
 
@@ -115,7 +116,7 @@ def run_worker(
         authority, addresses = cooperative.load_authority(), cooperative.read_addresses()
         hosts = [
             SingleAgentHost(
-                pki.provision_operator(authority, f"op{index}", directory / f"op{index}", addresses),
+                provision_operator(authority, f"op{index}", directory / f"op{index}", addresses),
                 [f"op{(index + 7 * step) % operator_count}" for step in range(1, WATCH_COUNT + 1)],
                 change_log,
             )

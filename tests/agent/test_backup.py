@@ -8,6 +8,7 @@ from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.store import Store
 from chanmesh.cli.main import main
 from chanmesh.net import pki
+from chanmesh.testing.launcher.keys import provision_operator
 
 
 def run_command(*arguments):
@@ -18,7 +19,7 @@ AUTHORITY = pki.Authority.create()
 
 
 def provision_directory(path, operator):
-    pki.provision_operator(AUTHORITY, operator, path, ["127.0.0.1:1"])
+    provision_operator(AUTHORITY, operator, path, ["127.0.0.1:1"])
     directory = OperatorDirectory(path)
     directory.create_token()
     return directory

@@ -19,6 +19,7 @@ from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError, RevisionMismatchError, UndecidedError
 from chanmesh.net import pki
 from chanmesh.protocol.control import Vote
+from chanmesh.testing.launcher.keys import provision_operator
 from tests.coordinator.helpers import Cooperative, create_document, wait_for_solution, wait_until
 from tests.net.helpers import run_async
 
@@ -31,7 +32,7 @@ def provision_operators(path, coordinators=("127.0.0.1:0",), authority=None, ope
     """Nothing can listen on port 0, so by default the agents are cut off from the registry."""
     authority = authority or pki.Authority.create()
     for operator in operators:
-        pki.provision_operator(authority, operator, path / operator, coordinators)
+        provision_operator(authority, operator, path / operator, coordinators)
     return HostSettings(path)
 
 

@@ -12,6 +12,7 @@ from chanmesh.cli.operator.connection import find_endpoint
 from chanmesh.client import AgentClient
 from chanmesh.errors import InputError
 from chanmesh.net import pki
+from chanmesh.testing.launcher.keys import provision_operator
 
 IMPORT_SCRIPT = """
 import sys
@@ -47,7 +48,7 @@ def test_change_that_exceeds_the_memory_limit_is_refused_and_the_next_is_saved(t
                     await client.patch_document(patch)
             assert await client.patch_document({"cells": {"south": {"channels": [1]}}}) == 2
 
-    pki.provision_operator(pki.Authority.create(), "a", tmp_path, ["127.0.0.1:0"])
+    provision_operator(pki.Authority.create(), "a", tmp_path, ["127.0.0.1:0"])
     command = [sys.executable, "-m", "chanmesh", "agent", f"--data-dir={tmp_path}"]
     command += ["--listen=127.0.0.1:0", "--api-listen=127.0.0.1:0"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as agent:

@@ -22,6 +22,7 @@ from chanmesh.net import pki
 from chanmesh.net.connection import connect
 from chanmesh.protocol.control import Revision, Sync
 from chanmesh.testing.launcher.etcd import reserve_loopback_port
+from chanmesh.testing.launcher.keys import provision_operator
 
 LEADER_OPTIONS = LeaderOptions(reconnect_timeout_s=2)
 
@@ -149,7 +150,7 @@ class Cooperative(contextlib.AsyncExitStack):
         return {member.operator: member.state for member in await self.client.list_members()}
 
     def provision(self, operator):
-        return pki.provision_operator(self.authority, operator, self.path / operator, self.addresses)
+        return provision_operator(self.authority, operator, self.path / operator, self.addresses)
 
     def start_host(self, *credentials, address="127.0.0.1:1", coordinators=()):
         host = RecordingHost(credentials, address, coordinators)

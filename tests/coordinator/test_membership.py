@@ -12,6 +12,7 @@ from chanmesh.net import pki
 from chanmesh.net.connection import Listener, connect
 from chanmesh.net.tls import TlsContext
 from chanmesh.protocol.control import Presence
+from chanmesh.testing.launcher.keys import provision_operator
 from tests.coordinator.helpers import (
     Cooperative,
     create_sync,
@@ -98,9 +99,7 @@ async def test_token_pins_the_authority(tmp_path):
 @run_async
 async def test_operator_cannot_pose_as_a_coordinator(tmp_path):
     authority = pki.Authority.create()
-    alder, birch = (
-        pki.provision_operator(authority, name, tmp_path / name, []) for name in ("alder", "birch")
-    )
+    alder, birch = (provision_operator(authority, name, tmp_path / name, []) for name in ("alder", "birch"))
     listener = Listener(pki.HostIdentity(alder).context, lambda connection: None)
     await listener.listen("127.0.0.1:0")
     context = pki.HostIdentity(birch).context
@@ -112,7 +111,7 @@ async def test_operator_cannot_pose_as_a_coordinator(tmp_path):
 @run_async
 async def test_unenrolled_clients_get_no_session(tmp_path):
     async with Cooperative(tmp_path) as cooperative:
-        outsider = pki.provision_operator(pki.Authority.create(), "alder", tmp_path / "alder", [])
+        outsider = provision_operator(pki.Authority.create(), "alder", tmp_path / "alder", [])
         (outsider.directory / pki.AUTHORITY_FILE).write_bytes(cooperative.authority.certificate_pem)
         with pytest.raises(ConnectionError):
             await cooperative.open_connection(outsider)
@@ -129,7 +128,7 @@ async def test_host_speaks_only_for_operators_whose_keys_it_holds(tmp_path):
     async with Cooperative(tmp_path) as cooperative:
         alder, birch, expired = map(cooperative.provision, ("alder", "birch", "cedar"))
         reissue_certificate(cooperative.authority, expired, -10)
-        foreign = pki.provision_operator(pki.Authority.create(), "birch", tmp_path / "foreign", [])
+        foreign = provision_operator(pki.Authority.create(), "birch", tmp_path / "foreign", [])
         connection, challenge = await cooperative.open_connection(alder)
         host_id = alder.identity.public_key
         claims = {

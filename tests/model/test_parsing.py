@@ -9,7 +9,7 @@ from chanmesh import limits
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.errors import InputError
 from chanmesh.model.editing import create_patch
-from chanmesh.model.parsing import apply_patch, decode_json, decode_toml, load_document, parse_document
+from chanmesh.model.parsing import apply_patch, decode_json, decode_toml, load_data, parse_document
 
 DOCUMENT = {
     "operator": "op17",
@@ -86,7 +86,7 @@ def test_json_and_toml_files_with_byte_order_mark_are_equal(tmp_path):
     (tmp_path / "a.json").write_text(
         '{"operator": "a", "cells": {"nörd": {"channels": [2, 1]}}}', "utf-8-sig"
     )
-    assert load_document(tmp_path / "a.TOML") == load_document(tmp_path / "a.json")
+    assert parse_document(load_data(tmp_path / "a.TOML")) == parse_document(load_data(tmp_path / "a.json"))
 
 
 @pytest.mark.parametrize(

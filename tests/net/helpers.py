@@ -6,6 +6,7 @@ import functools
 import uvloop
 
 from chanmesh.net import pki
+from chanmesh.testing.launcher.keys import provision_operator
 
 
 def run_async(test):
@@ -25,4 +26,4 @@ async def wait_until(condition, timeout_s=30):
 
 
 def create_identity(authority, directory, operator):
-    return pki.HostIdentity(pki.provision_operator(authority, operator, directory / operator, []))
+    return pki.HostIdentity(provision_operator(authority, operator, directory / operator, []))

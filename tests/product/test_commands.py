@@ -21,6 +21,7 @@ from chanmesh.model.parsing import apply_patch
 from chanmesh.model.result import ConsentRequest, Retuning
 from chanmesh.model.rules import Forbidden, MaxDistinct, Offset
 from chanmesh.net import pki
+from chanmesh.testing.launcher.keys import provision_operator
 from tests.product.backend import DOCUMENT
 from tests.product.live import poll_until
 
@@ -227,7 +228,7 @@ def test_explain_lists_entries_and_neighbours(run_command, backend):
 
 
 def test_token_is_not_sent_to_the_port_of_an_agent_that_has_ended(url, tmp_path):
-    pki.provision_operator(pki.Authority.create(), "alder", tmp_path, [])
+    provision_operator(pki.Authority.create(), "alder", tmp_path, [])
     directory, arguments = OperatorDirectory(tmp_path), ["get", "--data-dir", str(tmp_path)]
     with subprocess.Popen([sys.executable, "-c", ""]) as ended:
         pass

@@ -70,10 +70,8 @@ def list_open_requests(document: Document, requests: Iterable[ConsentRequest]) -
     """Return the `requests` whose terms `document` neither accepts nor declines."""
 
     def is_answered(request: ConsentRequest) -> bool:
-        key, entry = (
-            f"{request.operator}/{request.name}",
-            mirror_constraint(request.constraint, request.operator),
-        )
+        key = f"{request.operator}/{request.name}"
+        entry = mirror_constraint(request.constraint, request.operator)
         return any(
             have_same_terms(section.get(key), entry) for section in (document.accepted, document.declined)
         )

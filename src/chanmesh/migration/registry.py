@@ -9,10 +9,8 @@ from msgspec.structs import replace
 
 from chanmesh.core.leader.rows import FORMAT_VERSION, HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
 from chanmesh.core.timeline import UNSATISFIABLE, VerdictTimeline
-from chanmesh.errors import ChanmeshError
+from chanmesh.migration.formats import REMOVED_ATTEMPT_KINDS, read_format_version
 from chanmesh.protocol.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision, Standing
-
-_REMOVED_ATTEMPT_KINDS = (2, 4)
 
 
 class _OldHeader(Struct, array_like=True):
@@ -52,9 +50,7 @@ def convert_registry(stored: Mapping[str, bytes]) -> tuple[dict[str, bytes | Non
     """
     if HEADER_KEY not in stored:
         return {}, ()
-    version = fields["format_version"] if isinstance(fields := decode(stored[HEADER_KEY]), dict) else 1
-    if version > FORMAT_VERSION:
-        raise ChanmeshError(f"the registry has format {version}; this release reads up to {FORMAT_VERSION}")
+    version = read_format_version(stored[HEADER_KEY], FORMAT_VERSION, "registry")
     if version == FORMAT_VERSION:
         return {}, ()
     writes, removed = _convert_format_1(stored) if version == 1 else ({}, ())
@@ -77,7 +73,7 @@ def _convert_format_2(stored: Mapping[str, bytes]) -> dict[str, bytes | None]:
             # A rejoin dropped some links and kept others. Whoever has not applied it compares all of its own.
             is_rejoin = {name: name in records and records[name].state_epoch > 0 for name in decode(row)}
             writes[key] = encode([ALL_MEMBERS if each else name for name, each in is_rejoin.items()])
-        elif key.startswith("proof/") and decode(row)[0][2] in _REMOVED_ATTEMPT_KINDS:
+        elif key.startswith("proof/") and decode(row)[0][2] in REMOVED_ATTEMPT_KINDS:
             writes[key] = None
     return writes
 

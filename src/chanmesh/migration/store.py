@@ -14,12 +14,10 @@ from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candida
 from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import StoreReader
 from chanmesh.core.timeline import UNSATISFIABLE, VerdictTimeline
-from chanmesh.errors import ChanmeshError
+from chanmesh.migration.formats import REMOVED_ATTEMPT_KINDS, read_format_version
 from chanmesh.model.document import Document
 from chanmesh.protocol.control import NO_REVISION, Revision, Standing
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
-
-_REMOVED_ATTEMPT_KINDS = (2, 4)
 
 
 class _RecoveryFields(Struct):
@@ -80,9 +78,7 @@ def convert_store(store: StoreReader) -> dict[str, bytes | None]:
     """
     if (data := store.get(HEADER_KEY)) is None:
         return {}
-    version = fields["format_version"] if isinstance(fields := decode(data), dict) else 1
-    if version > FORMAT_VERSION:
-        raise ChanmeshError(f"the store has format {version}; this release reads up to {FORMAT_VERSION}")
+    version = read_format_version(data, FORMAT_VERSION, "store")
     if version == FORMAT_VERSION:
         return {}
     transaction = Transaction(store)
@@ -92,7 +88,7 @@ def convert_store(store: StoreReader) -> dict[str, bytes | None]:
     for prefix in ("attempt/", "joined/", "consent/", "proof/"):
         rows |= {key: None for key, _ in store.scan(prefix) if key.split("/")[1] not in proved}
     if store.get("timeline") is None and list(store.scan("history/")):
-        applied_epoch = fields.get("applied_epoch", 0) if version > 1 else fields[2]
+        applied_epoch = decode(data).get("applied_epoch", 0) if version > 1 else decode(data)[2]
         rows |= {"timeline": encode(_convert_verdicts(transaction, applied_epoch)), "verdicts": None}
     return rows
 
@@ -139,7 +135,7 @@ def _convert_format_2(transaction: Transaction, data: bytes) -> dict[str, bytes 
         changes = {peer: change and [*change[:3], change[4]] for peer, change in links.items()}
         rows[f"vote/{name}"] = encode((revision, values, changes))
     for name, (attempt, *_) in transaction.load_all("proof/", list[Any]):
-        if attempt[2] in _REMOVED_ATTEMPT_KINDS:
+        if attempt[2] in REMOVED_ATTEMPT_KINDS:
             rows[f"proof/{name}"] = rows[f"joined/{name}"] = None
     return rows
 

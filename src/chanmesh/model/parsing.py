@@ -119,10 +119,6 @@ def load_data(path: Path) -> object:
     return decode(read_text(path), str(path))
 
 
-def load_document(path: Path | str) -> Document:
-    return parse_document(load_data(Path(path)), str(path))
-
-
 def validate_operator_name(name: object) -> str:
     """Operator names appear in certificates, paths and URLs, so their alphabet is small."""
     if not isinstance(name, str) or not _OPERATOR_NAME.fullmatch(name):

@@ -14,7 +14,7 @@ from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
 from chanmesh.model.rules import Forbidden, Rule
 
-NO_CHANNELS: Mapping[str, int] = {}
+_NO_VALUES: Mapping[str, int] = {}
 
 
 def find_held_locks(document: Document, values: Mapping[str, int]) -> dict[str, int]:
@@ -26,7 +26,7 @@ def find_held_locks(document: Document, values: Mapping[str, int]) -> dict[str, 
 
 
 def apply_band_plan(
-    document: Document, plan: BandPlan | None, held: Mapping[str, int] = NO_CHANNELS
+    document: Document, plan: BandPlan | None, held: Mapping[str, int] = _NO_VALUES
 ) -> Document:
     """Return `document` with a rule against each cell's channels outside `plan`, other than that in `held`.
 

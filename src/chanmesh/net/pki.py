@@ -434,22 +434,6 @@ def write_coordinators(directory: Path, addresses: Sequence[str], is_durable: bo
     write_private_file(directory / COORDINATORS_FILE, content, is_durable)
 
 
-def provision_operator(
-    authority: Authority, operator: str, directory: Path, coordinators: Sequence[str]
-) -> Credentials:
-    """Enrol an operator without a token, a running coordinator or an fsync. For test clusters only.
-
-    The key is made where the authority's key is. The coordinator records the member at its first connection.
-    """
-    key = Ed25519PrivateKey.generate()
-    certificate = authority.issue_certificate(
-        Role.OPERATOR, operator, key.public_key().public_bytes_raw(), create_generation()
-    )
-    credentials = Credentials(directory, key, certificate)
-    credentials.save(authority.certificate_pem, coordinators, is_durable=False)
-    return credentials
-
-
 class HostIdentity:
     """The TLS identity of a host process: the certificate of one of its operators.
 

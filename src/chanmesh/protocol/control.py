@@ -184,13 +184,15 @@ class Vote(Struct, frozen=True, array_like=True, tag=1, gc=False):
     number: Counter
     vote_id: Identifier
     revision: Revision
-    is_locking: bool
-    """It changes the sender's revision in force or its values."""
     links: dict[OperatorName, LinkVote]
     digest_sum: Digest = b""
     """In a global attempt: the cancelling digests of the unlisted links, which need their other end."""
     summary: StateSummary | None = None
-    """With `is_locking`."""
+    """Of the sender's new state, if the vote changes its revision in force or its values."""
+
+    @property
+    def is_locking(self) -> bool:
+        return self.summary is not None
 
 
 class Progress(Struct, frozen=True, array_like=True, tag=2, gc=False):

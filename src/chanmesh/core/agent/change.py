@@ -92,8 +92,8 @@ class ChangeScheduler:
         if committed.header.refuted == saved:
             self._apply_event(Event.REFUTE)
         elif owned:
-            lifters = {name for notice in owned for name in notice.waiting_for} - {context.operator}
-            self._block_change(tuple(sorted(lifters)), inf)
+            blockers = {name for notice in owned for name in notice.waiting_for} - {context.operator}
+            self._block_change(tuple(sorted(blockers)), inf)
         elif self._is_proved:
             self._retry_at = -inf
             self._apply_event(Event.RETRY)

@@ -224,10 +224,8 @@ class Agent:
 
         With `keeps_consent`, a replacement of a lost revision in force regains that revision's `accepted`.
         """
-        committed, number = (
-            self._committed,
-            self._recovery.take_revision_number(is_replacement, keeps_consent),
-        )
+        committed = self._committed
+        number = self._recovery.take_revision_number(is_replacement, keeps_consent)
         old_locks = find_held_locks(self.document, committed.header.values)
         self._recovery.on_save(document, is_replacement and not keeps_consent)
         self._revisions.save(document, number, idempotency)

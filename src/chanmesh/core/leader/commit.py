@@ -91,7 +91,7 @@ class CommitRule:
                 elif link.sealed and registry.is_in_force(peer):
                     registry.open_entry(peer).link_updates[operator] = link.sealed
             registry.open_entry(operator).votes[vote.vote_id] = tuple(joint)
-            if vote.is_locking and vote.summary is not None:
+            if vote.summary is not None:
                 registry.set_in_force(operator, epoch, vote.summary)
         for operator, keys in iterate_writes(votes):
             if keys is None:

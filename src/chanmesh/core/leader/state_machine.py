@@ -71,7 +71,7 @@ class Leader:
         self._events: list[tuple[str, AgentMessage | None]] = []
         self._removed: dict[str, None] = {}
         """The members that were removed in this term, in case it starts a recovery."""
-        self._requested_solves: set[bool] = set()
+        self._was_cold_requested = False
         self._maintenance_at = self._followers_due_at = inf
         self._followers_pushed_at = -inf
         if RESTORED_KEY in stored:
@@ -111,8 +111,8 @@ class Leader:
         self._sessions.band_plan_version = version
 
     def request_solve(self, is_cold: bool) -> None:
-        self._requested_solves.add(is_cold)
         if is_cold:
+            self._was_cold_requested = True
             self._registry.update_header(is_cold_due=True)
         else:
             self._registry.update_header(is_nightly_due=True)
@@ -271,7 +271,7 @@ class Leader:
             self._decider.close_attempt(attempt, Outcome.ABORTED)
         for number in list(self._proofs.proofs):
             self._proofs.remove_proof(number)
-        if True not in self._requested_solves:
+        if not self._was_cold_requested:
             self._registry.update_header(is_cold_due=False)
         self._nightly = None
         for operator in self._removed:

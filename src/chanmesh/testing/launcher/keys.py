@@ -8,10 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.errors import ChanmeshError
-from chanmesh.net.pki import Authority, provision_operator
+from chanmesh.net.pki import Authority, Credentials, Role, create_generation
 from chanmesh.testing.launcher.layout import count_cores
 
 OPERATORS_PER_BATCH = 1000
@@ -21,6 +22,22 @@ class Enrolment(msgspec.Struct, frozen=True, array_like=True):
     operator: str
     directory: str
     coordinators: list[str]
+
+
+def provision_operator(
+    authority: Authority, operator: str, directory: Path, coordinators: Sequence[str]
+) -> Credentials:
+    """Enrol an operator without a token, a running coordinator or an fsync.
+
+    The key is made where the authority's key is. The coordinator records the member at its first connection.
+    """
+    key = Ed25519PrivateKey.generate()
+    certificate = authority.issue_certificate(
+        Role.OPERATOR, operator, key.public_key().public_bytes_raw(), create_generation()
+    )
+    credentials = Credentials(directory, key, certificate)
+    credentials.save(authority.certificate_pem, coordinators, is_durable=False)
+    return credentials
 
 
 def enrol_operators(authority_directory: Path, enrolments: Sequence[Enrolment]) -> Iterator[dict[str, str]]:

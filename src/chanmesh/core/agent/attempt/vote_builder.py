@@ -169,4 +169,4 @@ class VoteBuilder:
         summary = context.committed.build_summary(*arguments) if is_locking else None
         context.counters["vote_count"] += 1
         digest = (digest_sum % DIGEST_MODULUS).to_bytes(16) if digest_sum else b""
-        return Vote(0, 0, self._attempt, number, vote_id, revision, is_locking, links, digest, summary)
+        return Vote(0, 0, self._attempt, number, vote_id, revision, links, digest, summary)

@@ -56,10 +56,8 @@ class Auditor:
 
     def apply_notices(self, notices: Iterable[ProofNotice]) -> None:
         """Take the leader's list of this agent's proofs, after leaving the attempts that are over."""
-        previous, self._notices = (
-            self._notices,
-            {each.attempt: each for each in notices if each.attempt in self.proofs},
-        )
+        previous = self._notices
+        self._notices = {each.attempt: each for each in notices if each.attempt in self.proofs}
         transaction = self._context.transaction
         for number, proof in list(self.proofs.items()):
             notice, trace = self._notices.get(number), self._traces.get(number)

@@ -182,10 +182,8 @@ class Trace:
     def _send_request(
         self, peer: str, depth: int, nogood_ids: list[bytes], used: list[UsedConstraint], *codebooks: Codebook
     ) -> None:
-        token, declaration = (
-            self._context.random_bytes(16),
-            self._index.get_declaration(peer) if used else None,
-        )
+        token = self._context.random_bytes(16)
+        declaration = self._index.get_declaration(peer) if used else None
         request = TraceRequest(
             self._attempt, self.round, token, depth, nogood_ids, used, declaration, codebooks
         )

@@ -54,7 +54,8 @@ class CommittedState:
         self._unbound: dict[str, list[str]] = {}
         self._changed_peers: dict[str, None] = {}
         self._is_state_changed = False
-        self._index_all_links()
+        for peer in self.index.declarations | self.links:
+            self._index_link(peer)
 
     @property
     def is_in_force(self) -> bool:
@@ -182,9 +183,8 @@ class CommittedState:
         self.header.in_force, self.header.values, self._is_state_changed = revision, values, True
         previous, self.index = self.index, self.get_index(self.held_revision)
         for peer in self.index.find_changed_peers(previous):
-            if peer not in self.links or self.links[peer].own.declaration is not self.index.declarations.get(
-                peer
-            ):
+            link = self.links.get(peer)
+            if link is None or link.own.declaration is not self.index.declarations.get(peer):
                 self._index_link(peer)
 
     def apply_restrictions(self, has_new_plan: bool = False) -> None:
@@ -224,10 +224,6 @@ class CommittedState:
             self._transaction.put(f"link/{peer}", link)
         elif self.links.pop(peer, None) is not None:
             self._transaction.delete(f"link/{peer}")
-
-    def _index_all_links(self) -> None:
-        for peer in self.index.declarations | self.links:
-            self._index_link(peer)
 
     def _index_link(self, peer: str) -> None:
         self._changed_peers[peer] = None

@@ -45,11 +45,8 @@ class LogReplayer:
             )
         is_removed = bool(update.entries or update.resets) and self._apply_entries(update, applied)
         if update.epoch > applied or update.cluster_id != header.cluster_id:
-            header.cluster_id, header.applied_epoch, header.refuted = (
-                update.cluster_id,
-                update.epoch,
-                update.refuted,
-            )
+            header.cluster_id, header.applied_epoch = update.cluster_id, update.epoch
+            header.refuted = update.refuted
             committed.save_header()
         if state != (header.state_epoch, header.refuted):
             # Otherwise a crash and a lost registry would take back a result that the operator acts on.
@@ -95,12 +92,7 @@ class LogReplayer:
             committed.remove_exclusion(peer)
 
     def _apply_entry(self, entry: LogEntry, update: Update) -> None:
-        committed, header, recovery, moves = (
-            self._committed,
-            self._committed.header,
-            self._recovery,
-            list[Move](),
-        )
+        committed, header, recovery = self._committed, self._committed.header, self._recovery
         is_answered = (
             entry.answers_report and header.standing is Standing.UNREPORTED and recovery.has_reported
         )
@@ -117,6 +109,7 @@ class LogReplayer:
                     committed.set_link(peer, link if digest else None)
             for peer, sealed in entry.link_updates.items():
                 self._apply_link_update(peer, sealed, entry)
+        moves: list[Move] = []
         for vote_id, joint in entry.votes.items():
             if vote_id in committed.candidates:
                 moves += self._commit_candidate(committed.candidates[vote_id], set(joint), entry.epoch)

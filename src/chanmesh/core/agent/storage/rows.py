@@ -63,4 +63,4 @@ class Candidate(Struct, frozen=True, array_like=True, gc=False):
     values: dict[str, int] | None
     """None if the vote changes only links."""
     links: dict[str, LinkChange | None]
-    """None drops the link."""
+    """None drops the link. Only a vote that was converted from format 1 has that."""

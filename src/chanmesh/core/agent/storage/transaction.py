@@ -23,11 +23,15 @@ class Transaction:
         """The agent's state report speaks of what this step writes, so it waits for the sync."""
 
     def load(self, key: str, row_type: type[T]) -> T | None:
-        data = self._writes[key] if key in self._writes else self.store.get(key)
+        """Return the row as of this step's writes so far."""
+        if key in self._unencoded:
+            self.put(key, self._unencoded.pop(key))
+        is_written = key in self._writes or key.startswith(tuple(self._deleted_prefixes))
+        data = self._writes.get(key) if is_written else self.store.get(key)
         return None if data is None else decode(data, type=row_type)
 
     def load_all(self, prefix: str, row_type: type[T]) -> Iterator[tuple[str, T]]:
-        """Yield (key without `prefix`, row) in key order."""
+        """Yield (key without `prefix`, row) in key order, without this step's writes."""
         for key, data in self.store.scan(prefix):
             yield key[len(prefix) :], decode(data, type=row_type)
 
