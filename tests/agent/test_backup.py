@@ -111,3 +111,12 @@ def test_backup_overwrites_only_an_earlier_backup_of_the_operator(store, tmp_pat
         result = run_command("backup", path, "--data-dir", tmp_path / operator)
         assert (result.exit_code, path.read_bytes()) == (2, content)
     assert run_command("backup", tmp_path / "backup", "--data-dir", tmp_path / "a").exit_code == 0
+
+
+def test_restore_names_a_damaged_authority_file(store, tmp_path):
+    target = provision_directory(tmp_path / "new", "a").path
+    (target / pki.AUTHORITY_FILE).write_bytes(b"")
+    result = run_command("restore", tmp_path / "backup", "--data-dir", target)
+    assert result.exit_code == 2
+    assert f"{target / pki.AUTHORITY_FILE}: cannot load" in result.output
+    assert not OperatorDirectory(target).store_path.exists()

@@ -130,16 +130,15 @@ def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: b
             _check_integrity(backup, backup_path)
             files = dict(backup.execute("SELECT name, content FROM files"))
             contents = [(directory.path / name, files[name]) for name in _FILE_NAMES]
-        except (sqlite3.Error, StorageError, KeyError) as error:
+            cooperative_id = pki.parse_cooperative_id(files[pki.AUTHORITY_FILE])
+        except (sqlite3.Error, StorageError, KeyError, ValueError) as error:
             raise InputError(f"{backup_path} is not a usable backup: {error}") from error
         if directory.is_enrolled and (enrolled := directory.read_operator()) != operator:
             raise InputError(
                 f"{backup_path} is a backup of {operator!r}; {directory.path} is for {enrolled!r}"
             )
-        authority_path = directory.path / pki.AUTHORITY_FILE
-        if authority_path.exists() and pki.parse_cooperative_id(
-            authority_path.read_bytes()
-        ) != pki.parse_cooperative_id(files[pki.AUTHORITY_FILE]):
+        has_authority = (directory.path / pki.AUTHORITY_FILE).exists()
+        if has_authority and pki.read_cooperative_id(directory.path) != cooperative_id:
             raise InputError(
                 f"{backup_path} is a backup from another cooperative than that of {directory.path}"
             )

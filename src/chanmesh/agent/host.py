@@ -223,7 +223,6 @@ def _open_files(credentials: pki.Credentials) -> tuple[Store, str]:
     try:
         directory.path.chmod(0o700)
         token = directory.create_token()
-        cooperative_id = pki.parse_cooperative_id((directory.path / pki.AUTHORITY_FILE).read_bytes())
     except OSError as error:
         raise ChanmeshError(f"{directory.path}: {error}") from error
-    return Store(directory.store_path, credentials.operator, cooperative_id), token
+    return Store(directory.store_path, credentials.operator, pki.read_cooperative_id(directory.path)), token

@@ -85,8 +85,7 @@ async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) ->
             operator = pki.Credentials.load(path).operator
             if operator != token.operator:
                 raise InputError(f"{path} belongs to {operator!r}, but the token is for {token.operator!r}")
-        authority_path = path / pki.AUTHORITY_FILE
-        stored_id = pki.parse_cooperative_id(authority_path.read_bytes()) if authority_path.exists() else None
+        stored_id = pki.read_cooperative_id(path) if (path / pki.AUTHORITY_FILE).exists() else None
         if (path / pki.AUTHORITY_KEY_FILE).exists():
             raise InputError(f"{path} is a coordinator's directory")
         path.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -142,6 +142,14 @@ def parse_cooperative_id(authority_pem: bytes) -> bytes:
     return hashlib.sha256(split_certificates(authority_pem)[0]).digest()
 
 
+def read_cooperative_id(directory: Path) -> bytes:
+    """Return the id of the cooperative whose certificate the data directory `directory` holds."""
+    try:
+        return parse_cooperative_id((directory / AUTHORITY_FILE).read_bytes())
+    except (OSError, ValueError) as error:
+        raise InputError(f"{directory / AUTHORITY_FILE}: cannot load ({error})") from error
+
+
 def _start_certificate(
     subject: x509.Name,
     issuer: x509.Name,
