@@ -28,12 +28,25 @@ def _check_reported_revisions(history: History) -> Iterator[str]:
         number = result.in_force.revision if result.in_force else result.revision
         time, earlier = last.get(operator, (0.0, 0))
         has_lost_both = history.was_disk_lost(operator, time, read.ended_at) and (
-            history.was_registry_lost(0.0, read.ended_at)
+            _has_registry_forgotten(history, operator, earlier, time, read.ended_at)
             or history.was_revoked(operator, time, read.ended_at)
         )
         if number < earlier and not has_lost_both:
             yield f"a read returned {result} after revision {earlier} was in force"
         last[operator] = (read.ended_at, number)
+
+
+def _has_registry_forgotten(history: History, operator: str, number: int, since: float, until: float) -> bool:
+    """A loss before the read at `since` counts only if the registry has not had revision `number` again."""
+    known_at = max(
+        (
+            each.time
+            for each in history.epochs
+            if each.time <= since and each.in_force.get(operator, (0,))[0] >= number
+        ),
+        default=0.0,
+    )
+    return history.was_registry_lost(known_at, until)
 
 
 def _check_epoch_order(history: History) -> Iterator[str]:
