@@ -22,8 +22,39 @@ from chanmesh.testing.simulator.history import (
 
 def check_protection(history: History) -> Iterator[str]:
     yield from _check_told_channels(history)
+    yield from _check_unverified_moves(history)
     yield from _check_locks(history)
     yield from _check_band_plans(history)
+
+
+def _check_unverified_moves(history: History) -> Iterator[str]:
+    """`unverified` excuses no new conflict between two intact disks, which both hold their link."""
+    for previous, epoch in pairwise(history.epochs):
+        if any(each.time < epoch.time for each in history.rollbacks):
+            return
+        intact = [name for name in history.saves if not history.was_disk_lost(name, 0.0, epoch.time)]
+        for neighbour in epoch.committed.keys() & intact:
+            for result in history.results.get((neighbour, epoch.number), ())[:1]:
+                old = [
+                    (each.revision, answer)
+                    for each in history.iterate_states(neighbour, previous)
+                    for answer in history.results.get((neighbour, each.epoch.number), ())
+                    if answer.channels
+                ][:1]
+                for operator in set(result.unverified).intersection(intact):
+                    told = [
+                        each
+                        for each in history.iterate_states(operator, epoch)
+                        if (operator, each.epoch.number) in history.results
+                    ][:1]
+                    if (
+                        old
+                        and told
+                        and not history.was_revoked(operator, 0.0, epoch.time)
+                        and (conflict := _find_conflict(told[0], epoch.in_force[neighbour], result))
+                        and not _find_conflict(told[0], *old[0])
+                    ):
+                        yield f"{result} moved into a conflict with the intact {operator}: {conflict}"
 
 
 def _check_locks(history: History) -> Iterator[str]:
