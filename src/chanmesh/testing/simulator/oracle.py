@@ -3,12 +3,26 @@
 from collections.abc import Collection, Iterable, Mapping
 
 from chanmesh.checkers.central_sat import solve_with_cadical
+from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import JsonObject, build_problem, get_domain, merge_patch
 
 
 def is_satisfiable(documents: Iterable[JsonObject]) -> bool:
     problem = build_problem(documents)
     return all(problem.domains) and solve_with_cadical(problem).status == "solved"
+
+
+def is_component_satisfiable(documents: Mapping[str, JsonObject], operator: str) -> bool:
+    """Solve only the documents that constraints connect to that of `operator`."""
+    named = {name: list_named_neighbours(document) for name, document in documents.items()}
+    component = [operator] if operator in documents else []
+    for name in component:
+        component += [
+            peer
+            for peer in documents
+            if peer not in component and peer in named[name] and name in named[peer]
+        ]
+    return is_satisfiable(documents[name] for name in component)
 
 
 def restrict_document(

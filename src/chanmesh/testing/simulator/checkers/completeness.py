@@ -5,7 +5,12 @@ from itertools import combinations
 
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.testing.simulator.history import History, Snapshot
-from chanmesh.testing.simulator.oracle import fix_channels, is_satisfiable, restrict_document
+from chanmesh.testing.simulator.oracle import (
+    fix_channels,
+    is_component_satisfiable,
+    is_satisfiable,
+    restrict_document,
+)
 
 
 def check_completeness(history: History) -> Iterator[str]:
@@ -130,6 +135,8 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
             if name in snapshot.saved and name not in deferred and not snapshot.has_lost_end(operator, name)
         ]
         # The repair of a link is blocked too, if the revisions in force need a lost member to move.
-        repairs = (is_satisfiable(_fix_lost_members(view).values()) for view in _iterate_views(snapshot))
+        repairs = (
+            is_component_satisfiable(_fix_lost_members(view), operator) for view in _iterate_views(snapshot)
+        )
         if online and (not snapshot.lost_documents or all(repairs)):
             yield f"{operator} has not verified its links to {online}, which are online"
