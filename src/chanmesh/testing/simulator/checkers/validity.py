@@ -61,7 +61,12 @@ def _check_channels(
     if result.channels is None:
         saved = epoch.in_force[operator].whole or epoch.in_force[operator]
         saved_at = min(time for time, each in history.saves[operator] if each == saved)
-        if operator not in epoch.refuted or not history.was_disk_lost(operator, saved_at, inf):
+        # A revocation comes with an empty disk, and a registry that goes back forgets it.
+        is_lost = history.was_disk_lost(operator, saved_at, inf) or any(
+            saved_at <= time and history.was_registry_lost(time, epoch.time)
+            for time in history.revocations.get(operator, ())
+        )
+        if operator not in epoch.refuted or not is_lost:
             yield f"{operator} reports no channels for its revision in force"
         return
     earlier = next((each for each in history.iterate_states(operator, epoch) if each.epoch != epoch), None)
