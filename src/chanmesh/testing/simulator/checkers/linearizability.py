@@ -4,7 +4,8 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from chanmesh.checkers.problem import build_problem
-from chanmesh.testing.simulator.history import History
+from chanmesh.model.result import Result
+from chanmesh.testing.simulator.history import Epoch, History
 
 
 def check_linearizability(history: History) -> Iterator[str]:
@@ -67,6 +68,15 @@ def _check_epoch_order(history: History) -> Iterator[str]:
                 yield f"epoch {later.number} replaces revision {old.number} of {operator} by {new.number}"
 
 
+def _is_of_hidden_commit(history: History, answer: Result, epoch: Epoch) -> bool:
+    """A delayed update from before a silent rollback can commit channels of which `epoch` knows nothing."""
+    return any(
+        lost.committed.get(answer.operator) == answer.assignment and history.is_hidden_from(lost, epoch)
+        for lost in history.epochs
+        if answer.operator in lost.committed
+    )
+
+
 def _check_answers(history: History) -> Iterator[str]:
     epochs = {epoch.number: epoch for epoch in history.epochs}
     for (operator, number), answers in history.results.items():
@@ -74,7 +84,8 @@ def _check_answers(history: History) -> Iterator[str]:
         if len(answers) > 1:
             yield f"epoch {number} changed from {answer} to {answers[1]}"
         elif epoch is None or operator not in (covered := epoch.in_force | epoch.refuted):
-            yield f"no decided epoch covers {answer}"
+            if epoch is None or not _is_of_hidden_commit(history, answer, epoch):
+                yield f"no decided epoch covers {answer}"
         elif answer.revision != covered[operator].number:
             yield f"{answer} is of an epoch that covers revision {covered[operator].number}"
         elif (answer.status == "unsatisfiable", answer.refuted_count) != (
