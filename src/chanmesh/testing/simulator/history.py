@@ -248,6 +248,9 @@ class History:
         times = [each.time for each in self.epochs if operator in each.committed and each.time <= epoch.time]
         return self.was_disk_lost(operator, max(times, default=0.0), epoch.time)
 
+    def get_save_time(self, operator: str, revision: SavedRevision) -> float:
+        return min(time for time, each in self.saves[operator] if each == (revision.whole or revision))
+
     def is_hidden_from(self, lost: Epoch, epoch: Epoch) -> bool:
         """Return whether the registry decided `epoch` while nothing could tell it that it had lost `lost`."""
         return any(

@@ -61,7 +61,9 @@ def _check_epoch_order(history: History) -> Iterator[str]:
             for peer in earlier.in_force.keys() & later.in_force.keys() & set(new.deferred):
                 relations = build_problem([old.document, earlier.in_force[peer].document]).relations
                 is_bound = any(relation.entry.startswith("constraints.") for relation in relations)
-                if is_bound and not history.has_lost_state(operator, earlier):
+                # A vote, or a restored registry, can put a revision in force after its disk was lost.
+                saved_at = history.get_save_time(operator, old)
+                if is_bound and not history.was_disk_lost(operator, saved_at, later.time):
                     yield f"epoch {later.number} defers the bound constraints between {operator} and {peer}"
             is_completed = (new.whole or new) == old.whole and set(new.deferred) < set(old.deferred)
             if new != old and new.number <= old.number and not is_completed:

@@ -59,8 +59,7 @@ def _check_channels(
     """Only its disk holds the channels of an operator's private cells, so they can be lost with it."""
     operator = result.operator
     if result.channels is None:
-        saved = epoch.in_force[operator].whole or epoch.in_force[operator]
-        saved_at = min(time for time, each in history.saves[operator] if each == saved)
+        saved_at = history.get_save_time(operator, epoch.in_force[operator])
         # A revocation comes with an empty disk, and a registry that goes back forgets it.
         is_lost = history.was_disk_lost(operator, saved_at, inf) or any(
             saved_at <= time and history.was_registry_lost(time, epoch.time)
