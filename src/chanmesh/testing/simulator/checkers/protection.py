@@ -18,6 +18,7 @@ from chanmesh.testing.simulator.history import (
     Read,
     SavedRevision,
 )
+from chanmesh.testing.simulator.oracle import is_component_satisfiable, restrict_document
 
 
 def check_protection(history: History) -> Iterator[str]:
@@ -127,8 +128,10 @@ def _may_have_lost_channels(history: History, earlier: Read, read: Read, epochs:
 def _may_yield(history: History, operator: str, time: float) -> bool:
     """After two losses, two states can contradict each other, and one then has to leave force.
 
-    That is never the state of an intact disk that was decided in knowledge of all others.
+    That is never the state of an intact disk that applied its commits, if they knew of all other states.
     """
+    if _is_contradicted_by_missed_commit(history, operator, time):
+        return True
     commits = [each for each in history.epochs if operator in each.committed and each.time < time]
     is_blind = any(history.is_hidden_from(lost, commit) for lost in history.epochs for commit in commits)
     # A second lost registry forgets which of two states was decided without knowledge of the other.
@@ -140,6 +143,26 @@ def _may_yield(history: History, operator: str, time: float) -> bool:
     )
     lost = [name for name in history.lost_disks if history.was_disk_lost(name, 0.0, time)]
     return is_blind or (operator in lost and (len(lost) > 1 or history.was_registry_lost(0.0, time)))
+
+
+def _is_contradicted_by_missed_commit(history: History, operator: str, time: float) -> bool:
+    """Only its neighbours applied a commit before the registry was lost, and no solution has both ends."""
+    epochs = [each for each in history.epochs if each.time < time and operator in each.in_force]
+    if not any(
+        operator in each.committed
+        and (operator, each.number) not in history.results
+        and history.was_registry_lost(each.time, time)
+        for each in epochs
+    ):
+        return False
+    last = epochs[-1]
+    withdrawn = [channels for start, channels in history.band_plans if start <= last.time][-1]
+    documents = {
+        name: restrict_document(revision.document, withdrawn, state.channels if state else None)
+        for name, revision in last.in_force.items()
+        for state in [next(history.iterate_states(name, last), None)]
+    }
+    return not is_component_satisfiable(documents, operator)
 
 
 def _list_uncovered_states(
