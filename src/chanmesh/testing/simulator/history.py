@@ -12,6 +12,7 @@ from chanmesh.model.result import AgentStatus, Result
 from chanmesh.model.what_if import WhatIfBudget, WhatIfResult
 from chanmesh.search.messages import Nogood
 from chanmesh.search.wire_types import Codebook
+from chanmesh.testing.simulator.oracle import is_component_satisfiable, restrict_document
 
 Cell = tuple[str, str]
 
@@ -281,6 +282,16 @@ class History:
             )
             for name, document in documents.items()
         }
+
+    def has_contradiction(self, operator: str, epoch: Epoch, time: float) -> bool:
+        """Return whether the revisions in force around `operator` fail under the band plan of `time`."""
+        withdrawn = [channels for start, channels in self.band_plans if start <= time][-1]
+        documents = {
+            name: restrict_document(revision.document, withdrawn, state.channels if state else None)
+            for name, revision in epoch.in_force.items()
+            for state in [next(self.iterate_states(name, epoch), None)]
+        }
+        return not is_component_satisfiable(documents, operator)
 
     def iterate_states(self, operator: str, last: Epoch) -> Iterator[OperatorState]:
         """Yield the known states of `operator` from epoch `last` backwards, up to its revocation."""

@@ -6,7 +6,6 @@ from chanmesh.model.result import Result
 from chanmesh.testing.simulator.clients import get_saved_revision
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.history import History, OperatorState, Snapshot
-from chanmesh.testing.simulator.oracle import is_component_satisfiable
 from chanmesh.testing.simulator.recorder import Recorder
 
 
@@ -61,5 +60,5 @@ def _can_regain_state(history: History, operator: str, state: OperatorState) -> 
     return (
         operator in in_force
         and withdrawn.isdisjoint(state.channels.values())
-        and is_component_satisfiable({name: each.document for name, each in in_force.items()}, operator)
+        and not history.has_contradiction(operator, history.epochs[-1], inf)
     )

@@ -18,7 +18,6 @@ from chanmesh.testing.simulator.history import (
     Read,
     SavedRevision,
 )
-from chanmesh.testing.simulator.oracle import is_component_satisfiable, restrict_document
 
 
 def check_protection(history: History) -> Iterator[str]:
@@ -148,21 +147,12 @@ def _may_yield(history: History, operator: str, time: float) -> bool:
 def _is_contradicted_by_missed_commit(history: History, operator: str, time: float) -> bool:
     """Only its neighbours applied a commit before the registry was lost, and no solution has both ends."""
     epochs = [each for each in history.epochs if each.time < time and operator in each.in_force]
-    if not any(
+    return any(
         operator in each.committed
         and (operator, each.number) not in history.results
         and history.was_registry_lost(each.time, time)
         for each in epochs
-    ):
-        return False
-    last = epochs[-1]
-    withdrawn = [channels for start, channels in history.band_plans if start <= last.time][-1]
-    documents = {
-        name: restrict_document(revision.document, withdrawn, state.channels if state else None)
-        for name, revision in last.in_force.items()
-        for state in [next(history.iterate_states(name, last), None)]
-    }
-    return not is_component_satisfiable(documents, operator)
+    ) and history.has_contradiction(operator, epochs[-1], epochs[-1].time)
 
 
 def _list_uncovered_states(
