@@ -38,11 +38,18 @@ def check_nogoods(history: History) -> Iterator[str]:
 
 
 def _list_offline_documents(attempt: Attempt, history: History) -> list[JsonObject]:
-    """A link outlasts a lost registry, so its end can be of any lost epoch: the last that it applied."""
+    """A link outlasts a lost registry, so its end can be of any lost epoch: the last that it applied.
+
+    On an old disk, it can be of any earlier epoch.
+    """
     offline = sorted({name for nogood in attempt.nogoods for name in nogood.offline})
     earlier = [epoch for epoch in history.epochs if epoch.number <= attempt.last_epoch]
+    is_intact = history.lost_disks.keys().isdisjoint(attempt.documents)
     last = {
-        (name, None if each.history_id == earlier[-1].history_id else each.number): each.in_force[name]
+        (
+            name,
+            None if is_intact and each.history_id == earlier[-1].history_id else each.number,
+        ): each.in_force[name]
         for each in earlier
         for name in offline
         if name in each.in_force
