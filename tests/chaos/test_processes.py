@@ -100,6 +100,14 @@ def test_promises_hold_under_faults(tmp_path, coordinator_count, seed):
     assert report["fault_repair_count"] and report["fully_read_epoch_count"] and report["write_ok_count"]
 
 
+def test_promises_hold_if_the_registry_and_disks_are_lost_together(tmp_path):
+    arguments = ("--duration=6", "--loss-interval=2", "--fault=pause", "--fault-duration=1", "--seed=3")
+    exit_code, report = run_chaos(tmp_path, *arguments)
+    assert (report["violations"], report["logs_with_exceptions"]) == ([], [])
+    assert exit_code == (4 if any(key.startswith("undecided_") for key in report) else 0)
+    assert {"fault_old-registry_count", "fault_empty-registry_count"} & report.keys()
+
+
 def test_cold_solves_are_requested_while_the_coordinator_is_killed(tmp_path):
     arguments = ("--duration=3", "--cold-solve-interval=0.2", "--fault=kill-all", "--fault-interval=1")
     _, report = run_chaos(tmp_path, *arguments, "--fault-duration=0.5")
