@@ -43,7 +43,12 @@ def _check_epoch(history: History, epoch: Epoch) -> Iterator[str]:
 
 
 def _restrict_in_force(history: History, epoch: Epoch, operator: str, withdrawn: set[int]) -> JsonObject:
-    revision, state = epoch.in_force[operator], next(history.iterate_states(operator, epoch), None)
+    known = (
+        each
+        for each in history.iterate_states(operator, epoch)
+        if not history.is_hidden_from(each.epoch, epoch)
+    )
+    revision, state = epoch.in_force[operator], next(known, None)
     later = [
         each.document
         for time, each in history.saves[operator]
