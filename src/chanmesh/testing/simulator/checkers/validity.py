@@ -60,10 +60,9 @@ def _check_channels(
     operator = result.operator
     if result.channels is None:
         saved_at = history.get_save_time(operator, epoch.in_force[operator])
-        # A revocation comes with an empty disk, and a registry that goes back forgets it.
-        is_lost = history.was_disk_lost(operator, saved_at, inf) or any(
-            saved_at <= time and history.was_registry_lost(time, epoch.time)
-            for time in history.revocations.get(operator, ())
+        # A registry that goes back forgets a revocation or a reset. P12 checks the channels that were told.
+        is_lost = history.was_disk_lost(operator, saved_at, inf) or history.was_registry_lost(
+            saved_at, epoch.time
         )
         if operator not in epoch.refuted or not is_lost:
             yield f"{operator} reports no channels for its revision in force"
