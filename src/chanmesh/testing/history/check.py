@@ -4,6 +4,7 @@ It trusts only the documents that clients wrote and the recorder's clock, and im
 logic of the agents.
 """
 
+import math
 from collections.abc import Iterable, Iterator
 from functools import cache, partial
 
@@ -128,8 +129,14 @@ def check_listings(history: HistoryIndex) -> Iterator[Violation]:
         in_force = {name: document for name, each in reports.items() if (document := each.document)}
         refuted = {name: each.refuted.document for name, each in reports.items() if each.refuted}
         yield from check_consent_listings(listings, in_force, refuted)
+        # After a loss, a link that no read has shown looks like a deferred one.
+        entries = in_force | {
+            name: each.in_force.document
+            for name, each in reports.items()
+            if each.in_force and each.deferred and history.has_lost_link([name, *each.deferred], math.inf)
+        }
         yield from check_explanations(
-            listings, in_force, refuted, {each.channel for each in history.withdrawals}
+            listings, entries, refuted, {each.channel for each in history.withdrawals}
         )
 
 
