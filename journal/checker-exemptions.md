@@ -58,13 +58,16 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 
 | Exemption | Checker | Reason |
 | --- | --- | --- |
-| Until a member that applied a lost epoch connects, a silently rolled-back registry may miss that epoch's channels and saves. If it went back to before the first epoch, a read may give epoch 0, and a test cluster may be held again. A backup from such a window lacks those epochs too. | Simulator | Nothing distinguishes it from a new leader. The recorder finds the end of that window by itself. Real coordinators detect a copied directory, so chaos runs have no such exemption. |
-| A member leaves force, and loses its channels. Its own disk must have been replaced beside a second loss, or its state must be from such a window. If that registry is lost too, either of the two states may yield. | Simulator | Two surviving states can contradict each other. An intact disk that was decided in full knowledge never yields. |
+| Until a member that applied a lost epoch connects, a silently rolled-back registry may miss that epoch's channels and saves. If it went back to before the first epoch, a read may give epoch 0, and a test cluster may be held again. A backup from such a window lacks those epochs too. | Simulator | Nothing distinguishes it from a new leader. The recorder finds the end of that window by itself. Coordinators detect the copied directories of a chaos run, which so has no such exemption. The window is real after a VM or file system snapshot, and with etcd on a replica that did not lead. |
+| A member leaves force, and loses its channels. Its own disk must have been replaced beside a second loss, or its state must be from such a window. If that registry is lost too, either of the two states may yield. | Simulator | Two surviving states can contradict each other. An intact disk that applied its commits, and was decided in full knowledge, never yields. |
+| An intact disk yields, if it missed a commit that its neighbours applied before the registry was lost. | Simulator | The oracle must find the revisions in force of its component unsatisfiable. |
+| A member whose only commit was lost with the registry, unapplied, blocks like one that lost its rules. | Simulator | Its store equals an old disk from before that commit. The oracle still has to confirm each blocked change. |
+| A refuted member has no channels for a revision in force from before a lost registry. | Simulator | The registry may have forgotten its revocation or reset. P12's check covers channels that it was told. |
 | A revision number restarts, or an earlier state counts as held, after both an operator's disk and the registry were lost. | Both | Those are the only two copies. |
 | A replacement that an old disk acknowledged gets a higher number later. | Both | The agent learns of the lost numbers from the registry. The document must stay the same. |
 | After a lost registry, a link stays unverified towards any member without channels. | Simulator | An old disk from before the first commit looks like that of a new member. |
 | An unverified link blocks a change with an earlier state of a lost member. | Simulator | The updates of that link were lost too. |
-| An old disk counts as lost rules, if the registry forgot its revision or its revocation, if it has only that revision's identifier, if it held a withdrawn channel, or if the revisions in force contradict each other. | Simulator | Nothing shows that its document was in force, or no channels satisfy it. The oracle still has to confirm each blocked change. |
+| An old disk counts as lost rules, if the registry forgot its revision or its revocation, if it has only that revision's identifier, if it held a withdrawn channel, or if the revisions in force of its component contradict each other. | Simulator | Nothing shows that its document was in force, or no channels satisfy it. The oracle still has to confirm each blocked change. |
 | After a lost registry, the cooperative removes unknown names: at once if a member without channels waits for one, and otherwise after all verdicts were checked. | Simulator | An unknown name cannot be told from an offline member. |
 | `operator/*` stands for nothing beside a declared constraint, while the two ends share no key. Once all are online, that needs an end that has lost its channels. | Both | The terms cannot be sealed. It errs towards `incomplete`. |
 | An agent whose last write failed may forget an epoch that it reported. | Both | It keeps answering with a full disk. Its channels are still checked. |
@@ -76,11 +79,17 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 | --- | --- |
 | A document or link is relaxed during an attempt. | Its nogoods are checked against the conjunction of the versions. |
 | An epoch moves a fixed cell during an attempt, or a premise names a channel outside that conjunction. | Nogoods that assume it hold vacuously. They can only block a change. |
-| An operator is offline after a lost registry. | Its constraints are those of every lost epoch, since the link can be of any. |
+| An operator is offline after a lost registry, or beside an old disk. | Its constraints are those of every epoch that the link can be of. |
 | An operator that was taken for offline sent other channels. | A nogood must hold for one combination of the channels that it had. |
 | A history lacks an operator's result for an epoch. | Its revision is bounded by its other results. A verdict that this leaves open is `undecided`, and the run exits with 4. |
 | An operator has no result for an epoch, after a loss. | A history checks only channels that it has before and after, or that its lost store held last. |
 | A neighbour lost the revision in force. | A history does not check `unbound` and omitted exclusions towards it. The simulator does. |
+| An operator loses its disk and the registry, and then saves a document without its earlier consent. | P12 judges by the present documents, and the simulated client always supplies its whole file. The lost consent is not checked. |
+| An operator has lost a disk at any time. | P3 takes any of its saves for the latest. |
+| An agent is recovering. | Its feed is not checked. |
+| Neither end of a link answered for an epoch, after a loss. | The link is not checked. `unverified` has no time limit before the final snapshot. |
+| A replaced disk holds the state in force. | It may still lose its channels. Only a scripted test covers this. |
+| The registry is lost. | The simulator keeps the band plan. |
 
 ## Wrong guesses
 
