@@ -105,7 +105,7 @@ def test_promises_hold_if_the_registry_and_disks_are_lost_together(tmp_path):
     exit_code, report = run_chaos(tmp_path, *arguments)
     assert (report["violations"], report["logs_with_exceptions"]) == ([], [])
     assert exit_code == (4 if any(key.startswith("undecided_") for key in report) else 0)
-    assert {"fault_old-registry_count", "fault_empty-registry_count"} & report.keys()
+    assert report["fault_registry_loss_count"] and report["fault_disk_loss_count"]
 
 
 def test_cold_solves_are_requested_while_the_coordinator_is_killed(tmp_path):
