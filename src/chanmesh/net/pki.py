@@ -142,6 +142,14 @@ def parse_cooperative_id(authority_pem: bytes) -> bytes:
     return hashlib.sha256(split_certificates(authority_pem)[0]).digest()
 
 
+def read_cooperative_id(directory: Path) -> bytes:
+    """Return the id of the cooperative whose certificate the data directory `directory` holds."""
+    try:
+        return parse_cooperative_id((directory / AUTHORITY_FILE).read_bytes())
+    except (OSError, ValueError) as error:
+        raise InputError(f"{directory / AUTHORITY_FILE}: cannot load ({error})") from error
+
+
 def _start_certificate(
     subject: x509.Name,
     issuer: x509.Name,
@@ -432,22 +440,6 @@ def read_coordinators(directory: Path) -> list[str]:
 def write_coordinators(directory: Path, addresses: Sequence[str], is_durable: bool = True) -> None:
     content = "".join(f"{address}\n" for address in addresses).encode()
     write_private_file(directory / COORDINATORS_FILE, content, is_durable)
-
-
-def provision_operator(
-    authority: Authority, operator: str, directory: Path, coordinators: Sequence[str]
-) -> Credentials:
-    """Enrol an operator without a token, a running coordinator or an fsync. For test clusters only.
-
-    The key is made where the authority's key is. The coordinator records the member at its first connection.
-    """
-    key = Ed25519PrivateKey.generate()
-    certificate = authority.issue_certificate(
-        Role.OPERATOR, operator, key.public_key().public_bytes_raw(), create_generation()
-    )
-    credentials = Credentials(directory, key, certificate)
-    credentials.save(authority.certificate_pem, coordinators, is_durable=False)
-    return credentials
 
 
 class HostIdentity:

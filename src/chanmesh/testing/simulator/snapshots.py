@@ -6,7 +6,6 @@ from chanmesh.model.result import Result
 from chanmesh.testing.simulator.clients import get_saved_revision
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.history import History, OperatorState, Snapshot
-from chanmesh.testing.simulator.oracle import is_satisfiable
 from chanmesh.testing.simulator.recorder import Recorder
 
 
@@ -14,7 +13,9 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
     history, leader = recorder.history, cluster.leader
     running = {name: driver for name, driver in cluster.agents.items() if driver.is_running}
     audit = leader.leader.get_status(leader.read_clock()).audit
-    erased = {name for name in history.lost_disks if not (name in results and results[name].channels)}
+    # After a lost registry, a member that missed its first commit looks like an old disk from before it.
+    doubtful = cluster.agents if history.registry_losses else history.lost_disks
+    erased = {name for name in doubtful if not (name in results and results[name].channels)}
     states = {name: state for name in cluster.agents if (state := _find_state(history, name, name in erased))}
     lost = [
         name
@@ -59,5 +60,5 @@ def _can_regain_state(history: History, operator: str, state: OperatorState) -> 
     return (
         operator in in_force
         and withdrawn.isdisjoint(state.channels.values())
-        and is_satisfiable(revision.document for revision in in_force.values())
+        and not history.has_contradiction(operator, history.epochs[-1], inf)
     )

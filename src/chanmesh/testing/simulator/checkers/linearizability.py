@@ -4,7 +4,8 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from chanmesh.checkers.problem import build_problem
-from chanmesh.testing.simulator.history import History
+from chanmesh.model.result import Result
+from chanmesh.testing.simulator.history import Epoch, History
 
 
 def check_linearizability(history: History) -> Iterator[str]:
@@ -28,12 +29,25 @@ def _check_reported_revisions(history: History) -> Iterator[str]:
         number = result.in_force.revision if result.in_force else result.revision
         time, earlier = last.get(operator, (0.0, 0))
         has_lost_both = history.was_disk_lost(operator, time, read.ended_at) and (
-            history.was_registry_lost(0.0, read.ended_at)
+            _has_registry_forgotten(history, operator, earlier, time, read.ended_at)
             or history.was_revoked(operator, time, read.ended_at)
         )
         if number < earlier and not has_lost_both:
             yield f"a read returned {result} after revision {earlier} was in force"
         last[operator] = (read.ended_at, number)
+
+
+def _has_registry_forgotten(history: History, operator: str, number: int, since: float, until: float) -> bool:
+    """A loss before the read at `since` counts only if the registry has not had revision `number` again."""
+    known_at = max(
+        (
+            each.time
+            for each in history.epochs
+            if each.time <= since and each.in_force.get(operator, (0,))[0] >= number
+        ),
+        default=0.0,
+    )
+    return history.was_registry_lost(known_at, until)
 
 
 def _check_epoch_order(history: History) -> Iterator[str]:
@@ -47,11 +61,22 @@ def _check_epoch_order(history: History) -> Iterator[str]:
             for peer in earlier.in_force.keys() & later.in_force.keys() & set(new.deferred):
                 relations = build_problem([old.document, earlier.in_force[peer].document]).relations
                 is_bound = any(relation.entry.startswith("constraints.") for relation in relations)
-                if is_bound and not history.has_lost_state(operator, earlier):
+                # A vote, or a restored registry, can put a revision in force after its disk was lost.
+                saved_at = history.get_save_time(operator, old)
+                if is_bound and not history.was_disk_lost(operator, saved_at, later.time):
                     yield f"epoch {later.number} defers the bound constraints between {operator} and {peer}"
             is_completed = (new.whole or new) == old.whole and set(new.deferred) < set(old.deferred)
             if new != old and new.number <= old.number and not is_completed:
                 yield f"epoch {later.number} replaces revision {old.number} of {operator} by {new.number}"
+
+
+def _is_of_hidden_commit(history: History, answer: Result, epoch: Epoch) -> bool:
+    """A delayed update from before a silent rollback can commit channels of which `epoch` knows nothing."""
+    return any(
+        lost.committed.get(answer.operator) == answer.assignment and history.is_hidden_from(lost, epoch)
+        for lost in history.epochs
+        if answer.operator in lost.committed
+    )
 
 
 def _check_answers(history: History) -> Iterator[str]:
@@ -61,7 +86,8 @@ def _check_answers(history: History) -> Iterator[str]:
         if len(answers) > 1:
             yield f"epoch {number} changed from {answer} to {answers[1]}"
         elif epoch is None or operator not in (covered := epoch.in_force | epoch.refuted):
-            yield f"no decided epoch covers {answer}"
+            if epoch is None or not _is_of_hidden_commit(history, answer, epoch):
+                yield f"no decided epoch covers {answer}"
         elif answer.revision != covered[operator].number:
             yield f"{answer} is of an epoch that covers revision {covered[operator].number}"
         elif (answer.status == "unsatisfiable", answer.refuted_count) != (

@@ -22,8 +22,39 @@ from chanmesh.testing.simulator.history import (
 
 def check_protection(history: History) -> Iterator[str]:
     yield from _check_told_channels(history)
+    yield from _check_unverified_moves(history)
     yield from _check_locks(history)
     yield from _check_band_plans(history)
+
+
+def _check_unverified_moves(history: History) -> Iterator[str]:
+    """`unverified` excuses no new conflict between two intact disks, which both hold their link."""
+    for previous, epoch in pairwise(history.epochs):
+        if any(each.time < epoch.time for each in history.rollbacks):
+            return
+        intact = [name for name in history.saves if not history.was_disk_lost(name, 0.0, epoch.time)]
+        for neighbour in epoch.committed.keys() & intact:
+            for result in history.results.get((neighbour, epoch.number), ())[:1]:
+                old = [
+                    (each.revision, answer)
+                    for each in history.iterate_states(neighbour, previous)
+                    for answer in history.results.get((neighbour, each.epoch.number), ())
+                    if answer.channels
+                ][:1]
+                for operator in set(result.unverified).intersection(intact):
+                    told = [
+                        each
+                        for each in history.iterate_states(operator, epoch)
+                        if (operator, each.epoch.number) in history.results
+                    ][:1]
+                    if (
+                        old
+                        and told
+                        and not history.was_revoked(operator, 0.0, epoch.time)
+                        and (conflict := _find_conflict(told[0], epoch.in_force[neighbour], result))
+                        and not _find_conflict(told[0], *old[0])
+                    ):
+                        yield f"{result} moved into a conflict with the intact {operator}: {conflict}"
 
 
 def _check_locks(history: History) -> Iterator[str]:
@@ -96,8 +127,10 @@ def _may_have_lost_channels(history: History, earlier: Read, read: Read, epochs:
 def _may_yield(history: History, operator: str, time: float) -> bool:
     """After two losses, two states can contradict each other, and one then has to leave force.
 
-    That is never the state of an intact disk that was decided in knowledge of all others.
+    That is never the state of an intact disk that applied its commits, if they knew of all other states.
     """
+    if _is_contradicted_by_missed_commit(history, operator, time):
+        return True
     commits = [each for each in history.epochs if operator in each.committed and each.time < time]
     is_blind = any(history.is_hidden_from(lost, commit) for lost in history.epochs for commit in commits)
     # A second lost registry forgets which of two states was decided without knowledge of the other.
@@ -109,6 +142,17 @@ def _may_yield(history: History, operator: str, time: float) -> bool:
     )
     lost = [name for name in history.lost_disks if history.was_disk_lost(name, 0.0, time)]
     return is_blind or (operator in lost and (len(lost) > 1 or history.was_registry_lost(0.0, time)))
+
+
+def _is_contradicted_by_missed_commit(history: History, operator: str, time: float) -> bool:
+    """Only its neighbours applied a commit before the registry was lost, and no solution has both ends."""
+    epochs = [each for each in history.epochs if each.time < time and operator in each.in_force]
+    return any(
+        operator in each.committed
+        and (operator, each.number) not in history.results
+        and history.was_registry_lost(each.time, time)
+        for each in epochs
+    ) and history.has_contradiction(operator, epochs[-1], epochs[-1].time)
 
 
 def _list_uncovered_states(

@@ -59,9 +59,12 @@ def _check_channels(
     """Only its disk holds the channels of an operator's private cells, so they can be lost with it."""
     operator = result.operator
     if result.channels is None:
-        saved = epoch.in_force[operator].whole or epoch.in_force[operator]
-        saved_at = min(time for time, each in history.saves[operator] if each == saved)
-        if operator not in epoch.refuted or not history.was_disk_lost(operator, saved_at, inf):
+        saved_at = history.get_save_time(operator, epoch.in_force[operator])
+        # A registry that goes back forgets a revocation or a reset. P12 checks the channels that were told.
+        is_lost = history.was_disk_lost(operator, saved_at, inf) or history.was_registry_lost(
+            saved_at, epoch.time
+        )
+        if operator not in epoch.refuted or not is_lost:
             yield f"{operator} reports no channels for its revision in force"
         return
     earlier = next((each for each in history.iterate_states(operator, epoch) if each.epoch != epoch), None)
