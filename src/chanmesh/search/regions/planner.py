@@ -99,7 +99,9 @@ class Planner:
         if count >= 0 and late_fraction > _MAX_LATE_FRACTION:
             new_tick_s = round_interval(min(max(tick_s + INTERVAL_STEP_S, 0.85 * total.delay_s), 3 * tick_s))
         elif self._timely_wave_count >= 3 or (self._timely_wave_count and tick_s > 0.3):
-            new_tick_s = round_interval(max(self._options.scheduler.tick_s, 0.85 * tick_s))
+            new_tick_s = round_interval(
+                max(self._options.scheduler.tick_s, min(0.85 * tick_s, tick_s / 2 + 0.15))
+            )
         else:
             return tick_s
         self._timely_wave_count = -1 if abs(new_tick_s - tick_s) > INTERVAL_STEP_S / 2 else 0
@@ -143,9 +145,9 @@ class Planner:
                 if cost > 1.5 * self._previous_cost and 2 * cell_count < options.size_limit:
                     self._space_period_s *= 3
                 self._previous_cost = cost
-            self._period_ends_at = now + (
-                self._space_period_s if self._period_index % 2 else 3 * options.space_period_s
-            )
+            overrun_s = now - self._period_ends_at  # A period lasts whole waves, which a busy CPU lengthens.
+            pause_s = 3 * (options.space_period_s + overrun_s)
+            self._period_ends_at = now + (self._space_period_s if self._period_index % 2 else pause_s)
         if has_periods and self._period_index % 2 == 0:
             return 0
         if now >= self._round_at:
