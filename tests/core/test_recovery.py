@@ -251,3 +251,21 @@ def test_replacement_survives_a_restart_after_a_delayed_sync_of_the_lost_disk():
     cooperative.start_agent("a")
     cooperative.run_for(15)
     assert cooperative.read_latest("a").assignment == {"x": 4}
+
+
+def test_pruned_revision_that_a_restored_registry_revives_is_not_lost():
+    cooperative = create_pair()
+    backup = dict(cooperative.cluster.registry)
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(5)
+    votes = cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.stop_agent("a")
+    cooperative.cluster.leader.remove_member("a")
+    cooperative.run_for(1)
+    cooperative.start_agent("a")
+    cooperative.run_for(10)
+    assert cooperative.agents["a"].agent.in_force is None
+    cooperative.replace_registry(backup | {registry_rows.RESTORED_KEY: b""})
+    votes.discard()
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").assignment == {"x": 3}

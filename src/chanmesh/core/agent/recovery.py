@@ -145,7 +145,9 @@ class StoreRecovery:
     def _check_revisions(self, update: Update) -> None:
         header, revisions = self._header, self._context.revisions
         is_outdated = update.standing is _UNREPORTED and update.state_epoch < header.state_epoch
-        named = () if is_outdated else (update.in_force, update.refuted, update.saved)
+        named = [] if is_outdated else [update.in_force, update.refuted, update.saved]
+        if update.state_epoch < header.held_epoch and update.in_force.number < revisions.saved.number:
+            named = named[1:]  # An old registry has revived a revision that this store may have pruned.
         lost = max([each.number for each in named if not revisions.contains(each)], default=0)
         if lost > header.lost_revision and lost >= header.replacement:
             self._context.counters["lost_revision_count"] += 1
