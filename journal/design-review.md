@@ -175,3 +175,63 @@ flags for injected network conditions are hidden from `--help`.
 - An agent runs 48 searches. A 49th waits, so that many hard changes at one hub delay an easy one that needs the hub to move.
 - `net/pki.py` holds the authority, the credentials and the test-only `provision_operator`.
 - `search` reuses names that mean something else in other packages, such as `Member`, `Directory`, `Probe` and `generation`.
+
+## Fourth review, before 0.4.0
+
+A model that had written none of the code read all of `core` and `protocol`, the changes since 0.3.0 to `agent`, `coordinator`, `net`,
+`model`, `migration` and `cli`, and the scheduler and regions of `search`. It did not read the rest of `search`, the pages' scripts or `testing`.
+
+### Why `core` grew
+
+The redesign of recovery was estimated to delete 600 to 800 lines. Instead `core` went from 7,836 lines to 8,657, although its 242 lines
+of migration moved out. The guess was that the redesigns had left dead code behind. That was wrong.
+
+| Method | Result in `core` |
+| --- | --- |
+| vulture, and a search for definitions that no product code reads | Only `attempt_documents`, through which the simulator's checkers see an attempt |
+| Statement coverage of fault seeds 1 to 140 | 97% of 6,075. The rest is format 1, refusals of bad messages, users' queries and rare recoveries |
+| Repeated runs of four lines or more | Constructor arguments, and one call of `Result` |
+| Options that nothing reads | None, also in `search` |
+
+The new lines are behaviour that 0.3.0 lacked: a roster that lets a global attempt outlive its members, deferred declarations, locks and band plans
+that hold at once, budgets for what-ifs, and the copying of links and consent. A smaller `core` therefore needs fewer cases, not a clean-up.
+
+### Changed
+
+| Finding | Change |
+| --- | --- |
+| `Vote.is_locking` repeated whether the vote has a summary, and the leader had a branch for their disagreement | It is derived |
+| `Transaction.load` ignored the step's immutable rows and deleted prefixes. No caller could reach that: documents are loaded only at the start, and prefixes are deleted last in a step | It honours both, with a test |
+| Both conversions parsed and checked the format version, and listed the removed attempt kinds | `migration/formats.py` |
+| `load_document` had only a test as caller; `provision_operator` was in `net/pki.py` | Deleted; moved to `testing/launcher/keys.py` |
+| A set of booleans stood for one flag, and several assignments packed unrelated values into a tuple of several lines | Plain statements |
+| `restore` failed with a traceback if the directory's `ca.pem` was damaged, because `cryptography` raises `ValueError` | `read_cooperative_id` names the file, for all three readers |
+| `docs/network.md` gave the protocol version of 0.3.0 | Corrected |
+
+The summary of fault seeds 1 to 100, with all its counters, was equal before and after the changes to `core`.
+
+### Libraries
+
+| Use | Checked | Outcome |
+| --- | --- | --- |
+| msgspec's `omit_defaults` keeps an offset's `direction` out of the frozen link digest | Experiment | It compares by identity, so an equal but distinct string "either" is encoded. JSON, TOML, patches and decoding all give the one object. Code that builds an `Offset` from other text must go through the parser |
+| aiohttp repeats `PUT` and `DELETE` on a stale connection, and the server now refuses a repeated nonce | Source | The client signs again, so a write can still arrive twice, as before. The idempotency key covers a document |
+| openpyxl's `fullCalcOnLoad` and built-in number formats | Source | It defaults to true when read, so the raw XML is the right place to look. An unknown built-in format reads as General |
+| etcd's refusal of a large reply | The gateway client's error codes; not run against 3.4.16 | It is not retried as transient, and seven chunks are 3.5 MiB |
+| python-sat's budgets, cores and models under assumptions | Experiment with MiniSat and CaDiCaL | As used |
+| SQLite: the cooperative's id is inserted when a store opens | Reading | It is one synced autocommit, so the first start after an upgrade needs a writable disk |
+
+### Left
+
+| Finding | Why |
+| --- | --- |
+| `decode_derivation` | The conversion of stores now uses it |
+| `AgentService.replace_document` and `patch_document` have only tests as callers | The script that writes each release's fixtures calls them, also on earlier releases |
+| `LeaderOutput.needs_fence` equals `bool(messages)` | The test of the read fence disables it there |
+| Eight counters of `core` that nothing reads by name | They are exported as metrics |
+| `rejoin_count` and `new_history_count` are named after the old recovery | They are names of metrics. `models/session.pml` uses the old word too |
+| `has_implied_consent`, `is_migrated`, `link/upgrade.py` and the verdict `UNSATISFIABLE` are in the running protocol | Sealed link updates of format 1 can be opened only by their receiver, after the registry's conversion. They can go with support for 0.2.0 |
+| An agent holds the band plan in its runner, and its service reads the file again | They differ if the file is damaged, which the service reports |
+| Three leader classes take the same five tables, and `HeldLeader` overrides the leader's private methods | Both need a redesign of the leader's parts |
+| `StoreRecovery` has three states, but ten further variables in itself and the header, mostly for lost revisions and consent | It is the hardest part of `core` to change, and its table and model do not cover those variables. Split it into three classes first |
+| `search/options.py` claims every tuning value, but `stall.py`, `ticker.py` and `regions/planner.py` have their own | They were still being tuned |
