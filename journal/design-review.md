@@ -204,11 +204,12 @@ that hold at once, budgets for what-ifs, and the copying of links and consent. A
 | `Transaction.load` ignored the step's immutable rows and deleted prefixes. No caller could reach that: documents are loaded only at the start, and prefixes are deleted last in a step | It honours both, with a test |
 | Both conversions parsed and checked the format version, and listed the removed attempt kinds | `migration/formats.py` |
 | `load_document` had only a test as caller; `provision_operator` was in `net/pki.py` | Deleted; moved to `testing/launcher/keys.py` |
+| `search` had its own `find_changed_names`, and `core` three tests for an initiator | One of each. The search's update now costs only the changed entries |
 | A set of booleans stood for one flag, and several assignments packed unrelated values into a tuple of several lines | Plain statements |
 | `restore` failed with a traceback if the directory's `ca.pem` was damaged, because `cryptography` raises `ValueError` | `read_cooperative_id` names the file, for all three readers |
 | `docs/network.md` gave the protocol version of 0.3.0 | Corrected |
 
-The summary of fault seeds 1 to 100, with all its counters, was equal before and after the changes to `core`.
+The summary of fault seeds 1 to 100, with all its counters, was equal before and after the changes to `core` and `search`.
 
 ### Libraries
 

@@ -41,6 +41,10 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     def is_global(self) -> bool:
         return self.kind is AttemptKind.COLD
 
+    def has_initiator(self, operator: str) -> bool:
+        """Every member counts as an initiator of a global attempt."""
+        return self.is_global or operator in self.initiators
+
     @property
     def tag(self) -> bytes:
         """The bytes that bind link digests, sealed literals and nogood ids to this attempt."""

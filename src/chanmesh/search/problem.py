@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from copy import copy
 
 from chanmesh.model.channel_sets import ChannelSet
+from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document
 from chanmesh.model.rules import BaseRule, Constraint, Rule
 from chanmesh.search.interface import BoundConstraint, Priority
@@ -21,15 +22,6 @@ def iterate_bits(mask: int) -> Iterator[int]:
         lowest = mask & -mask
         yield lowest.bit_length() - 1
         mask ^= lowest
-
-
-def _list_changed_keys(previous: Mapping[str, object], current: Mapping[str, object]) -> list[str]:
-    if previous is current:
-        return []
-    changed = [
-        key for key, value in current.items() if (old := previous.get(key)) is not value and old != value
-    ]
-    return changed + [key for key in previous if key not in current]
 
 
 class Cell:
@@ -168,10 +160,7 @@ class LocalProblem:
         previous, self.document = self.document, document
         if document is previous:
             return False
-        entries, rules = (
-            _list_changed_keys(previous.cells, document.cells),
-            _list_changed_keys(previous.rules, document.rules),
-        )
+        entries = find_changed_names(previous.cells, document.cells)
         changed = {
             self._get_or_create_cell(name): None
             for name in entries
@@ -179,7 +168,7 @@ class LocalProblem:
             or name not in document.cells
             or previous.cells[name].domain != document.cells[name].domain
         }
-        for name in rules:
+        for name in find_changed_names(previous.rules, document.rules):
             changed.update(self._replace_rule(name, document.rules.get(name)))
         if changed:
             self._update_domains(changed)

@@ -153,13 +153,9 @@ class Scheduler:
         self._record_candidate_changes(touched)
         table.run_ticks(now)
         adopted: dict[Cell, int] = {}
+        counts, max_count = self._adoption_counts, self._options.max_adoption_count
         for region in table.remove_ended_regions():
-            counts = self._adoption_counts
-            if (
-                0
-                < max([counts[cell] + 1 for cell in region.result], default=0)
-                <= self._options.max_adoption_count
-            ):
+            if region.result and all(counts[cell] < max_count for cell in region.result):
                 counts.update(region.result.keys())
                 scope.counters["adoption_count"] += 1
                 adopted.update(region.result)

@@ -184,7 +184,7 @@ class AttemptTable:
         if (vote := attempt.votes.pop(operator, None)) is not None:
             attempt.digest_sum -= int.from_bytes(vote.digest_sum)
             del self._voted[operator][attempt]
-            if attempt.id.is_global or operator in attempt.id.initiators:
+            if attempt.id.has_initiator(operator):
                 attempt.missing[operator] = None
 
     def confirm_attempts(self, operator: str, sync: Sync | None, now: float) -> list[OpenAttempt]:

@@ -166,11 +166,8 @@ class NogoodExchange:
     def forward_nogoods(self) -> None:
         """Pass each violated nogood whose lowest agent is another to that agent."""
         store = self.store
-        pending, store.changed_violated = (
-            store.violated if self._has_forgotten else store.changed_violated,
-            {},
-        )
-        self._has_forgotten = False
+        pending = store.violated if self._has_forgotten else store.changed_violated
+        store.changed_violated, self._has_forgotten = {}, False
         for stored in pending:
             if not stored.is_binding:
                 self.store.mark_used(stored)

@@ -42,10 +42,8 @@ class LocalCounting:
                 continue
             if footprints[0].slots:
                 footprints = _complete_slots(vertices, footprints)
-            candidates, adjacency = (
-                list(map(Candidate, footprints, lists)),
-                _build_adjacency(vertices, footprints),
-            )
+            candidates = list(map(Candidate, footprints, lists))
+            adjacency = _build_adjacency(vertices, footprints)
             for clique in iterate_full_cliques(candidates, adjacency, 0, options.max_clique_search_nodes):
                 if len(clique.members) >= options.min_clique_size:
                     lemmas.append(_build_lemma(clique, vertices, candidates))

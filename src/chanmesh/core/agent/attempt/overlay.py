@@ -53,7 +53,7 @@ class LinkOverlay:
         self._committed = context.committed
         self._attempt = attempt
         self._is_global = attempt.is_global
-        self._is_initiator = attempt.is_global or context.operator in attempt.initiators
+        self._is_initiator = attempt.has_initiator(context.operator)
         self._verifies_links = self._is_initiator
         self._changed: dict[str, None] = {}
 

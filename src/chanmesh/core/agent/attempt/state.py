@@ -70,7 +70,7 @@ class AttemptState:
         self.empty_nogood_id: bytes | None = None
         self._context = context
         self._take_vote_number = take_vote_number
-        self._is_initiator = attempt.is_global or context.operator in attempt.initiators
+        self._is_initiator = attempt.has_initiator(context.operator)
         self._is_unsaved = unsaved_index is not None
         self._overlay = LinkOverlay(context, attempt, unsaved_index or context.committed.get_index(revision))
         self._exchange = Exchange(context, attempt, incarnation, self._overlay, now)
@@ -108,6 +108,10 @@ class AttemptState:
     @property
     def is_searching(self) -> bool:
         return self._run is not None
+
+    @property
+    def _has_conflict(self) -> bool:
+        return not (self._run and self._run.search.is_consistent)
 
     def collect_declarations(self) -> dict[str, Declaration]:
         """Return the neighbours' declarations for the links that this attempt has reached."""
@@ -221,9 +225,7 @@ class AttemptState:
                 self._progress_interval_s, min((now - self.started_at) / 8, MAX_PROGRESS_INTERVAL_S)
             )
             self._progress_at = now + interval_s
-            output.control_messages.append(
-                Progress(self.id, not (self._run and self._run.search.is_consistent), self._is_refuted)
-            )
+            output.control_messages.append(Progress(self.id, self._has_conflict, self._is_refuted))
 
     def close(self) -> None:
         self._exchange.record_last_values()
@@ -269,8 +271,7 @@ class AttemptState:
         if now >= self._detach_request_at:
             self._detach_request_at = now + self._context.options.progress_interval_s
             waiting_for, self._blocking_peers = tuple(self._blocking_peers)[:MAX_WAITING_FOR_COUNT], {}
-            has_conflict = not (self._run and self._run.search.is_consistent)
-            output.control_messages.append(Progress(self.id, has_conflict, waiting_for=waiting_for))
+            output.control_messages.append(Progress(self.id, self._has_conflict, waiting_for=waiting_for))
         else:
             self.wake_at = min(self.wake_at, self._detach_request_at)
 
