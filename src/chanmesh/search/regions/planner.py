@@ -97,7 +97,8 @@ class Planner:
         late_fraction, count = total.delay_s / tick_s - 1, self._timely_wave_count
         self._timely_wave_count = count + 1 if count < 0 or late_fraction < _MIN_LATE_FRACTION else 0
         if count >= 0 and late_fraction > _MAX_LATE_FRACTION:
-            new_tick_s = round_interval(min(max(tick_s + INTERVAL_STEP_S, 0.85 * total.delay_s), 3 * tick_s))
+            timely_tick_s = max(tick_s + INTERVAL_STEP_S, 0.85 * total.delay_s)
+            new_tick_s = round_interval(min(timely_tick_s, max(tick_s, self._options.regions.max_tick_s)))
         elif self._timely_wave_count >= 3 or (self._timely_wave_count and tick_s > 0.3):
             new_tick_s = round_interval(
                 max(self._options.scheduler.tick_s, min(0.85 * tick_s, tick_s / 2 + 0.15))
