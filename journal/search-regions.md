@@ -92,7 +92,7 @@ Town 2 of seed 1 takes the lanes over 400 s even with 4,096 lanes and no late va
 | The ten towns of seed 1 (model) | | Eight in 24 to 85 s; two over 1.85 million nogoods |
 | Ten towns at once (real) | Ticks of 0.15 s | Ticks of 0.25 s, which slow the lanes too |
 
-So the lanes always run, and the spaces get growing periods, which refutations need. A solved space is copied into lanes, which have the
+So the lanes always run, and the spaces get periods, which grow for a refutation ([refutations](refutations.md)). A solved space is copied into lanes, which have the
 agreement, the fit to frozen cells and the undoing of retunings already. That failed until an imported cell waited for its neighbours'
 values of the same wave. After that, a town was solved 2.5 s after its first solved space (engine).
 
@@ -100,3 +100,46 @@ Deleted for simplicity, without a run of their own: the spaces' update periods a
 
 ## Concurrent attempts
 
+Real. `additions-disk` has 36 hard changes, and `withdrawal-disk` leaves about 240 open at once in ten towns. Each attempt has its own regions.
+
+| Variant | `additions-disk`: open attempts | `withdrawal-disk`: open attempts |
+| --- | --- | --- |
+| Unaligned ticks | 21 at 365 s | |
+| Aligned ticks, and the spaces at a quarter of their periods under load | 6 at 300 s | 176 at 191 s |
+| A region pauses for 15 s behind two earlier regions of other attempts, ordered by virtual time | | 187 at 184 s, 163 at 316 s |
+| The same behind one; a timeout doubles the tick | 17 at 282 s, 14 at 443 s | 180 at 184 s |
+| No pauses; longer periods of the spaces | 17 at 343 s, with ticks of 2 s and waves of a minute | |
+| The spaces pause for three times the overrun of their period, and long ticks fall faster | 14 at 324 s | |
+| **The same, and late frames lengthen a tick to at most 0.4 s** | 7 at 322 s, 6 at 403 s | |
+
+The pauses were deleted. They did not relieve the CPU, and a paused agent's late probes inflated the tick, which once kept a fault seed
+from settling. So nothing orders concurrent attempts: they share the CPU equally.
+
+The withdrawal solves each town about 20 times, once for each operator that must move, and each solve is nearly as hard as the full town.
+Scheduling cannot remove that work. The next step is to merge the stalled attempts of one town into a joint attempt.
+
+## Tight networks
+
+Real, `very-tight`. v is the number of violated constraint ends.
+
+| Variant | Result |
+| --- | --- |
+| A constant stall level | v stays at 7,000 for 163 s |
+| The level falls after 30 s; sparse regions of 96 cells | v = 5,000 at 300 s |
+| The same with 200 ticks of min-conflicts | v = 7,500 at 300 s |
+| Min-conflicts only, from 12 s | v = 2,100 at 203 s, falling |
+| The level falls after 12 s; no sparse limit | v = 8 at 164 s, then 4 until 326 s with 128 votes missing |
+| The same after the fixes of detached members | v = 0 at 204 s |
+| **The level falls after 30 s, and the sparse limit ends then** | v = 3,200 at 355 s, falling |
+
+12 s is faster here, but `duplex` is still converging at that age. `small-operators` stays above v = 8,000 for 246 s.
+
+Under this load, inboxes drop frames, live peers pass their timeout, and the leader detaches them. The solve then commits without them, and
+a hub joins as a change that is as hard as the solve. That cost `country-buildings` its verdict too. It is not fixed.
+
+## Not done
+
+- 73 constants remain in `options.py`, and about a dozen elsewhere, of 106. The package has 8,300 lines against 7,900, with the new counting and chains.
+- The problem is still mutable and shared with the assignment. `scope` imports `counting` and `local_solver`, and `outbox` imports `abt.messages`.
+- Min-conflicts has no run without it on the final code, and neither have most of the regions' rules.
+- The default is slower than 0.3.0 on small cold refutations, which stall only after 12 to 28 s.
