@@ -54,4 +54,8 @@ and 112 s now. 2-FullIns_4 takes 121 s, against at most 34 s in 0.3.0.
 - **The FCC problem of 952 cells** has a core of about 30 cells on 20 channels. If one operator owns most of it (seed 1), its region stays
   between 1 and 20 in cost for minutes. That split timed out at 600 s, and another took 135 s. Two runs that also invited cells behind
   three or more blockers, with lanes and spaces in turn, took 285 and 416 s. Their regions were no larger, so that was not kept.
+- **Overload can still run away.** With seed 11, le450_15b has about 127 operators. On 4 processes it sent 11 GB, filled the inboxes, and was
+  killed for its memory at 490 s, with 8 GB in one process. le450_5a was undecided at 271 s, and le450_5c took 226 s.
+- **`excess-buildings`** takes 57 to 103 s, where 0.3.0 sent the lists and took 3 to 14 s.
+- **`private-sites`** with 20 operators, which is held out, took 166 s as a change on one of three seeds, and missed its 120 s.
 - After an overload the tick falls by only 15% in a wave, which takes minutes from 3 s.
