@@ -67,10 +67,13 @@ class DocumentLog:
                 self._report(
                     f"write {first.key!r} was acknowledged as revision {revisions[0]}; expected {revision}"
                 )
-            revision = revisions[-1]
+            has_skipped, revision = revisions[-1] > revision, revisions[-1]
             # A replacement that precedes the first contact is saved again, above the revisions that are lost.
-            highest = max(version.revision for version in self.versions) if is_replacement else 0
-            self._renumbered = range(revision + 1, highest + 2)
+            # So is a patch of it.
+            stop = 0 if has_skipped else self._renumbered.stop
+            if is_replacement:
+                stop = max(version.revision for version in self.versions) + 2
+            self._renumbered = range(revision + 1, stop)
             self.versions += [Version(number, document, first.invoked_at) for number in self._renumbered]
             if not self.has_lost_disk(first.invoked_at, acknowledged[0].completed_at):
                 self._floors.append((acknowledged[0].completed_at, revision))
