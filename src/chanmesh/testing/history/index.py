@@ -104,15 +104,15 @@ class HistoryIndex:
             self._find_deferred_links(operator)
 
     def _find_deferred_links(self, operator: str) -> None:
-        """A link that was in force before, and that no write has dropped since, is not deferred."""
+        """A link that was in force is not deferred, unless a write or a lost disk has dropped it since."""
         versions, reports = self.logs[operator].versions, self.by_operator[operator]
         earlier = Report({"epoch": 0}, versions[0], None, -math.inf, -math.inf)
         for epoch, report in sorted(reports.items()):
             if report.in_force is None or earlier.in_force is None:
                 continue
             if unverified := frozenset(report.result.get("unverified", ())):
-                is_forgotten = self.has_lost_both(
-                    operator, self.get_earliest_decision(earlier.result["epoch"]), report.completed_at
+                is_forgotten = self.logs[operator].has_lost_disk(
+                    self.get_earliest_decision(earlier.result["epoch"]), report.completed_at
                 )
                 linked = set() if is_forgotten else set(unverified - earlier.deferred)
                 for version in versions:
