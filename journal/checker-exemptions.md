@@ -64,7 +64,7 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 | A member whose only commit was lost with the registry, unapplied, blocks like one that lost its rules. | Simulator | Its store equals an old disk from before that commit. The oracle still has to confirm each blocked change. |
 | A refuted member has no channels for a revision in force from before a lost registry. | Simulator | The registry may have forgotten its revocation or reset. P12's check covers channels that it was told. |
 | A revision number restarts, or an earlier state counts as held, after both an operator's disk and the registry were lost. | Both | Those are the only two copies. |
-| A replacement that an old disk acknowledged gets a higher number later. | Both | The agent learns of the lost numbers from the registry. The document must stay the same. |
+| A replacement that an old disk acknowledged, or a patch of it, gets a higher number later. | Both | The agent learns of the lost numbers from the registry. The document must stay the same. |
 | After a lost registry, a link stays unverified towards any member without channels. | Simulator | An old disk from before the first commit looks like that of a new member. |
 | An unverified link blocks a change with an earlier state of a lost member. | Simulator | The updates of that link were lost too. |
 | An old disk counts as lost rules, if the registry forgot its revision or its revocation, if it has only that revision's identifier, if it held a withdrawn channel, or if the revisions in force of its component contradict each other. | Simulator | Nothing shows that its document was in force, or no channels satisfy it. The oracle still has to confirm each blocked change. |
@@ -84,6 +84,7 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 | A history lacks an operator's result for an epoch. | Its revision is bounded by its other results. A verdict that this leaves open is `undecided`, and the run exits with 4. |
 | An operator has no result for an epoch, after a loss. | A history checks only channels that it has before and after, or that its lost store held last. |
 | A neighbour lost the revision in force. | A history does not check `unbound` and omitted exclusions towards it. The simulator does. |
+| An operator's revision is refuted or blocked. | A history skips its consent listing, which is of that revision. |
 | An operator loses its disk and the registry, and then saves a document without its earlier consent. | P12 judges by the present documents, and the simulated client always supplies its whole file. The lost consent is not checked. |
 | An operator has lost a disk at any time. | P3 takes any of its saves for the latest. |
 | An agent is recovering. | Its feed is not checked. |
