@@ -99,6 +99,14 @@ def assert_violation(history, promise, text):
     assert any(found.promise == promise and text in found.message for found in violations), violations
 
 
+def test_unverified_link_of_a_replaced_disk_excuses_no_solved_neighbour(history):
+    del history["nightly"], history["a6"]
+    history["b5"].result.update(status="incomplete", unverified=["a"])
+    assert check_history(history.values()).violations == []
+    history["b5"].result.update(assignment={"x": 1})
+    assert_violation(history, "P1", "constraints.k: separation is violated")
+
+
 def test_correct_history_is_accepted(history):
     report = check_history(history.values())
     assert report.violations == []

@@ -57,6 +57,7 @@ def check_solution(
         problem._replace(relations=relations),
         list(filter(None, (get_in_force(r.result) for r in reports.values()))),
     )
+    yield from _check_deferred_claims(reports)
     saved = {
         operator: report.refuted.document if report.refuted else report.document or {}
         for operator, report in reports.items()
@@ -107,6 +108,22 @@ def check_solution(
                 continue
             elif neighbour in saved or not result.get("refuted_count"):
                 yield f"{operator}: excluded lists {name!r}, which no refuted revision leaves out"
+
+
+def _check_deferred_claims(reports: Mapping[str, Report]) -> Iterator[str]:
+    """A neighbour's deferral excuses no constraint that its declarer reports as bound and verified."""
+    for neighbour, other in reports.items():
+        for operator in sorted(other.deferred & reports.keys()):
+            report, result = reports[operator], reports[operator].result
+            if "assignment" not in result or not other.in_force or neighbour in result.get("unverified", ()):
+                continue
+            problem = build_problem([report.document or {}, other.in_force.document])
+            unbound = {f"constraints.{name}" for name in result.get("unbound", ())}
+            problem.relations[:] = [
+                each for each in problem.relations if each.operator == operator and each.entry not in unbound
+            ]
+            answers = filter(None, map(get_in_force, (result, other.result)))
+            yield from check_assignments(problem, list(answers))
 
 
 def _is_disclaimed(
