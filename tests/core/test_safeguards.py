@@ -563,9 +563,12 @@ def old_registry_decides_before_the_member_that_knows_better_returns(_):
     cooperative.start_agent("b")
     cooperative.set_channels("b", [4])
     assert cooperative.wait_for_commit("b", 10)
+    earlier_count = len(cooperative.list_messages(Vote))
     cooperative.check_promises()
     assignments = [getattr(cooperative.read_latest(operator), "assignment", None) for operator in "ab"]
     assert assignments == [{"x": 3}, {"x": 4}], "the registry did not recover"
+    new_states = [vote for vote in cooperative.list_messages(Vote)[earlier_count:] if vote.summary]
+    assert not new_states, "the registry did not recover the state of a, which had to search again"
 
 
 @pytest.mark.parametrize(("race", "remove_safeguard", "expected_error"), SAFEGUARDS)
