@@ -1,7 +1,7 @@
 # Review of the fault tests, checkers and models of 0.4.0
 
 This is a language model's review. It wrote none of the reviewed changes, and no person has read them. It covers every change since 12c98d1 to
-`tests/chaos`, `tests/simulator`, `models`, `checkers` and the simulator, history and chaos packages, up to b33b3bd.
+`tests/chaos`, `tests/simulator`, `models`, `checkers` and the simulator, history and chaos packages, up to abbddf7.
 [checker-exemptions.md](checker-exemptions.md) is the authors' list.
 
 **Verdict.** The weakened tests of 0.3.0 are restored, and the checkers are stricter than they were. A pass still does not show P2, P6 and P12 as they
@@ -29,28 +29,32 @@ are worded: see "Granted by no promise".
 The eleven open seeds run in `make test`. With the same file of pinned faults, exactly those eleven fail on 12c98d1, and all 25 pass now. A fault is pinned
 to a time and not to a protocol state, so the scripts in `tests/core` are the lasting tests of their causes.
 
-No limit, timing, workload or seed of an old fault test was relaxed. Three changes come close:
+No limit, timing, workload or seed of an old fault test was relaxed. These come close:
 
 | Change | Verdict |
 | --- | --- |
 | The save after a what-if runs without message loss (8f47059). | Accepted. The comparison is exact for it, and was skipped on a lossy network. |
 | `test_malformed_messages` runs until it has made five mutations (b07d6b9). | Accepted. It never runs fewer rounds than before. |
 | A member that lost its disk with the registry waits 1 s in its test, and not 20 s (d48f812). | The product changed: it now commits after 4 s, as `incomplete`. The test is of this release. |
+| `test_codebooks` gives a search 20 simulated seconds, and not 10 (3bc28b9). | Not a fault test, and not needed: it passes with 10. |
+| The pinned seeds lose the search options that 3bc28b9 removed. | The eleven failed in recovery and verdicts. Seeds 420006497 and 420063728 failed in the spaces, and no longer start them early. |
 
 ## Commits
 
 | Commits | Verdict |
 | --- | --- |
-| 71542f6, dff0300, 79adf4a, 4a8934f, bb87095, 8c681ac, c9976e5, 8f47059, 87d03de, 63defce, ae5288a, 45445e4, 130fc77, 85a8808, 59fa33e, 4b3debe, bb349b2, 0534c1f, bdcca7b, dc60af9 | Stricter. |
-| f7f9aff, 59b221d, 0c9ebc5, 5c6b05e, 3e560b3, b190adf, bc5920b, bdffa1c, a31db9a, dbb71c8, 6625554, 0667956, 01510af | New checks or faults. |
-| 94785b8, 2ba6e3b, faf8c22, aa20b41, 573e21f, d10ffdb, 7f06d0b, 653a5d1, e1d1d76, 7e4b994, 351555c, 2cb5220, d48f812, 79574f3, a9c82c2 | They follow the product, or move code. |
+| 71542f6, dff0300, 79adf4a, 4a8934f, bb87095, 8c681ac, c9976e5, 8f47059, 87d03de, 63defce, ae5288a, 45445e4, 130fc77, 85a8808, 59fa33e, 4b3debe, bb349b2, 0534c1f, bdcca7b, dc60af9, 91cb1cd, ad02c2c, 8d1a24b | Stricter. The last three answer this review, and the first two of those are its own patch. |
+| f7f9aff, 59b221d, 0c9ebc5, 5c6b05e, 3e560b3, b190adf, bc5920b, bdffa1c, a31db9a, dbb71c8, 6625554, 0667956, 01510af, ac32944, e4c5d26, b67f520 | New checks or faults. |
+| 94785b8, 2ba6e3b, faf8c22, aa20b41, 573e21f, d10ffdb, 7f06d0b, 653a5d1, e1d1d76, 7e4b994, 351555c, 2cb5220, d48f812, 79574f3, a9c82c2, 5f961d0, d2d69de, 3bc28b9, 8b964d2 and the other commits of the new search | They follow the product, or move code. |
 | 4693199, 6d0184b, 609b1c7, b7320e7 | The refutation model has a stricter assertion. The switches that it lost guard code that is gone. |
-| 77d7880, 143c278 | The recovery model has one link, and no eviction, deferral or silent rollback. Its assertion for the pin was off after any lost disk. It also holds if it is off only once the other end's disk and the registry are both lost. |
-| 2b97927, b280e33, eeea5e7, 4848fce, 2bf2ed0, f6a7f99, 5750dce, c0ab372, d1f55df, 81e3428 | Corrections of a checker that was wrong. |
-| d7b8e4d, ddb3c8a, a9e7baa, 9190635, 8ab4943, 173a939, 07c8724, 69513b1, 9fecf0d, ccaeb64, c23d6d6, f753ca8, 7a2b9dc, 2d1a476, 4b5b45f, 7e76207, bee3caa | Exemptions that P12 grants, because the result says so and is not `solved`. Some are wider than needed. |
-| 279fcb3, f227f83, 57c252b, 258a04b, 81f1880 | Exemptions that P6 grants, with an oracle. f227f83 and 81f1880 ask about the whole cooperative, and not about the link or member. |
-| ccd8ee9, 7f4683e | Wider premises for nogoods. Such a nogood can only block a change, and the oracle checks each blocked one. |
-| fd8c965, 0a1ef3d, 8051030, a38de2a, d0b62b7, 8e61dec, 71fbc6a, 1222a55, 74637d6, 28fc23f, 636fc04, 3a6e11e, d74c491 | Granted by no promise. |
+| 77d7880, 143c278 | The recovery model has one link, and no eviction, deferral or silent rollback. Its assertion for the pin was off after any lost disk. It is now off only once the other end's disk and the registry are both lost (79574f3). |
+| 2b97927, b280e33, eeea5e7, 4848fce, 2bf2ed0, f6a7f99, 5750dce, c0ab372, d1f55df, 81e3428, 519c876, 1b6845b, 2d0c11c, 6296a9f | Corrections of a checker that was wrong. |
+| d7b8e4d, ddb3c8a, a9e7baa, 9190635, 8ab4943, 173a939, 07c8724, 69513b1, 9fecf0d, ccaeb64, c23d6d6, f753ca8, 7a2b9dc, 2d1a476, 4b5b45f, 7e76207, bee3caa, e7fd87f, 3e1e35d, a2c8a78 | Exemptions that P12 grants, because the result says so and is not `solved`. Some are wider than needed. |
+| 279fcb3, f227f83, 57c252b, 258a04b, 81f1880 | Exemptions that P6 grants, with an oracle. f227f83 and 81f1880 asked about the whole cooperative, and now ask about one component. |
+| 03248f3 | It hid a violation of P1: after one lost disk, an intact operator was `solved` on that member's channel, and the history passed. dae1758 closes that, with a test. The reviewer wrote dae1758, so this review does not cover it. |
+| 5952d15 | It skips P11's listing for a blocked revision, where it could compare it with that revision. |
+| ccd8ee9, 7f4683e, 3ff3352 | Wider premises for nogoods. Such a nogood can only block a change, and the oracle checks each blocked one. |
+| fd8c965, 0a1ef3d, 8051030, a38de2a, d0b62b7, 8e61dec, 71fbc6a, 1222a55, 74637d6, 28fc23f, 636fc04, 3a6e11e, d74c491, 40a1a69, 73fbf64, 137c41e | Granted by no promise. |
 
 ## Granted by no promise
 
@@ -58,9 +62,11 @@ No limit, timing, workload or seed of an old fault test was relaxed. Three chang
 | --- | --- | --- | --- |
 | A silently rolled-back registry ignores the lost epochs' channels. | P12 | 4 | Real: an operator is `solved` on a neighbour's channel. A copied SQLite directory is detected. A snapshot of the machine is not, nor an etcd snapshot under a replica that did not lead. |
 | It answers with epoch 0. | P2 | 5 | Real, in the same window. The result is `pending`, without channels. |
-| Consent that was lost with the disk and the registry binds nothing. | P12 | | Real, and not listed by the authors. The check uses the neighbour's present document, and the simulated client always supplies its whole file. See below. |
-| A revision in force goes back after both losses. | P2 | 138 | No disk has the newer one. The condition was "any registry loss so far". |
+| An agent answers for an epoch that does not cover it (40a1a69). | P1, P2 | | Real, in the same window, after a delayed update. |
+| Consent that was lost with the disk and the registry binds nothing. | P12 | | Real. The check uses the neighbour's present document, and the simulated client always supplies its whole file. See below. |
+| A revision in force goes back after both losses. | P2 | 138 | No disk has the newer one. The condition was "any registry loss so far", and now ends once the registry has relearned the revision. |
 | A lost member's earlier state blocks a change. | P6 | 1 | Real, until that member has a satisfiable document. |
+| A member with an intact disk blocks changes, if its only commit was lost with the registry (137c41e). | P6 | | Real. P6 grants that only for lost rules. |
 | The cooperative must remove unknown names. | P6 | | Real. The checker has the simulated cooperative do it, with `revoke --force`. |
 | A full disk forgets a reported epoch. | none | | No value changes, so P2 holds as worded. It is the last form of "a reported epoch is not durable". |
 
@@ -68,9 +74,9 @@ No limit, timing, workload or seed of an old fault test was relaxed. Three chang
 
 | Exemption | Seeds | Verdict |
 | --- | --- | --- |
-| Any conflict on a link that is listed as `unverified`. | 34 | P12 grants it only where protection "cannot be established". In no seed did a commit create a conflict between two intact disks, so that can be required. |
+| Any conflict on a link that is listed as `unverified`. | 34 | P12 grants it only where protection "cannot be established". In no seed did a commit create a conflict between two intact disks, and the simulator now requires that. |
 | After a lost registry, a link to any member without channels stays `unverified`. | 98 | Safe, but it lasts while that member is refuted, and makes a healthy neighbour `incomplete`. |
-| A member leaves force. | 2 | P12 grants it: the member is told. The condition holds far more often than it is needed, and its clause for blind commits was needed by no seed. |
+| A member leaves force. | 2 | P12 grants it: the member is told. The condition holds far more often than it is needed, and its clause for blind commits was needed by no seed. Since a2c8a78, one lost registry can do this to an intact disk that missed a commit. The oracle must confirm the contradiction. |
 
 ## Seeded bugs
 
@@ -80,6 +86,9 @@ No limit, timing, workload or seed of an old fault test was relaxed. Three chang
 | The leader confirms every link's digest. | 76 of 200 |
 | The leader evicts the other member. | 1 of 200 |
 | A restored store that holds the state in force is taken for lost. | 0 of 200. A lost disk excuses it, so only the script for a restored member catches this kind. |
+
+After the new search was merged, one of fault seeds 720001 to 720500 failed. In 720090, two members have lost their disks. One is refuted, and it blocks the
+other's replacement, which fits its channels (P6).
 
 ## Real processes
 
