@@ -237,3 +237,21 @@ def test_a_malformed_nogood_is_refused(terms):
     engine.step(1.0)
     with pytest.raises(PeerProtocolError, match="literal"):
         engine.receive("b", (), [SpaceNogoods(7, [Nogood(bytes(16), "b", terms)])])
+
+
+def test_repeated_items_give_a_member_no_second_copy_of_a_nogood():
+    """The transport repeats the items of a frame that it retransmits."""
+    network = SearchNetwork(build_clique([f"op{index}" for index in range(8)], 7), EAGER_SPACES)
+    network.on_frame = lambda sender, receiver, items: (
+        items + [item for item in items if isinstance(item, SpaceNogoods)]
+    )
+    held_count = 0
+    network.start()
+    while network.run(network.now + 1) == "timeout" and network.now < 8:
+        for engine in network.engines.values():
+            for region in engine._attempt._list_regions():
+                for member in region.spaces._members.values():
+                    ids = [reason.nogood.id for reason in member.reasons if reason.nogood]
+                    held_count += len(ids)
+                    assert len(ids) == len(set(ids))
+    assert held_count > 100

@@ -16,6 +16,8 @@ _MIN_LATE_FRACTION, _MAX_LATE_FRACTION = 0.07, 0.18
 """Of the frames, which miss their receiver's next tick. At 0.2 a town takes 1.6 times the ticks."""
 _MIN_PROBE_COUNT = 200
 """Fewer probes measure the delay only if no cell joined, because the two ends of a new link differ."""
+_MAX_SPACE_TICK_S = 1.0
+"""The nogoods of the spaces do not coalesce, so in a slower region they fill the queues and the memory."""
 
 
 class Planner:
@@ -55,11 +57,13 @@ class Planner:
     def plan_retry(self, plan: Plan, duration_s: float) -> Plan:
         """Return the plan that follows `plan`, whose wave timed out after `duration_s`.
 
-        An overloaded region never completes a wave, so each retry halves its load.
+        An overloaded region never completes a wave, so each retry halves its load and stops the spaces.
         """
         duration_s = min(2 * duration_s / 3, MAX_DURATION_S)
         tick_s = round_interval(2 * plan.tick_s)
-        return replace(plan, wave=plan.wave + 1, duration_s=duration_s, growth=0.0, tick_s=tick_s)
+        return replace(
+            plan, wave=plan.wave + 1, duration_s=duration_s, growth=0.0, tick_s=tick_s, round_number=0
+        )
 
     def plan_wave(self, plan: Plan, total: Echo, duration_s: float, now: float) -> Plan:
         """Return the plan that follows `plan`, whose wave took `duration_s` and had the echo `total`."""
@@ -74,6 +78,9 @@ class Planner:
             cell_count >= options.dense_cell_count and total.edge_count >= options.dense_degree * cell_count
         )
         tick_s = self._adapt_tick(plan.tick_s, total)
+        round_number = self._advance_round(
+            cell_count, best_cost, is_dense or tick_s > 2 * self._options.scheduler.tick_s, now
+        )
         return Plan(
             plan.region,
             plan.wave + 1,
@@ -82,9 +89,7 @@ class Planner:
             cell_count,
             is_dense,
             max(0.0, self._get_size_limit(is_dense) / cell_count - 1) * is_growing,
-            self._advance_round(
-                cell_count, best_cost, is_dense or tick_s > 2 * self._options.scheduler.tick_s, now
-            ),
+            round_number if tick_s < _MAX_SPACE_TICK_S else 0,
             self._select_space(total, now) if is_growing else None,
             min(max(duration_s, plan.duration_s / 2), MAX_DURATION_S),
             tick_s,

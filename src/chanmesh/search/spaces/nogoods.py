@@ -60,7 +60,13 @@ class NogoodRouter:
         holders = {member.variable: member for member in members}
         outgoing: dict[str, list[Nogood]] = {}
         has_stored = False
+        # A retransmitted frame repeats its items, and forwarding each copy would multiply them.
+        reasons = (reason for member in members for reason in member.reasons) if self._pending else ()
+        known_ids = {reason.nogood.id for reason in reasons if reason.nogood is not None}
         for nogood, literals in self._pending:
+            if nogood.id in known_ids:
+                continue
+            known_ids.add(nogood.id)
             # A cell of unknown rank counts as high, until its owner answers the subscription.
             ranks = [literal.variable.rank or 2**64 for literal in literals]
             lowest = literals[ranks.index(min(ranks))]
