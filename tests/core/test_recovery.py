@@ -269,3 +269,27 @@ def test_pruned_revision_that_a_restored_registry_revives_is_not_lost():
     votes.discard()
     cooperative.run_for(30)
     assert cooperative.read_latest("a").assignment == {"x": 3}
+
+
+@pytest.mark.parametrize("is_shared_first", [False, True])
+def test_newcomer_after_a_restore_takes_no_channel_from_a_member_that_shares_it(is_shared_first):
+    cooperative = Cooperative(create_document("b", [2]))
+    cooperative.replace_registry(cooperative.cluster.registry | {registry_rows.RESTORED_KEY: b""})
+    cooperative.run_for(10)
+    share = {"cells": {"x": {"shared_with": ["n"]}}}
+    if is_shared_first:
+        cooperative.patch_document("b", share)
+        cooperative.run_for(5)
+    cooperative.cluster.add_agent("n")
+    cooperative.run_for(10)
+    if not is_shared_first:
+        cooperative.patch_document("b", share)
+        cooperative.run_for(5)
+    assert cooperative.read_latest("b").unverified == ("n",)
+    cooperative.clients.save_document(create_document("n", [2], "b", "b"))
+    cooperative.run_for(10)
+    assert cooperative.list_refuted() == "n"
+    assert cooperative.read_latest("b").assignment == {"x": 2}
+    cooperative.clients.save_document(create_document("n", [3], "b", "b"))
+    cooperative.run_for(10)
+    assert cooperative.read_statuses() == {"solved"}

@@ -26,6 +26,8 @@ class Presence(StrEnum):
     OFFLINE = "offline"
     RECOVERING = "recovering"
     """Connected and in force, but it has lost that state. Like an offline member, it keeps its channels."""
+    UNRECORDED = "unrecorded"
+    """Connected after a lost registry, without a state. It is new, or it has lost its disk too."""
     JOINING = "joining"
     """Connected, with no revision in force."""
     ABSENT = "absent"

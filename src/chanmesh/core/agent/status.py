@@ -24,7 +24,7 @@ _STATE_NAMES: dict[ChangeState, AgentState] = {
 
 
 def _format_presence(presence: Presence | None) -> str:
-    if presence is None or presence is Presence.RECOVERING:
+    if presence is None or presence in (Presence.RECOVERING, Presence.UNRECORDED):
         return "offline" if presence else "unknown"
     return "online" if presence.is_connected else presence.value
 

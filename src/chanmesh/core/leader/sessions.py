@@ -95,7 +95,8 @@ class SessionTable:
         session, record = self.sessions.get(operator), self._registry.get_record(operator)
         standing = self._registry.get_standing(operator)
         if standing is not Standing.CURRENT:
-            return Presence.RECOVERING if standing is Standing.LOST and session else Presence.OFFLINE
+            lost = Presence.RECOVERING if record.state_epoch else Presence.UNRECORDED
+            return lost if standing is Standing.LOST and session else Presence.OFFLINE
         if session is None:
             is_connected = record.state_epoch > 0 and operator in self._unseen
         else:

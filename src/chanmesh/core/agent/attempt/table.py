@@ -108,8 +108,10 @@ class AttemptTable:
             peer
             for peer in peers.unreachable
             if peer in named and committed.is_new_neighbour(peer)
+            # A newcomer has to find the constraints with it in force, or it may take the own channels.
+            if not (committed.is_in_force and peers.is_unrecorded(peer))
             if (peer in previous and not peers.is_absent(peer))
-            or peers.presence.get(peer) in (Presence.OFFLINE, Presence.RECOVERING)
+            or peers.presence.get(peer) in (Presence.OFFLINE, Presence.RECOVERING, Presence.UNRECORDED)
         ]
         return replace(saved, deferred=tuple(sorted(deferred)))
 

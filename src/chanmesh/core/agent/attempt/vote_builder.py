@@ -120,6 +120,9 @@ class VoteBuilder:
         if base is None:
             was_named = committed.is_in_force and peer in committed.index.declarations
             if own.declaration.cells and not was_named:
+                if committed.is_in_force and self._context.peers.is_unrecorded(peer):
+                    self._skipped[peer] = SkipReason.UNVERIFIED
+                    return LinkChange(own, is_assumed=True)
                 self._skipped[peer] = SkipReason.ABSENT
             return LinkChange(own) if was_named or own.declaration.cells else None
         # Neither the nonce, which a new disk replaces, nor a refusal affects what binds.
