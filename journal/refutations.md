@@ -46,6 +46,15 @@ FCC problems it fell. It also rises in some satisfiable towns, which then pay fo
 The price is a dense refutation that needs 10 to 30 s of spaces. DSJC125.1 with 4 colours took 26 s when they ran from the second second,
 and 112 s now. 2-FullIns_4 takes 121 s, against at most 34 s in 0.3.0.
 
+## Nogoods multiplied under overload
+
+With seed 11, le450_15b sent 11 GB, and was killed at 490 s with 8 GB in one process. The first guesses were the inboxes and frozen garbage. A count
+of the heap showed 200,000 reasons in each process, for 62,000 nogoods in all. A retransmitted frame repeats its items, each copy was stored or
+forwarded, and a retry kept the spaces running.
+
+Copies are now dropped, and the spaces stop after a timeout and at a tick of a second. These were measured only together. On 4 processes, none
+then reached 1 GB in 420 s, but there was no verdict either. On 8 processes it took 112 s.
+
 ## Open
 
 - **Small cold refutations take twice as long as in 0.3.0.** Backtracking has about one dead end for each round trip in the whole knot, and a
@@ -54,8 +63,9 @@ and 112 s now. 2-FullIns_4 takes 121 s, against at most 34 s in 0.3.0.
 - **The FCC problem of 952 cells** has a core of about 30 cells on 20 channels. If one operator owns most of it (seed 1), its region stays
   between 1 and 20 in cost for minutes. That split timed out at 600 s, and another took 135 s. Two runs that also invited cells behind
   three or more blockers, with lanes and spaces in turn, took 285 and 416 s. Their regions were no larger, so that was not kept.
-- **Overload can still run away.** With seed 11, le450_15b has about 127 operators. On 4 processes it sent 11 GB, filled the inboxes, and was
-  killed for its memory at 490 s, with 8 GB in one process. le450_5a was undecided at 271 s, and le450_5c took 226 s.
+- **A region may stop growing in a dense graph.** With seed 11, le450_5c stayed in five regions with costs of millions, which gained about
+  one cell in five seconds. The likely cause is that a channel with three or more blockers invites nobody.
 - **`excess-buildings`** takes 57 to 103 s, where 0.3.0 sent the lists and took 3 to 14 s.
-- **`private-sites`** with 20 operators, which is held out, took 166 s as a change on one of three seeds, and missed its 120 s.
+- **`private-sites`** with 20 operators, which is held out, took 166 s as a change on one of three seeds, and missed its 120 s. A repeat after
+  the last change took 77 s.
 - After an overload the tick falls by only 15% in a wave, which takes minutes from 3 s.
