@@ -293,3 +293,22 @@ def test_newcomer_after_a_restore_takes_no_channel_from_a_member_that_shares_it(
     cooperative.clients.save_document(create_document("n", [3], "b", "b"))
     cooperative.run_for(10)
     assert cooperative.read_statuses() == {"solved"}
+
+
+def test_lost_state_is_regained_beside_a_lost_member_that_it_named_but_had_no_link_to():
+    cooperative = Cooperative(create_document("a", [1, 2], "bc"), create_document("c", [2], "a", "a"))
+    old_disk = dict(cooperative.agents["a"].store.rows)
+    cooperative.set_channels("c", [1])
+    cooperative.run_for(5)
+    votes = cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.stop_agent("a", old_disk)
+    cooperative.start_agent("a")
+    cooperative.stop_agent("a")
+    votes.discard()
+    cooperative.add_member(create_document("b", [4], "a"))
+    cooperative.run_for(5)
+    cooperative.stop_agent("b", {})
+    cooperative.start_agent("b")
+    cooperative.start_agent("a")
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").assignment == {"x": 2}

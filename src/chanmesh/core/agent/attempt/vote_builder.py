@@ -118,7 +118,9 @@ class VoteBuilder:
         if base is not None and base.is_assumed and (peer in committed.index.declarations or not own.values):
             return LinkChange(own)  # As for a missing link, the write conflicts with the link's creation.
         if base is None:
-            was_named = committed.is_in_force and peer in committed.index.declarations
+            # With a fingerprint, the registry has listed the links of a lost state, so this one was missing.
+            is_listed = committed.is_in_force or bool(committed.fingerprint)
+            was_named = is_listed and peer in committed.index.declarations
             if own.declaration.cells and not was_named:
                 if committed.is_in_force and self._context.peers.is_unrecorded(peer):
                     self._skipped[peer] = SkipReason.UNVERIFIED
