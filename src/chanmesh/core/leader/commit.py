@@ -14,7 +14,7 @@ from collections.abc import Collection, Iterator, Mapping
 
 from chanmesh.core.leader.recovery import may_skip_link
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.protocol.control import Vote
+from chanmesh.protocol.control import Standing, Vote
 
 STATE_KEY = ""
 """Stands for an operator's own state, beside the neighbours' names that stand for its links."""
@@ -90,6 +90,9 @@ class CommitRule:
                     joint.append(peer)
                 elif link.sealed and registry.is_in_force(peer):
                     registry.open_entry(peer).link_updates[operator] = link.sealed
+                elif link.skip_reason and registry.get_standing(peer) is Standing.LOST:
+                    # Its channels may be on the air, so the voter has to list it as unverified.
+                    registry.open_entry(operator).possible_links.setdefault(peer, False)
             registry.open_entry(operator).votes[vote.vote_id] = tuple(joint)
             if vote.summary is not None:
                 registry.set_in_force(operator, epoch, vote.summary)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.sealing import open_exclusion, open_link_update
-from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, map_values
+from chanmesh.core.agent.link.state import Link, LinkState, map_values
 from chanmesh.core.agent.link.upgrade import add_implied_consent
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.storage.history import Entry, History
@@ -167,9 +167,6 @@ class LogReplayer:
         if change.peer is not None and (change.needs_peer or peer in joint):
             key = change.recovery_key or (base.recovery_key if base else b"")
             return Link(change.own, change.peer, recovery_key=key)
-        if base is None and change.is_assumed:
-            empty = LinkEnd(self._committed.get_index(NO_REVISION).get_declaration(peer), ())
-            return Link(empty, UNKNOWN_END, LinkState.UNVERIFIED)
         return base if base is None or base.is_assumed else replace(base, own=change.own)
 
     def _iterate_causes(self, cell: str, channel: int) -> Iterator[str]:

@@ -54,8 +54,6 @@ class LinkChange(Struct, frozen=True, array_like=True, gc=False):
     """The other end, if its vote commits with this one."""
     needs_peer: bool = False
     recovery_key: bytes = b""
-    is_assumed: bool = False
-    """The commit adds an assumed link, because the peer may have lost a state."""
 
 
 class Candidate(Struct, frozen=True, array_like=True, gc=False):
