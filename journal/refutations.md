@@ -64,7 +64,8 @@ then reached 1 GB in 420 s, but there was no verdict either. On 8 processes it t
   between 1 and 20 in cost for minutes. That split timed out at 600 s, and another took 135 s. Two runs that also invited cells behind
   three or more blockers, with lanes and spaces in turn, took 285 and 416 s. Their regions were no larger, so that was not kept.
 - **A region may stop growing in a dense graph.** With seed 11, le450_5c stayed in five regions with costs of millions, which gained about
-  one cell in five seconds. The likely cause is that a channel with three or more blockers invites nobody.
+  one cell in five seconds. It timed out at 600 s on 8 processes, and took 226 s in another run.
+  The likely cause is that a channel with three or more blockers invites nobody.
 - **`excess-buildings`** takes 57 to 103 s, where 0.3.0 sent the lists and took 3 to 14 s.
 - **`private-sites`** with 20 operators, which is held out, took 166 s as a change on one of three seeds, and missed its 120 s. A repeat after
   the last change took 77 s.
