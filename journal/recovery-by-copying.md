@@ -58,6 +58,13 @@ The first run of the new code failed 11 of 400 seeds with faults, and 48 of 200 
 - A lost revision stayed in force after the band plan had made it unsatisfiable, and got no verdict.
 - A replacement reused a revision number that a recovering registry named later.
 - On real processes, a hub that had lost its disk with the registry deferred all its neighbours, because it was answered before they had reconnected.
+- A restored record made an intact disk `LOST`, although a later history had undone it. The member now reports the last epoch in which it held its state.
+- A refuted repair of a lost state was repeated every minute, and each added a proof.
+- A lost member stayed blocked by another lost member that it named, but had no link to.
+
+Two reviews on real processes found what no checker did. After a lost disk and a lost registry, an offline neighbour never returned the `accepted` entries
+that it held. And after any restore, a newcomer looked like a member that had lost everything. Its neighbours deferred it, so it joined unconstrained and took
+their channels. Treating it as absent was rejected, because its channels may be on the air. They now commit their declarations and list it as unverified.
 
 ## Measurements
 
@@ -81,8 +88,10 @@ A lost registry was not measured at 20,000 operators. The leader's share of the 
 ## Wrong guesses and costs
 
 - **`core` did not shrink.** The estimate was 600 to 800 lines less. The change deleted 898 lines and added 1,193: the copies, the eviction and the rules
-  for unreported names are new. It had 7,836 lines in 0.3.0, 8,392 just before this change, and 8,561 after it and its fixes, although the conversion of old formats moved to `migration/`.
+  for unreported names are new. It had 7,836 lines in 0.3.0, 8,392 just before this change, and 8,561 after it and its first fixes, although the conversion of old formats moved to `migration/`.
 - A new leader commits only once every member has reconnected or 4 s have passed, so that one of them can reveal a rollback. A failover therefore
   takes up to 4 s longer while a member is offline.
 - After a registry loss, a name that was never a member stays in `unverified` until it is removed from the document.
+- A newcomer can still commit first, if its document is saved before it connects and its neighbour had already deferred it.
+- Two members can stay blocked on each other, if one is `LOST` and their revisions fit only together (seed 130043 with losses; the cause is not known).
 - If a registry's rollback went unnoticed and that registry is then lost too, nothing shows which of two contradictory states is the later one. Either may yield.
