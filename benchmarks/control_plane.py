@@ -35,11 +35,11 @@ from chanmesh.errors import ChanmeshError
 from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
 from chanmesh.net.descriptors import raise_open_file_limit
-from chanmesh.protocol.control import LeaderMessage
 from chanmesh.testing.launcher.etcd import LocalEtcdCluster, reserve_loopback_port
 from chanmesh.testing.launcher.keys import provision_operator
 from chanmesh.testing.launcher.layout import count_cores
 from chanmesh.testing.simulator.store import SimulatedStore
+from chanmesh.wire.control import LeaderMessage
 
 WATCH_COUNT = 15
 """The reference network's mean number of neighbours."""

@@ -21,14 +21,14 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from benchmarks.cases import REFERENCE_WAN
 from chanmesh.cli.main import main as run_chanmesh
 from chanmesh.core.agent.attempt import search_pool
-from chanmesh.protocol.peer import AttemptId, AttemptKind, Frame
-from chanmesh.search.abt.messages import LiteralValues
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.local import LocalCluster
 from chanmesh.testing.launcher.report import sum_counters
 from chanmesh.testing.workloads.generate import generate_scenario
+from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
+from chanmesh.wire.search.abt import LiteralValues
 
 ITEM_BYTES = 256
 WARM_UP_S = 5.0

@@ -26,10 +26,10 @@ from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.logs import configure_logging
 from chanmesh.net.connection import parse_address
 from chanmesh.net.descriptors import raise_open_file_limit
-from chanmesh.protocol.control import Progress, Sync
-from chanmesh.protocol.peer import Frame, LinkHandshake
-from chanmesh.search.messages import Backtrack, Nogood
 from chanmesh.search.sealing import LiteralCipher
+from chanmesh.wire.control import Progress, Sync
+from chanmesh.wire.peer import Frame, LinkHandshake
+from chanmesh.wire.search import Backtrack, Nogood
 
 HUB = "hub"
 CHANNEL_COUNT = 30

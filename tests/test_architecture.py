@@ -11,7 +11,7 @@ SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "chanmesh"
 
 UTILITIES = {"backoff", "errors", "files", "limits", "versions"}
 FOUNDATION = UTILITIES | {"model"}
-CORE = FOUNDATION | {"protocol", "core.io", "core.options", "core.timeline"}
+CORE = FOUNDATION | {"wire", "core.io", "core.options", "core.timeline"}
 ALLOWED_IMPORTS = {
     **{name: set() for name in sorted(UTILITIES)},
     "logs": set(),
@@ -19,18 +19,18 @@ ALLOWED_IMPORTS = {
     "model": {"errors", "limits"},
     "checkers": {"errors"},
     "testing.history": {"errors", "checkers"},
-    "search": FOUNDATION,
-    "search.local_solver": FOUNDATION | {"search.derivation", "search.options", "search.problem"},
-    "protocol": FOUNDATION | {"search.messages", "search.wire_types"},
+    "search": FOUNDATION | {"wire.fields", "wire.search"},
+    "search.local_solver": FOUNDATION
+    | {"search.derivation", "search.options", "search.problem", "wire.fields"},
+    "wire": FOUNDATION,
     "core.timeline": set(),
-    "core.io": {"protocol"},
+    "core.io": {"wire"},
     "core.options": {"search.options"},
     "core.agent": CORE
     | {"search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
-    "core.leader": UTILITIES
-    | {"protocol.control", "protocol.peer", "core.io", "core.options", "core.timeline"},
+    "core.leader": UTILITIES | {"wire.control", "wire.peer", "core.io", "core.options", "core.timeline"},
     "migration": CORE | {"core.agent", "core.leader.rows", "search.derivation"},
-    "net": FOUNDATION | {"protocol"},
+    "net": FOUNDATION | {"wire"},
     "client": FOUNDATION | {"net.http_client"},
     "testing.workloads": FOUNDATION | {"checkers"},
     "coordinator": CORE | {"core.leader", "migration.registry", "net"},
@@ -44,7 +44,7 @@ ALLOWED_IMPORTS = {
         "coordinator.policy",
         "coordinator.wire",
     },
-    "testing.held_leader": {"core.leader", "protocol.control"},
+    "testing.held_leader": {"core.leader", "wire.control"},
     "testing.simulator": CORE
     | {"testing.held_leader", "core", "search", "checkers", "testing.workloads", "net.conditions"},
     "testing.launcher": FOUNDATION
@@ -72,7 +72,7 @@ UNRESTRICTED = {
     "testing.stored_results",
     "testing.stuck_disk",
 }
-SANS_IO_PACKAGES = ("search", "protocol", "core")
+SANS_IO_PACKAGES = ("search", "wire", "core")
 IO_MODULES = {
     "aiohttp",
     "asyncio",

@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from chanmesh.agent.store import StorageError
-from chanmesh.protocol.control import Vote
+from chanmesh.wire.control import Vote
 from tests.agent.test_host import create_patch, run_solved_pair
 from tests.coordinator.helpers import create_document, wait_until
 from tests.net.helpers import run_async

@@ -18,8 +18,8 @@ from chanmesh.agent.store import DatabaseReader, StorageError, Store
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError, RevisionMismatchError, UndecidedError
 from chanmesh.net import pki
-from chanmesh.protocol.control import Vote
 from chanmesh.testing.launcher.keys import provision_operator
+from chanmesh.wire.control import Vote
 from tests.coordinator.helpers import Cooperative, create_document, wait_for_solution, wait_until
 from tests.net.helpers import run_async
 

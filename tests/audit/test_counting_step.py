@@ -18,7 +18,7 @@ from chanmesh.search.derivation import (
 )
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import LocalProblem
-from chanmesh.search.wire_types import Nogood
+from chanmesh.wire.fields import Nogood
 from tests.search.network import ATTEMPT_TAG, SearchNetwork
 from tests.search.overfull_instances import (
     COUNTABLE_BUILDERS,

@@ -1,9 +1,9 @@
 """Failures that `chanmesh chaos` found on real processes, reproduced deterministically."""
 
 from chanmesh.model.parsing import apply_patch, parse_document
-from chanmesh.protocol.control import Presence
 from chanmesh.testing.simulator.scenario import ScenarioOptions, ScenarioRun
 from chanmesh.testing.workloads.generate import generate_scenario
+from chanmesh.wire.control import Presence
 
 
 def solve_scenario(documents):

@@ -20,9 +20,9 @@ from chanmesh.errors import UndecidedError
 from chanmesh.model.parsing import parse_document
 from chanmesh.net import pki
 from chanmesh.net.connection import connect
-from chanmesh.protocol.control import Revision, Sync
 from chanmesh.testing.launcher.etcd import reserve_loopback_port
 from chanmesh.testing.launcher.keys import provision_operator
+from chanmesh.wire.control import Revision, Sync
 
 LEADER_OPTIONS = LeaderOptions(reconnect_timeout_s=2)
 

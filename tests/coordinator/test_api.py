@@ -11,7 +11,7 @@ from chanmesh.agent.host import Host
 from chanmesh.coordinator import router
 from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
-from chanmesh.protocol.control import Vote
+from chanmesh.wire.control import Vote
 from tests.coordinator.helpers import Cooperative, wait_for_solution, wait_until
 from tests.net.helpers import run_async
 

@@ -11,7 +11,7 @@ from chanmesh.core.options import DEFAULT_LEADER_OPTIONS
 from chanmesh.net import pki
 from chanmesh.net.connection import ConnectionOptions
 from chanmesh.net.revocations import Revocation, encode_statement
-from chanmesh.protocol.control import LogEntry, Update
+from chanmesh.wire.control import LogEntry, Update
 
 
 def test_full_logs_of_co_hosted_members_are_sent_in_frames_within_the_limit(tmp_path):

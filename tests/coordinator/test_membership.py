@@ -11,8 +11,8 @@ from chanmesh.errors import ChanmeshError, ConflictError, InputError, UndecidedE
 from chanmesh.net import pki
 from chanmesh.net.connection import Listener, connect
 from chanmesh.net.tls import TlsContext
-from chanmesh.protocol.control import Presence
 from chanmesh.testing.launcher.keys import provision_operator
+from chanmesh.wire.control import Presence
 from tests.coordinator.helpers import (
     Cooperative,
     create_sync,

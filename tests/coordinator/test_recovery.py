@@ -2,7 +2,7 @@
 
 from chanmesh.coordinator import balancing
 from chanmesh.coordinator.registry.etcd import EtcdLease, EtcdRegistry
-from chanmesh.protocol.control import Presence
+from chanmesh.wire.control import Presence
 from tests.coordinator.helpers import Cooperative, wait_until
 from tests.net.helpers import run_async
 

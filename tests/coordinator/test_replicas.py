@@ -13,7 +13,7 @@ from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.net import pki
-from chanmesh.protocol.control import Presence
+from chanmesh.wire.control import Presence
 from tests.coordinator.helpers import (
     Cooperative,
     create_sync,

@@ -9,7 +9,6 @@ from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.agent.attempt import search_pool
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS
 from chanmesh.model.rules import Separation
-from chanmesh.protocol.control import Presence
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
 from chanmesh.testing.simulator.checkers import check_history
@@ -19,6 +18,7 @@ from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.recorder import Recorder, decode_message
 from chanmesh.testing.simulator.scheduler import Scheduler
 from chanmesh.testing.simulator.store import SimulatedStore
+from chanmesh.wire.control import Presence
 
 LEADER = COORDINATOR
 DELAY_S = 0.01

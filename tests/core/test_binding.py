@@ -10,7 +10,7 @@ from chanmesh.core.agent.link.upgrade import add_implied_consent
 from chanmesh.errors import PeerProtocolError
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Allowed, Forbidden, Offset, Separation
-from chanmesh.protocol.declaration import Declaration
+from chanmesh.wire.declaration import Declaration
 
 CELLS = ("x", "b/y")
 

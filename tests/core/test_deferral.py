@@ -2,7 +2,7 @@
 
 import pytest
 
-from chanmesh.protocol.control import Vote
+from chanmesh.wire.control import Vote
 from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
 
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
 from chanmesh.core.agent.link.state import LinkEnd, compute_digest, derive_literal_key
 from chanmesh.model.rules import Allowed, Forbidden, Offset, Separation
-from chanmesh.protocol.declaration import Declaration
+from chanmesh.wire.declaration import Declaration
 
 CELLS, MIRRORED_CELLS = ("x", "b/y"), ("y", "a/x")
 CONSTRAINTS = (

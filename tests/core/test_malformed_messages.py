@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt import vote_builder
 from chanmesh.core.leader import Leader
-from chanmesh.protocol.control import Abort, AgentMessage, AuditResult, ProofReport, Revision, Sync
-from chanmesh.protocol.peer import AttemptId, AttemptKind, PeerMessage
+from chanmesh.wire.control import Abort, AgentMessage, AuditResult, ProofReport, Revision, Sync
+from chanmesh.wire.peer import AttemptId, AttemptKind, PeerMessage
 from tests.core.cooperative import LEADER, create_document, create_pair, create_star, wrap_method
 from tests.core.mutation import Mutator
 

@@ -1,8 +1,8 @@
 from chanmesh.core.agent.attempt.pacing import LoadMeter
 from chanmesh.core.agent.attempt.stream import PACE_BURST_FRAMES, ReliableStream
 from chanmesh.core.options import AgentOptions
-from chanmesh.protocol.peer import AttemptId, AttemptKind, Frame
 from chanmesh.testing.simulator.recorder import decode_message
+from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
 from tests.core.cooperative import Cooperative, create_document
 
 

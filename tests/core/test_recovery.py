@@ -6,8 +6,8 @@ from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.leader import rows as registry_rows
 from chanmesh.errors import UndecidedError
 from chanmesh.model.parsing import parse_document
-from chanmesh.protocol.control import Sync, Vote
-from chanmesh.protocol.peer import Frame
+from chanmesh.wire.control import Sync, Vote
+from chanmesh.wire.peer import Frame
 from tests.core.cooperative import (
     LEADER,
     Cooperative,

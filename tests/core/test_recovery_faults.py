@@ -7,7 +7,7 @@ from chanmesh.core.agent.attempt import vote_builder
 from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.model.parsing import parse_document
-from chanmesh.protocol.control import Presence
+from chanmesh.wire.control import Presence
 from tests.core.cooperative import (
     CONTRADICTION,
     LEADER,

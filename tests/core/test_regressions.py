@@ -5,8 +5,8 @@ from dataclasses import replace
 import pytest
 from msgspec import msgpack, structs
 
-from chanmesh.protocol.control import Presence, Progress, Sync, Vote
-from chanmesh.protocol.peer import Frame, TraceReply
+from chanmesh.wire.control import Presence, Progress, Sync, Vote
+from chanmesh.wire.peer import Frame, TraceReply
 from tests.core.cooperative import (
     CONTRADICTION,
     LEADER,

@@ -27,8 +27,8 @@ from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.reservations import ReservationTable
 from chanmesh.core.leader.solves import SolveScheduler
-from chanmesh.protocol.control import UNSEALED_WITHOUT_CONSTRAINTS, LinkVote, Presence, Sync, Vote
-from chanmesh.protocol.peer import Frame
+from chanmesh.wire.control import UNSEALED_WITHOUT_CONSTRAINTS, LinkVote, Presence, Sync, Vote
+from chanmesh.wire.peer import Frame
 from tests.core.cooperative import (
     LEADER,
     Cooperative,

@@ -6,7 +6,7 @@ from msgspec.msgpack import encode
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.rows import MemberRecord
 from chanmesh.core.options import LeaderOptions
-from chanmesh.protocol.control import Presence, Revision, Sync
+from chanmesh.wire.control import Presence, Revision, Sync
 
 
 @pytest.mark.parametrize(("members_per_second", "is_everyone_awaited"), [(3_000, True), (1_000, False)])

@@ -2,8 +2,8 @@
 
 from chanmesh.core.agent.attempt import state
 from chanmesh.core.io import AgentOutput
-from chanmesh.protocol.control import Sync, Vote
-from chanmesh.protocol.peer import Frame
+from chanmesh.wire.control import Sync, Vote
+from chanmesh.wire.peer import Frame
 from tests.core.cooperative import LEADER, create_pair, create_star
 
 

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from chanmesh.core.leader.joint import find_cycles
-from chanmesh.protocol.peer import Frame
+from chanmesh.wire.peer import Frame
 from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
 
 

@@ -7,7 +7,7 @@ from chanmesh.net import pki
 from chanmesh.net.mesh import Mesh
 from chanmesh.net.mesh_options import MeshOptions
 from chanmesh.net.revocations import RevocationList
-from chanmesh.protocol.control import Presence
+from chanmesh.wire.control import Presence
 from tests.net.helpers import create_identity
 
 OPTIONS = MeshOptions(dial_delay_s=0.05, max_redial_delay_s=0.05, sweep_interval_s=0.3)

@@ -6,8 +6,8 @@ import pytest
 
 from chanmesh.net.connection import connect
 from chanmesh.net.mesh_options import MeshOptions
-from chanmesh.protocol.control import Presence
 from chanmesh.versions import get_build
+from chanmesh.wire.control import Presence
 from tests.net.helpers import create_identity, run_async, wait_until
 from tests.net.network import Network
 

@@ -12,9 +12,9 @@ from chanmesh.net.relay import frames
 from chanmesh.net.relay.client import Relay, rank_relays
 from chanmesh.net.relay.server import RelayLimits, RelayServer
 from chanmesh.net.revocations import Revocation
-from chanmesh.protocol.control import Presence
 from chanmesh.testing.launcher.etcd import reserve_loopback_port
 from chanmesh.testing.launcher.nat import open_silent_port
+from chanmesh.wire.control import Presence
 from tests.net.helpers import create_identity, run_async, wait_until
 from tests.net.network import OPTIONS, Network
 

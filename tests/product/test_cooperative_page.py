@@ -10,7 +10,7 @@ from selenium.webdriver.common.by import By
 from chanmesh.agent.host import Host
 from chanmesh.cli.main import main
 from chanmesh.coordinator import trends
-from chanmesh.protocol.control import Progress, Vote
+from chanmesh.wire.control import Progress, Vote
 from tests.coordinator.conftest import etcd  # noqa: F401
 from tests.product.browser import (  # noqa: F401
     Tunnel,

@@ -10,14 +10,14 @@ from chanmesh.model.rules import Separation
 from chanmesh.search.abt.analysis import DeadEnd
 from chanmesh.search.abt.backtracking import Backtracking
 from chanmesh.search.abt.exchange import NogoodExchange
-from chanmesh.search.abt.messages import Backtrack, PriorityUpdate
 from chanmesh.search.abt.store import NogoodStore
 from chanmesh.search.abt.subscriptions import Subscriber
 from chanmesh.search.interface import BoundConstraint
 from chanmesh.search.options import GUESS_DELAY_S
 from chanmesh.search.priority import MAX_GENERATION, MAX_HOP_COUNT, Generation, build_priority, get_generation
 from chanmesh.search.sealing import LiteralCipher
-from chanmesh.search.wire_types import Nogood
+from chanmesh.wire.fields import Nogood
+from chanmesh.wire.search.abt import Backtrack, PriorityUpdate
 from tests.search.network import ATTEMPT_TAG, BACKTRACKING_ONLY, SearchNetwork
 from tests.search.random_instances import build_clique, build_cycle, build_near_clique, solve_centrally
 from tests.search.scenarios import start_engine

@@ -14,13 +14,13 @@ from chanmesh.checkers.central_sat import Encoder
 from chanmesh.checkers.problem import build_problem
 from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.search.counting.blocks import build_interval_blocks
-from chanmesh.search.counting.messages import CountingReply, CountingRequest
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
 from chanmesh.search.disclosure import DisclosureBudget
-from chanmesh.search.messages import SearchItem
 from chanmesh.search.options import SchedulerOptions, SearchOptions
-from chanmesh.search.wire_types import BlockClaim
 from chanmesh.testing.simulator.checkers.counting_claims import index_variables_by_alias, iterate_violations
+from chanmesh.wire.fields import BlockClaim
+from chanmesh.wire.search import SearchItem
+from chanmesh.wire.search.counting import CountingReply, CountingRequest
 from tests.search.network import ATTEMPT_TAG, SearchNetwork
 from tests.search.overfull_instances import (
     COUNTABLE_BUILDERS,

@@ -5,8 +5,8 @@ import pytest
 from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Allowed, Offset, Separation
-from chanmesh.search.abt.messages import Backtrack
 from chanmesh.search.derivation import open_literal
+from chanmesh.wire.search.abt import Backtrack
 from tests.search.network import ATTEMPT_TAG, SearchNetwork
 
 SECRET_CHANNELS = (203, 217, 228, 240, 251, 266)

@@ -2,13 +2,13 @@
 
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Separation
-from chanmesh.search.abt.messages import Backtrack, LiteralValues, Subscribe
 from chanmesh.search.abt.nogood_rows import decode_nogood_row
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import BoundConstraint
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.sealing import LiteralCipher
-from chanmesh.search.wire_types import Nogood
+from chanmesh.wire.fields import Nogood
+from chanmesh.wire.search.abt import Backtrack, LiteralValues, Subscribe
 from tests.search.network import ATTEMPT_TAG, create_context
 
 LINK_KEY = bytes(32)

@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from chanmesh.search.local_search.lanes import Lanes, MoveRules
-from chanmesh.search.local_search.messages import LaneValues
 from chanmesh.search.local_search.selection import (
     decode_integers,
     encode_integers,
@@ -16,9 +15,10 @@ from chanmesh.search.local_search.selection import (
     select_lanes,
     sum_integers,
 )
-from chanmesh.search.messages import SearchItem
 from chanmesh.search.options import LaneOptions
-from chanmesh.search.regions.messages import Echo, Phase, Plan, Probe
+from chanmesh.wire.search import SearchItem
+from chanmesh.wire.search.local_search import LaneValues
+from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe
 from tests.search.network import SearchNetwork
 from tests.search.random_instances import DIFFERENT, build_documents
 

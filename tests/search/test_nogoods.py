@@ -3,12 +3,12 @@ from random import Random
 
 import pytest
 
-from chanmesh.search.abt.messages import LiteralValues
 from chanmesh.search.abt.nogood_rows import decode_nogood_row
 from chanmesh.search.abt.store import Literal
 from chanmesh.search.abt.subscriptions import Subscriber
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import Peer
+from chanmesh.wire.search.abt import LiteralValues
 from tests.search.network import SearchNetwork
 from tests.search.random_instances import (
     assert_central_verdict,

@@ -13,10 +13,10 @@ import pytest
 from msgspec.structs import replace as replace_fields
 
 from chanmesh.model.rules import MaxDistinct
-from chanmesh.search.local_search.messages import LaneValues
-from chanmesh.search.messages import RegionItem
 from chanmesh.search.options import LaneOptions, RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
-from chanmesh.search.regions.messages import Phase, Probe
+from chanmesh.wire.search import RegionItem
+from chanmesh.wire.search.local_search import LaneValues
+from chanmesh.wire.search.regions import Phase, Probe
 from tests.search.network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 from tests.search.random_instances import (
     DIFFERENT,

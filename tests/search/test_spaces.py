@@ -11,18 +11,18 @@ from chanmesh.checkers.coded_step import reduce_coded_step
 from chanmesh.checkers.derivation_step import Membership
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
-from chanmesh.search.messages import SearchItem
 from chanmesh.search.options import LaneOptions, SearchOptions
-from chanmesh.search.regions.messages import Plan, Probe
-from chanmesh.search.spaces.messages import (
+from chanmesh.testing.workloads.contradictions import CONTRADICTION_KINDS, add_contradiction
+from chanmesh.testing.workloads.generate import generate_workload
+from chanmesh.wire.fields import Nogood, decode_coded_token
+from chanmesh.wire.search import SearchItem
+from chanmesh.wire.search.regions import Plan, Probe
+from chanmesh.wire.search.spaces import (
     FollowedCell,
     SpaceNogoods,
     SpaceSubscription,
     SpaceValues,
 )
-from chanmesh.search.wire_types import Nogood, decode_coded_token
-from chanmesh.testing.workloads.contradictions import CONTRADICTION_KINDS, add_contradiction
-from chanmesh.testing.workloads.generate import generate_workload
 from tests.search.correlation import Observer
 from tests.search.network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 from tests.search.random_instances import (

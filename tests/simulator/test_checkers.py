@@ -13,8 +13,8 @@ from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.leader import verdicts
 from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.nightly import NightlyRun
-from chanmesh.protocol.control import LinkVote
 from chanmesh.testing.simulator.seeds import run_seed
+from chanmesh.wire.control import LinkVote
 from tests.core.cooperative import search_with_wider_separations, wrap_method
 
 

@@ -13,8 +13,6 @@ from chanmesh.checkers.problem import is_satisfied, merge_patch
 from chanmesh.core.agent import Agent
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.model.parsing import parse_document
-from chanmesh.protocol.peer import Frame
-from chanmesh.search.messages import Backtrack
 from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
 from chanmesh.search.sealing import LiteralCipher
 from chanmesh.testing.launcher.layout import ClusterOptions
@@ -22,6 +20,8 @@ from chanmesh.testing.launcher.local import LocalCluster
 from chanmesh.testing.simulator.instances import InstanceGenerator
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.testing.workloads.files import Change
+from chanmesh.wire.peer import Frame
+from chanmesh.wire.search import Backtrack
 from tests.core.cooperative import LEADER, Cooperative, create_separation
 
 SEEDS = range(1, 31)

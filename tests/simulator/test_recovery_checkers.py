@@ -13,8 +13,8 @@ from chanmesh.core.leader import commit, verdicts
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.model import restrictions
-from chanmesh.protocol.control import Presence
 from chanmesh.testing.simulator.seeds import run_seed
+from chanmesh.wire.control import Presence
 from tests.core import test_verdicts
 from tests.core.cooperative import (
     CONTRADICTION,

@@ -12,13 +12,13 @@ import msgspec
 from msgspec import Struct
 
 from chanmesh.core.agent.link import sealing
-from chanmesh.protocol.control import AgentMessage, LeaderMessage
-from chanmesh.protocol.peer import PeerMessage
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.sealing import LiteralCipher, derive_cell_alias, hash_cell_name
 from chanmesh.search.spaces.variable import Variable
-from chanmesh.search.wire_types import decode_coded_token
 from chanmesh.testing.simulator.recorder import Recorder, decode_message
+from chanmesh.wire.control import AgentMessage, LeaderMessage
+from chanmesh.wire.fields import decode_coded_token
+from chanmesh.wire.peer import PeerMessage
 from tests.core.cooperative import LEADER, ScriptedNetwork
 
 FIRST_CHANNEL, SPACING = 1_000_123_457, 1_000_000

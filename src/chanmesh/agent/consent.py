@@ -15,7 +15,7 @@ from chanmesh.model.document import Document, split_reference
 from chanmesh.model.result import AgentStatus, ConsentRequest, UnboundCause
 from chanmesh.model.rules import Constraint
 from chanmesh.model.terms import have_same_terms, mirror_constraint
-from chanmesh.protocol.declaration import Declaration
+from chanmesh.wire.declaration import Declaration
 
 
 class Grant(NamedTuple):

@@ -33,7 +33,7 @@ from chanmesh.net.http_server import start_http_server
 from chanmesh.net.mesh import Mesh
 from chanmesh.net.mesh_options import MeshOptions
 from chanmesh.net.relay.client import Relay
-from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
+from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
 
 logger = logging.getLogger(__name__)
 

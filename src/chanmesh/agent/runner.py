@@ -29,8 +29,8 @@ from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError
 from chanmesh.limits import MAX_INBOX_BYTES, MAX_INBOX_MESSAGE_COUNT
 from chanmesh.migration.store import convert_store
-from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence, Sync
-from chanmesh.protocol.peer import PeerMessage
+from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence, Sync
+from chanmesh.wire.peer import PeerMessage
 
 logger = logging.getLogger(__name__)
 

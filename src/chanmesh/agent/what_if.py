@@ -13,7 +13,7 @@ from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.feasibility import Contradiction, find_start_values, solve_document
 from chanmesh.model.what_if import NeighbourRequest, WhatIfResult
-from chanmesh.protocol.declaration import Declaration
+from chanmesh.wire.declaration import Declaration
 
 
 def _apply_links(

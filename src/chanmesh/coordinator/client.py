@@ -23,8 +23,8 @@ from chanmesh.net import pki
 from chanmesh.net.connection import Connection, describe_error
 from chanmesh.net.preface import VersionMismatchError
 from chanmesh.net.relay.client import Relay
-from chanmesh.protocol.control import AgentMessage, LeaderMessage
 from chanmesh.versions import Build, get_build
+from chanmesh.wire.control import AgentMessage, LeaderMessage
 
 logger = logging.getLogger(__name__)
 

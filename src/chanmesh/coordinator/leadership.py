@@ -31,8 +31,8 @@ from chanmesh.core.leader import Leader
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.migration.registry import convert_registry, read_stored_epoch
 from chanmesh.net.pki import Authority
-from chanmesh.protocol.control import Presence, Sync
 from chanmesh.versions import Build
+from chanmesh.wire.control import Presence, Sync
 
 logger = logging.getLogger(__name__)
 

@@ -23,8 +23,8 @@ from chanmesh.coordinator.membership import MICROSECONDS_PER_S, Member, Membersh
 from chanmesh.coordinator.rotation import Rotation
 from chanmesh.coordinator.tables import Table
 from chanmesh.net.pki import DAY_S
-from chanmesh.protocol.control import Sync
 from chanmesh.versions import Build
+from chanmesh.wire.control import Sync
 
 EXPIRY_WARNING_S = 30 * DAY_S
 ACTIVITY_INTERVAL_S = 60.0

@@ -8,7 +8,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Hashable
 
 from chanmesh.coordinator.uplink import Relay
-from chanmesh.protocol.control import AgentMessage, get_message_key
+from chanmesh.wire.control import AgentMessage, get_message_key
 
 MAX_UNACKNOWLEDGED_COUNT = 8
 MAX_RELAY_MESSAGE_COUNT = 1024

@@ -19,8 +19,8 @@ from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.net.connection import Connection
 from chanmesh.net.pki import Identity
 from chanmesh.net.revocations import Revocation
-from chanmesh.protocol.control import AgentMessage, LeaderMessage
 from chanmesh.versions import Build, get_build
+from chanmesh.wire.control import AgentMessage, LeaderMessage
 
 Result = TypeVar("Result")
 

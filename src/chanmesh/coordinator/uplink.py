@@ -11,8 +11,8 @@ from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.wire import DirectoryEntry, Rejected
 from chanmesh.model.connectivity import RefusalKind
 from chanmesh.net.pki import Identity
-from chanmesh.protocol.control import AgentMessage, LeaderMessage
 from chanmesh.versions import Build
+from chanmesh.wire.control import AgentMessage, LeaderMessage
 
 
 class Hello(Struct, array_like=True, tag=0):

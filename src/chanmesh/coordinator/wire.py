@@ -19,7 +19,7 @@ from chanmesh.model.connectivity import RefusalKind
 from chanmesh.net.connection import Connection, parse_address
 from chanmesh.net.revocations import Revocation
 from chanmesh.net.sockets import WILDCARD_HOSTS
-from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
+from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
 
 Name = Annotated[str, Meta(max_length=limits.MAX_OPERATOR_NAME_LENGTH)]
 Address = Annotated[str, Meta(max_length=300)]

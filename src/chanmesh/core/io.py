@@ -15,8 +15,8 @@ from typing import Protocol
 from msgspec import DecodeError, Struct
 from msgspec.msgpack import Decoder
 
-from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
-from chanmesh.protocol.peer import AttemptId, PeerMessage
+from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
+from chanmesh.wire.peer import AttemptId, PeerMessage
 
 
 def format_number(number: int) -> str:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from chanmesh.core.leader.rows import FORMAT_VERSION, HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
 from chanmesh.core.timeline import UNSATISFIABLE, VerdictTimeline
 from chanmesh.migration.formats import REMOVED_ATTEMPT_KINDS, read_format_version
-from chanmesh.protocol.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision, Standing
+from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision, Standing
 
 
 class _OldHeader(Struct, array_like=True):

@@ -16,8 +16,8 @@ from chanmesh.core.io import StoreReader
 from chanmesh.core.timeline import UNSATISFIABLE, VerdictTimeline
 from chanmesh.migration.formats import REMOVED_ATTEMPT_KINDS, read_format_version
 from chanmesh.model.document import Document
-from chanmesh.protocol.control import NO_REVISION, Revision, Standing
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
+from chanmesh.wire.control import NO_REVISION, Revision, Standing
 
 
 class _RecoveryFields(Struct):

@@ -22,7 +22,7 @@ from chanmesh.net.peer_connector import ConnectionPath, ConnectorEnvironment
 from chanmesh.net.peer_host import PeerHost
 from chanmesh.net.relay.client import Relay, RelayClient
 from chanmesh.net.revocations import RevocationList
-from chanmesh.protocol.control import Presence
+from chanmesh.wire.control import Presence
 
 logger = logging.getLogger(__name__)
 

@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from chanmesh.model.channel_sets import ChannelSet
 from chanmesh.search.sealing import LiteralCipher, hash_cell_name
-from chanmesh.search.wire_types import (
+from chanmesh.wire.fields import (
     NOGOOD_ID_BYTES,
     BlockClaim,
     Codebook,

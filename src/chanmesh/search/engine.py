@@ -5,12 +5,12 @@ from collections.abc import Mapping, Sequence
 from chanmesh.errors import PeerProtocolError
 from chanmesh.model.document import Document
 from chanmesh.search.interface import AttemptContext, BoundConstraint, Priority, SearchOutput
-from chanmesh.search.messages import SearchItem
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.priority import compute_weight
 from chanmesh.search.problem import LocalProblem
 from chanmesh.search.scheduler import Scheduler
 from chanmesh.search.scope import AttemptScope
+from chanmesh.wire.search import SearchItem
 
 _COUNTER_NAMES = (
     "adoption_count",

@@ -11,7 +11,7 @@ from typing import NamedTuple, Protocol
 
 from chanmesh.model.document import Document
 from chanmesh.model.rules import Constraint
-from chanmesh.search.messages import SearchItem
+from chanmesh.wire.search import SearchItem
 
 Priority = tuple[int, ...]
 

@@ -2,10 +2,10 @@
 
 from collections.abc import Hashable
 
-from chanmesh.search.abt.messages import PriorityUpdate
 from chanmesh.search.interface import SearchOutput
-from chanmesh.search.messages import SearchItem
 from chanmesh.search.problem import Peer
+from chanmesh.wire.search import SearchItem
+from chanmesh.wire.search.abt import PriorityUpdate
 
 _PRIORITY_UPDATE = PriorityUpdate()
 

@@ -20,15 +20,15 @@ from random import Random
 from typing import TYPE_CHECKING
 
 from chanmesh.search.abt.backtracking import Backtracking
-from chanmesh.search.abt.messages import BacktrackingItem
 from chanmesh.search.local_search.min_conflicts import MinConflicts
-from chanmesh.search.messages import RegionItem, SearchItem
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.regions.joining import list_joining_cells
-from chanmesh.search.regions.messages import Probe
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.stall import StallDetector
 from chanmesh.search.ticker import Ticker
+from chanmesh.wire.search import RegionItem, SearchItem
+from chanmesh.wire.search.abt import BacktrackingItem
+from chanmesh.wire.search.regions import Probe
 
 if TYPE_CHECKING:
     from chanmesh.search.counting.counter import CliqueCounter

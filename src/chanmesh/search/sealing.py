@@ -15,7 +15,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
 from chanmesh.model.channel_sets import ChannelSet
-from chanmesh.search.wire_types import ALIAS_BYTES, TOKEN_BYTES, Counter, Slots
+from chanmesh.wire.fields import ALIAS_BYTES, TOKEN_BYTES, Counter, Slots
 
 PSEUDONYM_BYTES = 8
 _CELL_DIGEST_BYTES = 12

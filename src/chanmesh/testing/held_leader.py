@@ -10,7 +10,7 @@ from typing import Any
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.attempts import OpenAttempt
 from chanmesh.core.leader.rows import HEADER_KEY
-from chanmesh.protocol.control import Outcome, Revision, Sync
+from chanmesh.wire.control import Outcome, Revision, Sync
 
 
 class HeldLeader(Leader):

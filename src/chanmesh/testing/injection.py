@@ -15,7 +15,7 @@ from functools import partial
 from chanmesh.agent.host import Host, HostSettings
 from chanmesh.coordinator.wire import DirectoryEntry
 from chanmesh.net.conditions import NetworkConditions
-from chanmesh.protocol.control import AgentMessage, LeaderMessage
+from chanmesh.wire.control import AgentMessage, LeaderMessage
 
 logger = logging.getLogger(__name__)
 

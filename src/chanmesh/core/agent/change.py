@@ -8,7 +8,7 @@ from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.options import MAX_RETRY_COUNT
-from chanmesh.protocol.control import (
+from chanmesh.wire.control import (
     MAX_WAITING_FOR_COUNT,
     NO_REVISION,
     ChangeState,
@@ -16,7 +16,7 @@ from chanmesh.protocol.control import (
     Outcome,
     ProofNotice,
 )
-from chanmesh.protocol.peer import AttemptKind
+from chanmesh.wire.peer import AttemptKind
 
 _RETRY_BACKOFF = Backoff(0.1, 10.0)
 _BLOCKED_BACKOFF = Backoff(2.0, 60.0)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.options import AgentOptions
-from chanmesh.protocol.control import AgentMessage, Update
+from chanmesh.wire.control import AgentMessage, Update
 
 
 class LeaderSession:

@@ -3,8 +3,8 @@
 from collections.abc import Iterable, Mapping
 from math import inf
 
-from chanmesh.protocol.control import Presence
-from chanmesh.protocol.peer import AttemptId
+from chanmesh.wire.control import Presence
+from chanmesh.wire.peer import AttemptId
 
 UNRESPONSIVE_DURATION_S = 30.0
 _NONE_DETACHED: Mapping[int, frozenset[str]] = {}

@@ -21,9 +21,9 @@ from chanmesh.core.io import AgentOutput
 from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.model.consent import restore_accepted
 from chanmesh.model.document import Document
-from chanmesh.protocol.control import NO_REVISION, Standing, StateSummary, Update
-from chanmesh.protocol.declaration import NamedConstraints
-from chanmesh.protocol.peer import CopyReply
+from chanmesh.wire.control import NO_REVISION, Standing, StateSummary, Update
+from chanmesh.wire.declaration import NamedConstraints
+from chanmesh.wire.peer import CopyReply
 
 
 class Event(Enum):

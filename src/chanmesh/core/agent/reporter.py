@@ -10,7 +10,7 @@ from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.io import AgentOutput
-from chanmesh.protocol.control import ChangeState, Sync, Update
+from chanmesh.wire.control import ChangeState, Sync, Update
 
 
 class StateReporter:

@@ -44,8 +44,8 @@ from chanmesh.model.explanation import Explanation
 from chanmesh.model.restrictions import find_held_locks
 from chanmesh.model.result import AgentState, AgentStatus, InForce, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
-from chanmesh.protocol.control import LeaderMessage, Presence, Rechecked, Standing, Update
-from chanmesh.protocol.peer import AttemptId, AuditMessage, CopyMessage, CopyRequest, Frame, PeerMessage
+from chanmesh.wire.control import LeaderMessage, Presence, Rechecked, Standing, Update
+from chanmesh.wire.peer import AttemptId, AuditMessage, CopyMessage, CopyRequest, Frame, PeerMessage
 
 MAX_WAITING_MESSAGE_COUNT = 50_000
 """Peer messages held until this agent can take part in attempts. Their senders retransmit the excess."""

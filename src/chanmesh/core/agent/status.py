@@ -11,7 +11,7 @@ from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.document import split_reference
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest, InForce, Result
-from chanmesh.protocol.control import ChangeState, Presence
+from chanmesh.wire.control import ChangeState, Presence
 
 _STATE_NAMES: dict[ChangeState, AgentState] = {
     ChangeState.QUEUED: "queued",

@@ -11,8 +11,8 @@ from chanmesh.core.options import MAX_RETRY_COUNT
 from chanmesh.errors import ConflictError
 from chanmesh.model.document import Document
 from chanmesh.model.what_if import WhatIfResult, describe_swap
-from chanmesh.protocol.control import Closure, Outcome
-from chanmesh.protocol.peer import AttemptKind
+from chanmesh.wire.control import Closure, Outcome
+from chanmesh.wire.peer import AttemptKind
 
 MAX_OPEN_COUNT = 2
 

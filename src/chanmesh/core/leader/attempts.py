@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from chanmesh.core.leader.status import AttemptStatus, format_attempt_id
 from chanmesh.core.options import LeaderOptions
-from chanmesh.protocol.control import Closure, Sync, Vote
-from chanmesh.protocol.peer import DIGEST_MODULUS, AttemptId, AttemptKind
+from chanmesh.wire.control import Closure, Sync, Vote
+from chanmesh.wire.peer import DIGEST_MODULUS, AttemptId, AttemptKind
 
 KEPT_VOTE_NUMBER = 0
 """The number of a vote that has outlived its session. A newer vote or revision replaces it."""

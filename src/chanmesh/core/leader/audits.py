@@ -7,8 +7,8 @@ reporter sent was received by a reporter, so that the whole derivation below the
 
 from typing import NamedTuple
 
-from chanmesh.protocol.control import ProofReport
-from chanmesh.protocol.peer import DIGEST_MODULUS
+from chanmesh.wire.control import ProofReport
+from chanmesh.wire.peer import DIGEST_MODULUS
 
 
 class FinishedAudit(NamedTuple):

@@ -8,7 +8,7 @@ from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import PendingChange
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.status import ChangeStateName, ChangeStatus
-from chanmesh.protocol.control import NO_REVISION, ChangeState, Revision
+from chanmesh.wire.control import NO_REVISION, ChangeState, Revision
 
 _STATE_NAMES: dict[ChangeState, ChangeStateName] = {
     ChangeState.SEARCHING: "searching",

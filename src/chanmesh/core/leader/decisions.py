@@ -15,8 +15,8 @@ from chanmesh.core.leader.rows import ProofRecord
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import LeaderOptions
-from chanmesh.protocol.control import Abort, Closure, Outcome, Progress, ProofReport, Sync, Vote
-from chanmesh.protocol.peer import FIRST_AUDIT_ROUND, AttemptId, AttemptKind
+from chanmesh.wire.control import Abort, Closure, Outcome, Progress, ProofReport, Sync, Vote
+from chanmesh.wire.peer import FIRST_AUDIT_ROUND, AttemptId, AttemptKind
 
 
 class AttemptDecider:

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 
-from chanmesh.protocol.control import LogEntry
+from chanmesh.wire.control import LogEntry
 
 _ROW_OVERHEAD_BYTES = 64
 

@@ -10,14 +10,14 @@ from chanmesh.core.leader import verdicts
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import SessionTable
-from chanmesh.protocol.control import (
+from chanmesh.wire.control import (
     MAX_WAITING_FOR_COUNT,
     NO_REVISION,
     UNSEALED_WITHOUT_CONSTRAINTS,
     ProofNotice,
     Revision,
 )
-from chanmesh.protocol.peer import AttemptId
+from chanmesh.wire.peer import AttemptId
 
 
 class ProofTable:

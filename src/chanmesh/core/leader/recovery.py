@@ -16,7 +16,7 @@ from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.options import MAX_RETRY_COUNT
-from chanmesh.protocol.control import (
+from chanmesh.wire.control import (
     ChangeState,
     SkipReason,
     Standing,

@@ -18,7 +18,7 @@ from chanmesh.core.leader.rows import FORMAT_VERSION, HEADER_KEY, MemberRecord, 
 from chanmesh.core.leader.status import EpochKind, EpochSummary, Verdict
 from chanmesh.core.options import LeaderOptions
 from chanmesh.core.timeline import UNKNOWN, VerdictTimeline
-from chanmesh.protocol.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision, Standing, StateSummary
+from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision, Standing, StateSummary
 
 NO_RECORD = MemberRecord()
 _EMPTY_LOG = MemberLog()

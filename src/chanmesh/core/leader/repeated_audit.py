@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from chanmesh.core.leader.audits import AuditTracker
 from chanmesh.core.leader.status import AuditStatus
-from chanmesh.protocol.control import ProofReport
+from chanmesh.wire.control import ProofReport
 
 
 class RepeatedAudit:

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from chanmesh.core.leader.attempts import AttemptTable, OpenAttempt
 from chanmesh.core.leader.commit import is_overlapping, iterate_writes
 from chanmesh.core.options import LeaderOptions
-from chanmesh.protocol.control import Vote
+from chanmesh.wire.control import Vote
 
 MIN_CONFLICT_COUNT = 2
 

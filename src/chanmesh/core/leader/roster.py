@@ -13,7 +13,7 @@ from chanmesh.core.leader.attempts import AttemptTable, OpenAttempt
 from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.options import LeaderOptions, scale_offline_timeout
-from chanmesh.protocol.control import Presence
+from chanmesh.wire.control import Presence
 
 MIN_BROADCAST_INTERVAL_S = 1.0
 MAX_UNKNOWN_COUNT = 1_000

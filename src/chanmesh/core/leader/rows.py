@@ -5,8 +5,8 @@ from enum import IntEnum
 from msgspec import Struct
 
 from chanmesh.core.io import format_number
-from chanmesh.protocol.control import NO_REVISION, Revision, Standing
-from chanmesh.protocol.peer import AttemptId
+from chanmesh.wire.control import NO_REVISION, Revision, Standing
+from chanmesh.wire.peer import AttemptId
 
 FORMAT_VERSION = 3
 HEADER_KEY = "header"

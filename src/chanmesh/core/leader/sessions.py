@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.protocol.control import Presence, Standing, Sync
+from chanmesh.wire.control import Presence, Standing, Sync
 
 SECONDS_PER_MEMBER = 0.000_5
 """A replica verifies the keys of co-hosted members one by one, so a large cooperative reconnects slowly."""

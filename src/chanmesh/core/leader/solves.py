@@ -13,8 +13,8 @@ from chanmesh.core.leader.roster import Roster
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import MAX_RETRY_COUNT, LeaderOptions
-from chanmesh.protocol.control import ChangeState, Outcome, Presence
-from chanmesh.protocol.peer import AttemptId, AttemptKind
+from chanmesh.wire.control import ChangeState, Outcome, Presence
+from chanmesh.wire.peer import AttemptId, AttemptKind
 
 
 class SolveScheduler:

@@ -33,8 +33,8 @@ from chanmesh.core.leader.status import (
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.errors import ConflictError
-from chanmesh.protocol.control import AgentMessage, ChangeState, Outcome, Presence, Rechecked, Revision, Sync
-from chanmesh.protocol.peer import FIRST_AUDIT_ROUND
+from chanmesh.wire.control import AgentMessage, ChangeState, Outcome, Presence, Rechecked, Revision, Sync
+from chanmesh.wire.peer import FIRST_AUDIT_ROUND
 
 MAINTENANCE_INTERVAL_S = 0.5
 MAX_REVISION_NUMBER = 1 << 53

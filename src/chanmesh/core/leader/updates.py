@@ -10,8 +10,8 @@ from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.repeated_audit import RepeatedAudit
 from chanmesh.core.leader.sessions import SessionTable
-from chanmesh.protocol.control import Closure, ProofNotice, Update
-from chanmesh.protocol.peer import AttemptId
+from chanmesh.wire.control import Closure, ProofNotice, Update
+from chanmesh.wire.peer import AttemptId
 
 
 class UpdateQueue:

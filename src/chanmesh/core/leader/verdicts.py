@@ -9,7 +9,7 @@ rests on a proof that holds on the latest saved revisions. `models/refutation.pm
 from collections.abc import Container, Iterable
 
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
-from chanmesh.protocol.control import ProofReport, Revision
+from chanmesh.wire.control import ProofReport, Revision
 
 
 def derive_role(report: ProofReport | None, in_force: Revision, saved: Revision) -> ProofRole:

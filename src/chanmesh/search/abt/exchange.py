@@ -7,7 +7,6 @@ from collections.abc import Hashable, Iterable, Mapping
 
 from chanmesh import limits
 from chanmesh.errors import PeerProtocolError
-from chanmesh.search.abt.messages import Backtrack, Eviction, LiteralValues, Subscribe
 from chanmesh.search.abt.nogood_rows import NogoodRows
 from chanmesh.search.abt.store import NogoodStore, StoredNogood
 from chanmesh.search.abt.subscriptions import Publisher, Subscriber
@@ -15,7 +14,8 @@ from chanmesh.search.interface import AttemptContext
 from chanmesh.search.options import MAX_CACHE_SIZE, PEERS_PER_NOGOOD_QUOTA
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.wire_types import TOKEN_BYTES, Nogood, SealedTerm
+from chanmesh.wire.fields import TOKEN_BYTES, Nogood, SealedTerm
+from chanmesh.wire.search.abt import Backtrack, Eviction, LiteralValues, Subscribe
 
 NOGOOD_PEER_PREFIX = "contact/"
 

@@ -8,8 +8,8 @@ from collections.abc import Iterator, Mapping
 
 import msgspec
 
-from chanmesh.search.abt.messages import Backtrack
 from chanmesh.search.outbox import Outbox
+from chanmesh.wire.search.abt import Backtrack
 
 NOGOOD_PREFIX = "nogood/"
 _encode = msgspec.msgpack.Encoder().encode

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from chanmesh.search.local_solver.restrictions import Clause, RankedClause
 from chanmesh.search.priority import UNCONDITIONAL_RANK
 from chanmesh.search.problem import Peer
-from chanmesh.search.wire_types import Nogood, SealedLiteral
+from chanmesh.wire.fields import Nogood, SealedLiteral
 
 
 def is_clause_violated(clause: Clause, state: int) -> bool:

@@ -9,11 +9,11 @@ from collections.abc import Iterable, Iterator
 
 from chanmesh import limits
 from chanmesh.errors import PeerProtocolError
-from chanmesh.search.abt.messages import LiteralValues, Subscribe
 from chanmesh.search.abt.store import Literal
 from chanmesh.search.keyring import Keyring
 from chanmesh.search.problem import Peer, iterate_bits
-from chanmesh.search.wire_types import decode_bitmap, encode_bitmap
+from chanmesh.wire.fields import decode_bitmap, encode_bitmap
+from chanmesh.wire.search.abt import LiteralValues, Subscribe
 
 _SEQUENCE_BITS = 22
 _START_ID_LIMIT = 2**40

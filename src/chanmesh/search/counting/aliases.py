@@ -9,7 +9,7 @@ from chanmesh.search.counting.conflict_graph import Edge, Vertex, build_vertices
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.sealing import derive_cell_alias
-from chanmesh.search.wire_types import Slots
+from chanmesh.wire.fields import Slots
 
 
 class Neighbour(NamedTuple):

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from chanmesh.model.channel_sets import ChannelSet, build_interval, build_set, has_channel
 from chanmesh.search.counting.conflict_graph import Edge
-from chanmesh.search.wire_types import Slots
+from chanmesh.wire.fields import Slots
 
 
 def build_interval_blocks(values: Iterable[int], distance: int) -> tuple[ChannelSet, ...]:

@@ -25,7 +25,7 @@ from chanmesh.search.counting.footprints import compute_overlaps
 from chanmesh.search.derivation import Footprint
 from chanmesh.search.local_solver.arc_consistency import compute_mask
 from chanmesh.search.problem import Cell, LocalProblem
-from chanmesh.search.wire_types import Slots
+from chanmesh.wire.fields import Slots
 
 
 class Vertex:

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 from chanmesh.search.counting.aliases import AliasGraph
 from chanmesh.search.counting.conflict_graph import Vertex
 from chanmesh.search.counting.initiator import CliqueCount, Owner, Replies
-from chanmesh.search.counting.messages import CountingItem, CountingRequest
 from chanmesh.search.counting.responder import Responder, SelectedCells
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
+from chanmesh.wire.search.counting import CountingItem, CountingRequest
 
 _FIRST_REQUEST_ID_LIMIT = 2**62
 

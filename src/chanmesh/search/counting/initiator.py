@@ -23,11 +23,11 @@ from chanmesh.search.counting.footprints import (
     count_units,
 )
 from chanmesh.search.counting.full_cliques import Candidate, iterate_full_cliques
-from chanmesh.search.counting.messages import CellAnswer, CountingReply, CountingRequest
 from chanmesh.search.derivation import Footprint, Premise
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.wire_types import BlockClaim, ClaimedCell, Slots
+from chanmesh.wire.fields import BlockClaim, ClaimedCell, Slots
+from chanmesh.wire.search.counting import CellAnswer, CountingReply, CountingRequest
 
 Owner = Peer | None
 """None is this agent."""

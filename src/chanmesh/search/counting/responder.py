@@ -8,11 +8,11 @@ from typing import NamedTuple
 from chanmesh.model.channel_sets import ChannelSet, has_channel, unite_sets
 from chanmesh.search.counting.aliases import AliasGraph
 from chanmesh.search.counting.conflict_graph import Vertex
-from chanmesh.search.counting.messages import CellAnswer, CountingReply, CountingRequest
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.sealing import derive_slot_alias
-from chanmesh.search.wire_types import BlockClaim, ClaimedCell, Slots
+from chanmesh.wire.fields import BlockClaim, ClaimedCell, Slots
+from chanmesh.wire.search.counting import CellAnswer, CountingReply, CountingRequest
 
 
 class SelectedCell(NamedTuple):

@@ -6,13 +6,13 @@ import numpy as np
 
 from chanmesh.search.local_search.edges import CellId, list_edges
 from chanmesh.search.local_search.lanes import Costs, Indices, Lanes, MoveRules, Partner
-from chanmesh.search.local_search.messages import LaneValues
 from chanmesh.search.local_search.pairs import find_pair
 from chanmesh.search.local_search.row_cache import RowCache
 from chanmesh.search.local_search.shown_channels import ShownChannels
 from chanmesh.search.options import MAX_TABLE_SIZE
 from chanmesh.search.problem import Cell
 from chanmesh.search.scope import AttemptScope
+from chanmesh.wire.search.local_search import LaneValues
 
 _EDGE_WORK = 8
 _JOINT_RULE_WORK = 512

@@ -7,9 +7,9 @@ import numpy as np
 
 from chanmesh.search.local_search.edges import LaneEdge
 from chanmesh.search.local_search.lanes import Indices, Lanes
-from chanmesh.search.local_search.messages import LaneValues
 from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.problem import Cell
+from chanmesh.wire.search.local_search import LaneValues
 
 
 class RowCache:

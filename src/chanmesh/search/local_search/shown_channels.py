@@ -4,9 +4,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chanmesh.search.local_search.lanes import Indices
-from chanmesh.search.local_search.messages import MAX_LANE_CHANNEL_COUNT, LaneValues
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
+from chanmesh.wire.search.local_search import MAX_LANE_CHANNEL_COUNT, LaneValues
 
 _DEAD_END_FRACTION = 1 / 16
 """A conflict in this fraction of the lanes counts as a whole dead end."""

@@ -3,8 +3,8 @@
 from random import Random
 
 from chanmesh.search.problem import Cell, Peer
-from chanmesh.search.regions.messages import Probe
 from chanmesh.search.scope import AttemptScope
+from chanmesh.wire.search.regions import Probe
 
 
 def list_joining_cells(scope: AttemptScope, sender: Peer, probe: Probe, random: Random) -> list[Cell]:

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from chanmesh.search.local_search.selection import find_best_lane, select_lanes
 from chanmesh.search.problem import iterate_bits
-from chanmesh.search.regions.messages import MAX_DURATION_S, Echo, Phase, Plan
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.ticker import INTERVAL_STEP_S, round_interval
+from chanmesh.wire.search.regions import MAX_DURATION_S, Echo, Phase, Plan
 
 _MIN_LATE_FRACTION, _MAX_LATE_FRACTION = 0.07, 0.18
 """Of the frames, which miss their receiver's next tick. At 0.2 a town takes 1.6 times the ticks."""

@@ -6,16 +6,16 @@ from random import Random
 
 from msgspec.structs import replace
 
-from chanmesh.search.local_search.messages import LaneValues
 from chanmesh.search.local_search.population import Population
 from chanmesh.search.problem import Cell, Peer
-from chanmesh.search.regions.messages import Echo, Phase, Plan, Probe
 from chanmesh.search.regions.planner import Planner
 from chanmesh.search.regions.wave import Wave
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.messages import encode_spaces
 from chanmesh.search.spaces.search import SpaceSearch
 from chanmesh.search.ticker import Ticker
+from chanmesh.wire.search.local_search import LaneValues
+from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe
+from chanmesh.wire.search.spaces import encode_spaces
 
 
 class Region:

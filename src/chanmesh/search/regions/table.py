@@ -4,13 +4,13 @@ from collections.abc import Iterable
 from math import inf
 from random import Random
 
-from chanmesh.search.local_search.messages import LaneValues
-from chanmesh.search.messages import RegionItem
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.regions.joining import list_joining_cells
-from chanmesh.search.regions.messages import Echo, Phase, Plan, Probe
 from chanmesh.search.regions.region import Region
 from chanmesh.search.scope import AttemptScope
+from chanmesh.wire.search import RegionItem
+from chanmesh.wire.search.local_search import LaneValues
+from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe
 
 
 class RegionTable:

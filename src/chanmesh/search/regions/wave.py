@@ -17,8 +17,8 @@ from msgspec.structs import replace
 from chanmesh.search.local_search.selection import sum_integers
 from chanmesh.search.options import RegionOptions
 from chanmesh.search.problem import Peer
-from chanmesh.search.regions.messages import MAX_DURATION_S, MAX_TOTAL, Echo, Plan, Probe
-from chanmesh.search.spaces.messages import encode_spaces
+from chanmesh.wire.search.regions import MAX_DURATION_S, MAX_TOTAL, Echo, Plan, Probe
+from chanmesh.wire.search.spaces import encode_spaces
 
 
 def merge_echoes(echoes: Sequence[Echo]) -> Echo:

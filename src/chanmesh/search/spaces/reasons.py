@@ -6,7 +6,7 @@ from operator import attrgetter
 from chanmesh.search.priority import UNCONDITIONAL_RANK
 from chanmesh.search.problem import Peer
 from chanmesh.search.spaces.variable import Literal, Variable
-from chanmesh.search.wire_types import Nogood
+from chanmesh.wire.fields import Nogood
 
 _get_rank = attrgetter("rank")
 _get_variable_rank = attrgetter("variable.rank")

@@ -12,10 +12,10 @@ from random import Random
 
 from chanmesh.search.options import MAX_CACHE_SIZE, SpaceOptions
 from chanmesh.search.problem import Cell, iterate_bits
-from chanmesh.search.spaces.messages import MAX_ACTIVITY
 from chanmesh.search.spaces.reasons import Reason, Relation, choose_reasons, resolve_reasons
 from chanmesh.search.spaces.variable import Literal, Variable
-from chanmesh.search.wire_types import MAX_CODE_COUNT, Codebook
+from chanmesh.wire.fields import MAX_CODE_COUNT, Codebook
+from chanmesh.wire.search.spaces import MAX_ACTIVITY
 
 _TIE_BREAK_BITS = 20
 _ACTIVITY_SCALE = 2**12

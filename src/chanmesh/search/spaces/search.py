@@ -9,12 +9,12 @@ from random import Random
 
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.messages import SpaceItem, SpaceNogoods, SpaceValues
 from chanmesh.search.spaces.nogoods import NogoodRouter
 from chanmesh.search.spaces.own_rules import OwnRules
 from chanmesh.search.spaces.region_cell import RegionCell
 from chanmesh.search.spaces.variable_table import VariableTable
-from chanmesh.search.wire_types import HANDLE_BYTES
+from chanmesh.wire.fields import HANDLE_BYTES
+from chanmesh.wire.search.spaces import SpaceItem, SpaceNogoods, SpaceValues
 
 
 class SpaceSearch:

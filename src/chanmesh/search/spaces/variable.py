@@ -6,7 +6,7 @@ infer some of them by correlation: see "Disclosure" in docs/search.md.
 """
 
 from chanmesh.search.problem import iterate_bits
-from chanmesh.search.wire_types import Codebook, SealedTerm, encode_coded_token
+from chanmesh.wire.fields import Codebook, SealedTerm, encode_coded_token
 
 
 class Literal:

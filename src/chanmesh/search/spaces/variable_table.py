@@ -10,16 +10,16 @@ from chanmesh import limits
 from chanmesh.errors import PeerProtocolError
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.spaces.messages import (
+from chanmesh.search.spaces.region_cell import RegionCell
+from chanmesh.search.spaces.variable import Literal, Variable
+from chanmesh.wire.fields import Codebook, SealedTerm, decode_bitmap, decode_coded_token, encode_bitmap
+from chanmesh.wire.search.spaces import (
     MAX_ACTIVITY,
     FollowedCell,
     SpaceSubscription,
     SpaceValues,
     encode_spaces,
 )
-from chanmesh.search.spaces.region_cell import RegionCell
-from chanmesh.search.spaces.variable import Literal, Variable
-from chanmesh.search.wire_types import Codebook, SealedTerm, decode_bitmap, decode_coded_token, encode_bitmap
 
 
 class VariableTable:

@@ -13,11 +13,11 @@ from chanmesh.core.agent import Agent
 from chanmesh.core.io import AgentOutput, is_batched
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
-from chanmesh.protocol.control import AgentMessage, LeaderMessage, Presence
-from chanmesh.protocol.peer import PeerMessage
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.process import Process
 from chanmesh.testing.simulator.store import SimulatedStore
+from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
+from chanmesh.wire.peer import PeerMessage
 
 if TYPE_CHECKING:
     from chanmesh.testing.simulator.cluster import Cluster

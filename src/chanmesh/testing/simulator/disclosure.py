@@ -15,16 +15,16 @@ from chanmesh.core.io import AgentOutput
 from chanmesh.model.channel_sets import ChannelSet
 from chanmesh.model.document import Document
 from chanmesh.model.rules import Constraint, Offset, Separation
-from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import Frame, TraceReply
-from chanmesh.search.counting.messages import CountingReply
 from chanmesh.search.derivation import open_literal
-from chanmesh.search.messages import Backtrack, Nogood
 from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.recorder import decode_message
+from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.peer import Frame, TraceReply
+from chanmesh.wire.search import Backtrack, Nogood
+from chanmesh.wire.search.counting import CountingReply
 
 SharedCell = tuple[str, str, str]
 """(owner, cell, receiver)."""

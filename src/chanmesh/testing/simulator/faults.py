@@ -6,13 +6,13 @@ from random import Random
 
 from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.leader.rows import RESTORED_KEY
-from chanmesh.protocol.control import Presence
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.network import COORDINATOR, LossyNetwork
 from chanmesh.testing.simulator.recorder import Recorder
 from chanmesh.testing.simulator.store import SimulatedStore
+from chanmesh.wire.control import Presence
 
 MAX_FAULT_DURATION_S = 40.0
 """Every fault has healed this long after it began."""

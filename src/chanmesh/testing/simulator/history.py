@@ -10,9 +10,9 @@ from chanmesh.checkers.problem import JsonObject
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.result import AgentStatus, Result
 from chanmesh.model.what_if import WhatIfBudget, WhatIfResult
-from chanmesh.search.messages import Nogood
-from chanmesh.search.wire_types import Codebook, Slots
 from chanmesh.testing.simulator.oracle import is_component_satisfiable, restrict_document
+from chanmesh.wire.fields import Codebook, Slots
+from chanmesh.wire.search import Nogood
 
 Cell = tuple[str, str]
 

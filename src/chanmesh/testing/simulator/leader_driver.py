@@ -7,10 +7,10 @@ from msgspec import msgpack
 
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import Leader
-from chanmesh.protocol.control import AgentMessage, Presence
 from chanmesh.testing.held_leader import HeldLeader
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.process import Process
+from chanmesh.wire.control import AgentMessage, Presence
 
 if TYPE_CHECKING:
     from chanmesh.testing.simulator.agent_driver import AgentDriver

@@ -10,13 +10,13 @@ from typing import Any
 
 from chanmesh.checkers.problem import JsonObject, merge_patch
 from chanmesh.core.options import AgentOptions
-from chanmesh.protocol.control import Vote
 from chanmesh.testing.simulator.clients import Clients
 from chanmesh.testing.simulator.cluster import Cluster, SimulatedLeaderOptions, Timing
 from chanmesh.testing.simulator.history import TimedRequest
 from chanmesh.testing.simulator.network import COORDINATOR, REFERENCE_WAN, TcpNetwork
 from chanmesh.testing.simulator.recorder import Recorder, Trace, decode_message
 from chanmesh.testing.simulator.scheduler import Scheduler
+from chanmesh.wire.control import Vote
 
 CHANGE_TIMEOUT_S = 3.0
 """Below every timeout that waits for a faulty peer, and above a few retransmissions."""

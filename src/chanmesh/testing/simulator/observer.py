@@ -5,8 +5,8 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from chanmesh.core.io import AgentOutput
-    from chanmesh.protocol.control import AgentMessage
     from chanmesh.testing.simulator.agent_driver import AgentDriver
+    from chanmesh.wire.control import AgentMessage
 
 
 class Observer:

@@ -14,12 +14,7 @@ from chanmesh.core.leader.rows import HEADER_KEY, RESTORED_KEY, MemberRecord, Re
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
-from chanmesh.protocol.control import AgentMessage, LeaderMessage, LogEntry, Revision, Standing, Sync
-from chanmesh.protocol.peer import Frame, PeerMessage
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation
-from chanmesh.search.messages import Backtrack
-from chanmesh.search.spaces.messages import SpaceNogoods, SpaceValues
-from chanmesh.search.wire_types import Codebook
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.history import (
     MAX_TRANSACTION_S,
@@ -36,6 +31,11 @@ from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.scheduler import Scheduler
 from chanmesh.testing.simulator.written_documents import read_written_document
+from chanmesh.wire.control import AgentMessage, LeaderMessage, LogEntry, Revision, Standing, Sync
+from chanmesh.wire.fields import Codebook
+from chanmesh.wire.peer import Frame, PeerMessage
+from chanmesh.wire.search import Backtrack
+from chanmesh.wire.search.spaces import SpaceNogoods, SpaceValues
 
 Trace = Callable[[str], None]
 

@@ -9,9 +9,9 @@ from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.overlay import NO_HANDSHAKE, LinkOverlay, TentativeLink
 from chanmesh.core.agent.attempt.stream import ReliableStream
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.protocol.peer import AttemptId, Frame, LinkHandshake, PeerMessage
 from chanmesh.search.interface import Priority
-from chanmesh.search.messages import SearchItem
+from chanmesh.wire.peer import AttemptId, Frame, LinkHandshake, PeerMessage
+from chanmesh.wire.search import SearchItem
 
 # Stream keys of the link state. They cannot equal a key that the search chooses.
 _HANDSHAKE, _VALUES = _LINK_KEYS = object(), object()

@@ -14,8 +14,8 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import validate_handshake
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState, build_end, map_values
-from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import AttemptId, LinkHandshake
+from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.peer import AttemptId, LinkHandshake
 
 NO_HANDSHAKE = LinkHandshake()
 MAX_RELAYED_BYTES = 1 << 20

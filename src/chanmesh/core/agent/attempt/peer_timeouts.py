@@ -5,7 +5,7 @@ from math import inf
 from chanmesh.core.agent.attempt.exchange import Exchange
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.options import scale_offline_timeout
-from chanmesh.protocol.peer import AttemptId
+from chanmesh.wire.peer import AttemptId
 
 
 def find_silent_peers(

@@ -8,9 +8,9 @@ from chanmesh.core.agent.link.state import Link, derive_literal_key, map_values
 from chanmesh.core.options import AgentOptions
 from chanmesh.model.document import Document
 from chanmesh.model.rules import Allowed
-from chanmesh.protocol.declaration import Declaration
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import BoundConstraint, Search
+from chanmesh.wire.declaration import Declaration
 
 MAX_IDLE_COUNT = 2
 _PLACEHOLDER_CELL = "(unknown)"

@@ -10,10 +10,10 @@ from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.state import map_values
 from chanmesh.model.what_if import WhatIfBudget
-from chanmesh.protocol.control import Revision
-from chanmesh.protocol.peer import AttemptId, AttemptKind
-from chanmesh.search.abt.messages import PriorityUpdate
 from chanmesh.search.interface import AttemptContext, SearchOutput
+from chanmesh.wire.control import Revision
+from chanmesh.wire.peer import AttemptId, AttemptKind
+from chanmesh.wire.search.abt import PriorityUpdate
 
 SYNC_INTERVAL_S = 1.0
 """A crash loses the rows of this long. A refutation that needs one fails its audit, and is repeated."""

@@ -20,10 +20,10 @@ from chanmesh.core.agent.link.guard import satisfies_link
 from chanmesh.core.agent.link.state import build_end
 from chanmesh.core.io import AgentOutput
 from chanmesh.errors import PeerProtocolError
-from chanmesh.protocol.control import MAX_WAITING_FOR_COUNT, Abort, Progress, Revision, Vote
-from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import AttemptId, Frame
-from chanmesh.search.messages import Backtrack, SearchItem
+from chanmesh.wire.control import MAX_WAITING_FOR_COUNT, Abort, Progress, Revision, Vote
+from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.peer import AttemptId, Frame
+from chanmesh.wire.search import Backtrack, SearchItem
 
 MIN_TIMER_INTERVAL_S = 0.5
 """Each check of the timers visits every session."""

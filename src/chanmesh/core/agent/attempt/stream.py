@@ -10,7 +10,7 @@ from typing import Any
 
 from msgspec import Struct
 
-from chanmesh.protocol.peer import Frame
+from chanmesh.wire.peer import Frame
 
 WINDOW_FRAMES = 16
 """Unacknowledged frames after which new entries only coalesce in the queue."""

@@ -12,8 +12,8 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.io import AgentOutput
 from chanmesh.errors import PeerProtocolError
 from chanmesh.model.what_if import NeighbourWhatIf
-from chanmesh.protocol.control import Abort, Closure, Outcome, Presence, Revision, Update
-from chanmesh.protocol.peer import AttemptId, AttemptKind, Frame
+from chanmesh.wire.control import Abort, Closure, Outcome, Presence, Revision, Update
+from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
 
 MAX_CLOSED_COUNT = 1_024
 MAX_WHAT_IF_COUNT = 100

@@ -14,8 +14,8 @@ from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import seal_link_update
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, build_end, compute_link_digest
 from chanmesh.core.agent.storage.rows import Candidate, LinkChange
-from chanmesh.protocol.control import LinkVote, Revision, SkipReason, Vote
-from chanmesh.protocol.peer import DIGEST_MODULUS, AttemptId, AttemptKind
+from chanmesh.wire.control import LinkVote, Revision, SkipReason, Vote
+from chanmesh.wire.peer import DIGEST_MODULUS, AttemptId, AttemptKind
 
 
 class VoteBuilder:

@@ -14,8 +14,8 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.io import AgentOutput, format_number
 from chanmesh.errors import PeerProtocolError
-from chanmesh.protocol.control import AuditResult, ProofNotice, ProofReport, Revision
-from chanmesh.protocol.peer import (
+from chanmesh.wire.control import AuditResult, ProofNotice, ProofReport, Revision
+from chanmesh.wire.peer import (
     FIRST_AUDIT_ROUND,
     AttemptId,
     AttemptKind,

@@ -11,8 +11,8 @@ from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.sealing import seal_exclusion
 from chanmesh.core.io import AgentOutput
-from chanmesh.protocol.control import NO_REVISION, Presence
-from chanmesh.protocol.peer import NonceMessage, PeerMessage
+from chanmesh.wire.control import NO_REVISION, Presence
+from chanmesh.wire.peer import NonceMessage, PeerMessage
 
 OFFER_INTERVAL_S = 10.0
 

@@ -19,10 +19,10 @@ from chanmesh.core.agent.audit.unsat_core import UsedEntries
 from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import derive_literal_key
-from chanmesh.protocol.declaration import Declaration
 from chanmesh.search.derivation import Derivation, open_literal
 from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym, derive_slot_alias
-from chanmesh.search.wire_types import (
+from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.fields import (
     BlockClaim,
     Nogood,
     SealedLiteral,

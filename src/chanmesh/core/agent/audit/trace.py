@@ -18,9 +18,11 @@ from chanmesh.core.agent.audit.unsat_core import UnsatCore, list_usable_constrai
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.protocol.control import AuditResult
-from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import (
+from chanmesh.search.derivation import Derivation
+from chanmesh.wire.control import AuditResult
+from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.fields import Codebook, Nogood
+from chanmesh.wire.peer import (
     DIGEST_MODULUS,
     FIRST_AUDIT_ROUND,
     AttemptId,
@@ -29,8 +31,6 @@ from chanmesh.protocol.peer import (
     TraceRequest,
     UsedConstraint,
 )
-from chanmesh.search.derivation import Derivation
-from chanmesh.search.wire_types import Codebook, Nogood
 
 if TYPE_CHECKING:
     from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier

@@ -9,8 +9,8 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.model.document import Cell, split_reference
 from chanmesh.model.explanation import Explanation, NeighbourConstraint
 from chanmesh.model.rules import Rule
-from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import UsedConstraint
+from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.peer import UsedConstraint
 
 
 class UsedEntries(Struct):

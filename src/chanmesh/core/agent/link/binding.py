@@ -12,9 +12,9 @@ from chanmesh.errors import InputError, PeerProtocolError
 from chanmesh.model.document import split_reference
 from chanmesh.model.rules import Constraint
 from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
-from chanmesh.protocol.declaration import Declaration, NamedConstraints
-from chanmesh.protocol.peer import LinkHandshake
 from chanmesh.search.interface import BoundConstraint
+from chanmesh.wire.declaration import Declaration, NamedConstraints
+from chanmesh.wire.peer import LinkHandshake
 
 
 def _validate_constraints(entries: NamedConstraints, cells: set[str] | None, receiver: str) -> None:

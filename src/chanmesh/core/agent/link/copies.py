@@ -11,7 +11,7 @@ from chanmesh.core.agent.link.fingerprint import compute_fingerprint, hash_decla
 from chanmesh.core.agent.link.state import UNKNOWN_END, LinkEnd, build_end, map_values
 from chanmesh.core.io import AgentOutput
 from chanmesh.errors import PeerProtocolError
-from chanmesh.protocol.peer import CopyReply, CopyRequest
+from chanmesh.wire.peer import CopyReply, CopyRequest
 
 RETRY_INTERVAL_S = 0.5
 

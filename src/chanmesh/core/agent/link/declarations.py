@@ -6,7 +6,7 @@ from hashlib import blake2b
 from chanmesh.model.derived_dict import derive_dict, find_changed_names
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.rules import Constraint
-from chanmesh.protocol.declaration import Declaration, NamedConstraints
+from chanmesh.wire.declaration import Declaration, NamedConstraints
 
 _Changes = dict[str, Constraint | None]
 """The new entry for each changed name, or None for a removed one."""

@@ -10,8 +10,8 @@ from hashlib import blake2b
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
-from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import DIGEST_MODULUS
+from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.peer import DIGEST_MODULUS
 
 
 def derive_recovery_key(secret: bytes) -> bytes:

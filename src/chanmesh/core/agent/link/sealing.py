@@ -11,10 +11,10 @@ from msgspec.msgpack import encode
 from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.state import Link, LinkEnd, derive_key
 from chanmesh.errors import PeerProtocolError
-from chanmesh.protocol.control import UNSEALED_WITHOUT_CONSTRAINTS
-from chanmesh.protocol.declaration import Declaration
-from chanmesh.protocol.peer import Digest
-from chanmesh.search.wire_types import Channel
+from chanmesh.wire.control import UNSEALED_WITHOUT_CONSTRAINTS
+from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.fields import Channel
+from chanmesh.wire.peer import Digest
 
 BLOCK_BYTES = 256
 UNKNOWN_CONSENT = Declaration(bytes(16), (), ())

@@ -7,7 +7,7 @@ from hashlib import blake2b
 from msgspec import Struct
 from msgspec.msgpack import encode
 
-from chanmesh.protocol.declaration import Declaration
+from chanmesh.wire.declaration import Declaration
 
 
 class LinkEnd(Struct, frozen=True, array_like=True, gc=False):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.terms import mirror_constraint
-from chanmesh.protocol.declaration import Declaration
+from chanmesh.wire.declaration import Declaration
 
 
 def add_implied_consent(document: Document, declarations: Mapping[str, Declaration | None]) -> Document:

@@ -4,9 +4,9 @@ from collections.abc import Mapping
 
 from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import format_number
-from chanmesh.protocol.control import Revision
-from chanmesh.protocol.peer import AttemptId
 from chanmesh.search.derivation import LOG_PREFIX, Derivation, format_log_key
+from chanmesh.wire.control import Revision
+from chanmesh.wire.peer import AttemptId
 
 
 def _get_prefix(number: int) -> str:

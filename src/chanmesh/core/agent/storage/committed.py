@@ -20,8 +20,8 @@ from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.restrictions import Restrictions
 from chanmesh.model.terms import get_terms
-from chanmesh.protocol.control import NO_REVISION, Revision, Standing, StateSummary
-from chanmesh.protocol.declaration import Declaration
+from chanmesh.wire.control import NO_REVISION, Revision, Standing, StateSummary
+from chanmesh.wire.declaration import Declaration
 
 
 class CommittedState:

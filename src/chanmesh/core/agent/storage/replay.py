@@ -15,7 +15,7 @@ from chanmesh.core.agent.storage.history import Entry, History
 from chanmesh.core.agent.storage.rows import Candidate, LinkChange
 from chanmesh.errors import PeerProtocolError
 from chanmesh.model.retuning import Move, explain_moves
-from chanmesh.protocol.control import ALL_MEMBERS, NO_REVISION, LogEntry, Standing, Update
+from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, Standing, Update
 
 
 class LogReplayer:

@@ -8,7 +8,7 @@ from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import format_number
 from chanmesh.errors import ConflictError
 from chanmesh.model.document import Document
-from chanmesh.protocol.control import Revision
+from chanmesh.wire.control import Revision
 
 IDEMPOTENCY_KEY_COUNT = 1000
 

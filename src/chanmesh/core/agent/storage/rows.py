@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from chanmesh.core.agent.link.state import LinkEnd
-from chanmesh.protocol.control import NO_REVISION, Revision, Standing
+from chanmesh.wire.control import NO_REVISION, Revision, Standing
 
 FORMAT_VERSION = 3
 HEADER_KEY = "header"

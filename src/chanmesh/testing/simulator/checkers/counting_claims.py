@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import product
 
 from chanmesh.search.sealing import derive_cell_alias, derive_slot_alias
-from chanmesh.search.wire_types import BlockClaim, Slots
+from chanmesh.wire.fields import BlockClaim, Slots
 
 Variables = Mapping[int, int]
 """One cell's SAT variables, by channel."""

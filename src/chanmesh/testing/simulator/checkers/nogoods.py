@@ -16,14 +16,14 @@ from pysat.solvers import Solver
 from chanmesh.checkers.central_sat import Encoder
 from chanmesh.checkers.problem import JsonObject, Problem, build_problem, get_domain
 from chanmesh.search.derivation import open_literal
-from chanmesh.search.messages import Nogood, SealedLiteral
-from chanmesh.search.wire_types import decode_coded_token
 from chanmesh.testing.simulator.checkers.counting_claims import (
     Variables,
     index_variables_by_alias,
     iterate_violations,
 )
 from chanmesh.testing.simulator.history import Attempt, Cell, Epoch, History
+from chanmesh.wire.fields import decode_coded_token
+from chanmesh.wire.search import Nogood, SealedLiteral
 
 _CONTRADICTION = [1, -1]
 """Stands for a premise that no assignment of the conjunction satisfies."""

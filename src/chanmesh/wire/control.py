@@ -10,8 +10,8 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh import limits
-from chanmesh.protocol.peer import AttemptId, Digest
-from chanmesh.search.wire_types import Counter, OperatorName
+from chanmesh.wire.fields import Counter, OperatorName
+from chanmesh.wire.peer import AttemptId, Digest
 
 Identifier = Annotated[bytes, Meta(max_length=32)]
 MAX_WAITING_FOR_COUNT = limits.MAX_WAITING_FOR_COUNT

@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh import limits
-from chanmesh.search.wire_types import MAX_CODE_COUNT, CellName, Channel, Counter, Handle, Nogood
+from chanmesh.wire.fields import MAX_CODE_COUNT, CellName, Channel, Counter, Handle, Nogood
 
 MAX_SPACE_COUNT = 4_096
 SPACE_SET_BYTES = MAX_SPACE_COUNT // 8

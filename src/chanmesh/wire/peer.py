@@ -6,9 +6,9 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh.model.rules import Constraint
-from chanmesh.protocol.declaration import Declaration
-from chanmesh.search.messages import Nogood, SearchItem
-from chanmesh.search.wire_types import Channel, Codebook, Counter, NogoodId, OperatorNames
+from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.fields import Channel, Codebook, Counter, NogoodId, OperatorNames
+from chanmesh.wire.search import Nogood, SearchItem
 
 DIGEST_MODULUS = 1 << 128
 """Cancelling digests are summed modulo this number."""

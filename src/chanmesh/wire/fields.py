@@ -1,4 +1,4 @@
-"""The bounded field types of search items, and the nogood."""
+"""The bounded field types of messages, and the nogood."""
 
 from typing import Annotated
 

@@ -5,9 +5,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from chanmesh.search.local_search.messages import MAX_LANE_COUNT
-from chanmesh.search.spaces.messages import MAX_ROUND_NUMBER, MAX_SPACE_COUNT, SpaceSet
-from chanmesh.search.wire_types import CellName, Counter
+from chanmesh.wire.fields import CellName, Counter
+from chanmesh.wire.search.local_search import MAX_LANE_COUNT
+from chanmesh.wire.search.spaces import MAX_ROUND_NUMBER, MAX_SPACE_COUNT, SpaceSet
 
 MAX_TOTAL = 2**31
 MAX_DURATION_S = 300.0

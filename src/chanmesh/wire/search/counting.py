@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh import limits
-from chanmesh.search.wire_types import Alias, BlockClaim, Channel, ClaimedCell, Counter, NogoodId
+from chanmesh.wire.fields import Alias, BlockClaim, Channel, ClaimedCell, Counter, NogoodId
 
 
 class CountingRequest(Struct, frozen=True, array_like=True, tag=40, gc=False):

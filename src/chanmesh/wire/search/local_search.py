@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from chanmesh.search.wire_types import CellName, Channel, Counter
+from chanmesh.wire.fields import CellName, Channel, Counter
 
 MAX_LANE_COUNT = 2**14
 MAX_LANE_CHANNEL_COUNT = 256

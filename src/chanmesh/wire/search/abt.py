@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh import limits
-from chanmesh.search.wire_types import Bitmap, Counter, Nogood, OperatorName, Token
+from chanmesh.wire.fields import Bitmap, Counter, Nogood, OperatorName, Token
 
 
 class PriorityUpdate(Struct, frozen=True, array_like=True, tag=0, gc=False):
