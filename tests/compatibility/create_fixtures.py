@@ -34,8 +34,8 @@ from chanmesh.coordinator.replica import ReplicaOptions
 from chanmesh.coordinator.service import serve_coordinator
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.parsing import parse_document
-from chanmesh.protocol.control import Vote
 from chanmesh.testing.held_leader import HeldLeader
+from chanmesh.wire.control import Vote
 from tests.compatibility.identities import UNCONNECTABLE_ADDRESS, issue_identity
 
 OPERATORS = "abcde"
