@@ -80,7 +80,6 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 | A document or link is relaxed during an attempt. | Its nogoods are checked against the conjunction of the versions. |
 | An epoch moves a fixed cell during an attempt, or a premise names a channel outside that conjunction. | Nogoods that assume it hold vacuously. They can only block a change. |
 | An operator is offline after a lost registry, or beside an old disk. | Its constraints are those of every epoch that the link can be of. |
-| A nogood names codes of its author's cell, which it never sent or logged. | It is skipped. No receiver can find it violated, and no proof has it. |
 | An operator that was taken for offline sent other channels. | A nogood must hold for one combination of the channels that it had. |
 | A history lacks an operator's result for an epoch. | Its revision is bounded by its other results. A verdict that this leaves open is `undecided`, and the run exits with 4. |
 | An operator has no result for an epoch, after a loss. | A history checks only channels that it has before and after, or that its lost store held last. |

@@ -104,12 +104,7 @@ def _check_attempt(tag: bytes, attempt: Attempt, epochs: Sequence[Epoch], histor
         first_selector = 1 + max((abs(literal) for clause in clauses for literal in clause), default=0)
         for selector, nogood in enumerate(attempt.nogoods, first_selector):
             name = f"nogood {nogood.id.hex()} of {nogood.author} in attempt {int.from_bytes(tag[8:])}"
-            unknown = [literal for term in nogood.terms for literal in term if opened[literal] is None]
-            if unknown and all(
-                owner == nogood.author and decode_coded_token(token) for owner, token in unknown
-            ):
-                continue  # Its author never sent or logged those codes, so nobody could use the nogood.
-            if unknown:
+            if any(opened[literal] is None for term in nogood.terms for literal in term):
                 yield f"{name} has a literal about an unknown cell"
                 return
             for term in nogood.terms:
