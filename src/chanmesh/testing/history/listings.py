@@ -13,7 +13,7 @@ def check_consent_listings(
 ) -> Iterator[Violation]:
     """An operator lists exactly the neighbours' constraints that bind it.
 
-    The `owners` of refuted or blocked revisions list the consent of those revisions, so they are skipped.
+    The `owners` of refuted revisions list the consent of those revisions, so they are skipped.
     """
     binding: dict[str, dict[str, JsonObject]] = defaultdict(dict)
     for operator, entry, _, definition in build_problem(in_force.values()).relations:
