@@ -139,7 +139,8 @@ a hub joins as a change that is as hard as the solve. That cost `country-buildin
 
 ## Not done
 
+- One agent raised an exception in the run of `country-buildings`, and restarted from its store. Its log was lost, and it did not recur.
 - 73 constants remain in `options.py`, and about a dozen elsewhere, of 106. The package has 8,300 lines against 7,900, with the new counting and chains.
-- The problem is still mutable and shared with the assignment. `scope` imports `counting` and `local_solver`, and `outbox` imports `abt.messages`.
+- The problem is still mutable and shared with the assignment. `scope` imports `counting` and `local_solver`.
 - Min-conflicts has no run without it on the final code, and neither have most of the regions' rules.
 - The default is slower than 0.3.0 on small cold refutations, which stall only after 12 to 28 s.
