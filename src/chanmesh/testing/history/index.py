@@ -111,10 +111,10 @@ class HistoryIndex:
             if report.in_force is None or earlier.in_force is None:
                 continue
             if unverified := frozenset(report.result.get("unverified", ())):
-                is_forgotten = self.logs[operator].has_lost_disk(
+                has_lost_disk = self.logs[operator].has_lost_disk(
                     self.get_earliest_decision(earlier.result["epoch"]), report.completed_at
                 )
-                linked = set() if is_forgotten else set(unverified - earlier.deferred)
+                linked = set() if has_lost_disk else set(unverified - earlier.deferred)
                 for version in versions:
                     if earlier.in_force.invoked_at <= version.invoked_at <= report.in_force.invoked_at:
                         linked &= list_named_neighbours(version.document)
