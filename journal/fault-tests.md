@@ -308,3 +308,51 @@ About 25 were replayed on three operators at d31fb5f: restores, backups, `watch`
 limits, IPv6 and time zones. One remains: a coordinator whose whole directory is rolled back decides an epoch before it has caught up, though under a new number.
 Not replayed: the pages, disclosure by the search, revoked peers' handshakes, long searches, `watch --after` across a refutation, malformed frames, old click
 versions, slow DNS, clock jumps and etcd versions.
+
+### 0.3.0 on 999 machines
+
+One run at d5f29f2, on `chanmesh generate town-disk --seed 4101 --current`: 20,000 operators with ten full towns, and a process for each.
+The machines had one core, except two cores for the ten coordinators and three etcd members. The reference WAN was injected below TCP. Processors
+can differ by a factor of two, and traffic crossed tunnels that use the machines' own cores. A further machine ran the clients, with no delay.
+
+| Phase | Faults | Result |
+| --- | --- | --- |
+| `start` | None | All neighbours connected after 70 s. The first solve took 7.7 s and retuned nothing. |
+| `additions` | 210 members offline, the largest hub's commits hanging, and 20 refuted revisions | 790 unrelated additions at 10 a second: p50 0.20 s, p99 0.55 s, at most 0.85 s. |
+| `nightly` | The same | 7.8 s until the last healthy agent answered. |
+| `faults` | The same, and power loss of all coordinators and etcd | The first change committed 8.7 s after their restart, and 99% of the running agents had a session after 18 s. |
+| | Then power loss of 50 silent machines, and a partition of 100 | Requests to a silent machine failed within 8.2 s. The history has 2,973 acknowledged writes, 158,569 results and no violation. |
+| `cold` | 210 offline, the hub, and 34 refuted revisions | **No verdict within 150 s**, without `current`. |
+
+Its history was checked with the weakened refutation check of 8068018.
+
+## 0.4.0
+
+The checkers were rewritten from the promises ([checker-exemptions.md](checker-exemptions.md)). The eleven open seeds above are pinned, and pass.
+On 0.3.0's recovery, 59 of 200 seeds of `--losses` failed. The rate fell through fixes, and also through exemptions for cases in which no disk holds
+the missing fact, so the two figures do not measure the product alone.
+
+The final seeds ran at 6cfa41e, and the chaos runs at 9e9314c, with the options of the section above, the default recovery timeout, and
+`--loss-interval 25` unless the seed is a multiple of 4. Both had the skip 5952d15, and the seeds also 6cfa41e. Those were reverted in review,
+because a real check is possible: record the author's own codebook, and compare the listing with the blocked revision. A change of the protocol
+shifts a seed's faults, so these seeds reproduce at that commit.
+
+| Finding | Seeds (`--losses` unless stated) |
+| --- | --- |
+| An intact disk loses its channels | 644703366, 644703622, 645000333, 645403619; with an unreported conflict: 643202130, 645103727, 645202532, 645300807 |
+| A locked cell moves | 643200768 |
+| A move into a conflict across an unverified link | 645400635 |
+| No verdict | 644702147, 644801868, 645302241, 645400078, 645403017, 645501998 |
+| A link stays unverified | 645402407 |
+| No answer | 645301890; `--faults` 643200548, 643203678, 645001750 |
+| Refuted, although the saves are satisfiable | 643000432 |
+| A nogood excludes a solution | 645103743, 645202542 |
+| Wrong `excluded`; a failed recheck | 645403513, chaos 633006; 645202297 |
+| No verdict on `small-operators` | Chaos 633202, 634707, 634903, 635008, 635302, 635407 |
+| Epoch 0 after an empty registry and disk | Chaos 634905. Its 21 lock violations vanish without those nine reads, from which the checker dates epochs. |
+| Undecided checks | Chaos 633005, 634700, 634906 |
+| Hidden by the reverted skips | 623200229 without faults, `--faults` 625501695, 625000396; chaos 603205 |
+
+The simulator's seeds in this table were not traced one by one. Earlier seeds with the same symptoms were. In `--faults` 623200123, the leader took the
+saved revision from a delayed message of a revoked store, and the enrolled agent then waited for revisions that it had never had. The simulator
+delivers by name, not by session, so real connections may not allow this.
