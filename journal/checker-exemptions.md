@@ -58,7 +58,7 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 
 | Exemption | Checker | Reason |
 | --- | --- | --- |
-| Until a member that applied a lost epoch connects, a silently rolled-back registry may miss that epoch's channels and saves. If it went back to before the first epoch, a read may give epoch 0, and a test cluster may be held again. A backup from such a window lacks those epochs too. | Simulator | Nothing distinguishes it from a new leader. The recorder finds the end of that window by itself. Coordinators detect the copied directories of a chaos run, which so has no such exemption. The window is real after a VM or file system snapshot, and with etcd on a replica that did not lead. |
+| Until a member that applied a lost epoch connects, a silently rolled-back registry may miss that epoch's channels and saves. If it went back to before the first epoch, a read may give epoch 0, and a test cluster may be held again. A backup from such a window lacks those epochs too. An agent may answer with channels that a delayed update of a lost epoch committed. | Simulator | Nothing distinguishes it from a new leader. The recorder finds the end of that window by itself. Coordinators detect the copied directories of a chaos run, which so has no such exemption. The window is real after a VM or file system snapshot, and with etcd on a replica that did not lead. |
 | A member leaves force, and loses its channels. Its own disk must have been replaced beside a second loss, or its state must be from such a window. If that registry is lost too, either of the two states may yield. | Simulator | Two surviving states can contradict each other. An intact disk that applied its commits, and was decided in full knowledge, never yields. |
 | An intact disk yields, if it missed a commit that its neighbours applied before the registry was lost. | Simulator | The oracle must find the revisions in force of its component unsatisfiable. |
 | A member whose only commit was lost with the registry, unapplied, blocks like one that lost its rules. | Simulator | Its store equals an old disk from before that commit. The oracle still has to confirm each blocked change. |
@@ -84,7 +84,7 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 | A history lacks an operator's result for an epoch. | Its revision is bounded by its other results. A verdict that this leaves open is `undecided`, and the run exits with 4. |
 | An operator has no result for an epoch, after a loss. | A history checks only channels that it has before and after, or that its lost store held last. |
 | A neighbour lost the revision in force. | A history does not check `unbound` and omitted exclusions towards it. The simulator does. |
-| An operator's revision is refuted or blocked. | A history skips its consent listing, which is of that revision. |
+| An operator's revision is refuted. | A history skips its consent listing, which is of that revision. |
 | An operator loses its disk and the registry, and then saves a document without its earlier consent. | P12 judges by the present documents, and the simulated client always supplies its whole file. The lost consent is not checked. |
 | An operator has lost a disk at any time. | P3 takes any of its saves for the latest. |
 | An agent is recovering. | Its feed is not checked. |
