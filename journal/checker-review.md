@@ -1,7 +1,7 @@
 # Review of the fault tests, checkers and models of 0.4.0
 
 This is a language model's review. It wrote none of the reviewed changes, and no person has read them. It covers every change since 12c98d1 to
-`tests/chaos`, `tests/simulator`, `models`, `checkers` and the simulator, history and chaos packages, up to abbddf7.
+`tests/chaos`, `tests/simulator`, `models`, `checkers` and the simulator, history and chaos packages, up to 66a2525.
 [checker-exemptions.md](checker-exemptions.md) is the authors' list.
 
 **Verdict.** The weakened tests of 0.3.0 are restored, and the checkers are stricter than they were. A pass still does not show P2, P6 and P12 as they
@@ -38,6 +38,7 @@ No limit, timing, workload or seed of an old fault test was relaxed. These come 
 | A member that lost its disk with the registry waits 1 s in its test, and not 20 s (d48f812). | The product changed: it now commits after 4 s, as `incomplete`. The test is of this release. |
 | `test_codebooks` gives a search 20 simulated seconds, and not 10 (3bc28b9). | Not a fault test, and not needed: it passes with 10. |
 | The pinned seeds lose the search options that 3bc28b9 removed. | The eleven failed in recovery and verdicts. Seeds 420006497 and 420063728 failed in the spaces, and no longer start them early. |
+| A new value of `Presence` changes what `misreport_presence` draws. | Four of the eleven have that fault (420061100, 420011337, 420058045, 420088713), and may now get other advice. |
 
 ## Commits
 
@@ -45,14 +46,14 @@ No limit, timing, workload or seed of an old fault test was relaxed. These come 
 | --- | --- |
 | 71542f6, dff0300, 79adf4a, 4a8934f, bb87095, 8c681ac, c9976e5, 8f47059, 87d03de, 63defce, ae5288a, 45445e4, 130fc77, 85a8808, 59fa33e, 4b3debe, bb349b2, 0534c1f, bdcca7b, dc60af9, 91cb1cd, ad02c2c, 8d1a24b | Stricter. The last three answer this review, and the first two of those are its own patch. |
 | f7f9aff, 59b221d, 0c9ebc5, 5c6b05e, 3e560b3, b190adf, bc5920b, bdffa1c, a31db9a, dbb71c8, 6625554, 0667956, 01510af, ac32944, e4c5d26, b67f520 | New checks or faults. |
-| 94785b8, 2ba6e3b, faf8c22, aa20b41, 573e21f, d10ffdb, 7f06d0b, 653a5d1, e1d1d76, 7e4b994, 351555c, 2cb5220, d48f812, 79574f3, a9c82c2, 5f961d0, d2d69de, 3bc28b9, 8b964d2 and the other commits of the new search | They follow the product, or move code. |
+| 94785b8, 2ba6e3b, faf8c22, aa20b41, 573e21f, d10ffdb, 7f06d0b, 653a5d1, e1d1d76, 7e4b994, 351555c, 2cb5220, d48f812, 79574f3, a9c82c2, 5f961d0, d99d53d, d2d69de, 3bc28b9, 8b964d2 and the other commits of the new search | They follow the product, or move code. |
 | 4693199, 6d0184b, 609b1c7, b7320e7 | The refutation model has a stricter assertion. The switches that it lost guard code that is gone. |
 | 77d7880, 143c278 | The recovery model has one link, and no eviction, deferral or silent rollback. Its assertion for the pin was off after any lost disk. It is now off only once the other end's disk and the registry are both lost (79574f3). |
 | 2b97927, b280e33, eeea5e7, 4848fce, 2bf2ed0, f6a7f99, 5750dce, c0ab372, d1f55df, 81e3428, 519c876, 1b6845b, 2d0c11c, 6296a9f | Corrections of a checker that was wrong. |
 | d7b8e4d, ddb3c8a, a9e7baa, 9190635, 8ab4943, 173a939, 07c8724, 69513b1, 9fecf0d, ccaeb64, c23d6d6, f753ca8, 7a2b9dc, 2d1a476, 4b5b45f, 7e76207, bee3caa, e7fd87f, 3e1e35d, a2c8a78 | Exemptions that P12 grants, because the result says so and is not `solved`. Some are wider than needed. |
 | 279fcb3, f227f83, 57c252b, 258a04b, 81f1880 | Exemptions that P6 grants, with an oracle. f227f83 and 81f1880 asked about the whole cooperative, and now ask about one component. |
 | 03248f3 | It hid a violation of P1: after one lost disk, an intact operator was `solved` on that member's channel, and the history passed. dae1758 closes that, with a test. The reviewer wrote dae1758, so this review does not cover it. |
-| 5952d15 | It skips P11's listing for a blocked revision, where it could compare it with that revision. |
+| 5952d15, 6cfa41e | Skips, of a blocked revision's consent listing and of a nogood that cannot be decoded. Both are reverted (422cf30, 1b453e6). Their causes are not fixed, so those cases fail again. |
 | ccd8ee9, 7f4683e, 3ff3352 | Wider premises for nogoods. Such a nogood can only block a change, and the oracle checks each blocked one. |
 | fd8c965, 0a1ef3d, 8051030, a38de2a, d0b62b7, 8e61dec, 71fbc6a, 1222a55, 74637d6, 28fc23f, 636fc04, 3a6e11e, d74c491, 40a1a69, 73fbf64, 137c41e | Granted by no promise. |
 
@@ -88,7 +89,7 @@ No limit, timing, workload or seed of an old fault test was relaxed. These come 
 | A restored store that holds the state in force is taken for lost. | 0 of 200. A lost disk excuses it, so only the script for a restored member catches this kind. |
 
 After the new search was merged, one of fault seeds 720001 to 720500 failed. In 720090, two members have lost their disks. One is refuted, and it blocks the
-other's replacement, which fits its channels (P6).
+other's replacement, which fits its channels (P6). 66bf10a fixes that, with a script. Loss seeds 720001 to 720500 passed.
 
 ## Real processes
 
@@ -101,6 +102,6 @@ SIGKILL, with a refuted revision, an offline member and old backups. Every item 
 | Withdraw a listed channel, lose the disk, and apply the own export. | It was refused. | Fixed. |
 | b accepts a's constraint. Lose b's disk and the registry while a is offline. Apply b's file from before the acceptance. | b is `solved` on a's channel. | It now ends when a returns. No disk that is online names a, so the first answer stays wrong. |
 | The same, but b withdrew its only acceptance while a was offline, and applies its latest export. | The acceptance returns. | Open. An empty `accepted` means the same as none, so this needs `apply --unshare`. |
-| Restore the registry. Later, b shares a cell with a newcomer that has no document, and the newcomer then demands b's channel. | The newcomer gets the channel, and b is refuted. Without the restore, the newcomer is refuted. | Open. |
+| Restore the registry. Later, b shares a cell with a newcomer that has no document, and the newcomer then demands b's channel. | The newcomer gets the channel, and b is refuted. Without the restore, the newcomer is refuted. | Fixed in b6bb744, and repeated on real processes. |
 | Accept a conflicting constraint while its declarer is offline. | The acceptor moves, against P9. | Open, by [choice](protections.md). |
 | Lose the registry while a neighbour is offline, then remove an own constraint on it. | Blocked until it returns, with every later edit. | Open, by design: the link is pinned. |
