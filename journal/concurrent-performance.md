@@ -4,7 +4,7 @@
 largest hub saves 47 times a second, one save after the other, so it falls behind once a save takes 21 ms. The core was also
 larger than that of a9e4e19, whose figures are in [performance-0.2.0.md](performance-0.2.0.md).
 
-"Quiet" and "loaded" are defined in [docs/performance.md](../docs/performance.md).
+A quiet run has 30 agent processes on a 32-core machine with no other job. A loaded run of 0.3.0 has 20, and a load average of 10 to 65.
 
 ## A save at the hub
 
@@ -90,3 +90,152 @@ for prometheus_client, because the launcher reads the metrics. A garbage collect
 Three real-process streams retuned 9, 29 and 55 cells at 28702df, with minima of 9, 21 and 27. At a9e4e19 they retuned 12, 12 and 41, with
 minima of 12, 11 and 24. That suggested a regression, but 24 simulated streams (`tight`, 2,000 operators, 100 mixed changes, seeds 701 to 724)
 show none: 8879d35 retuned 315 cells against 433, more in 10 streams and fewer in 12, with medians of 11.5 and 10.
+
+## Figures of 0.3.0
+
+These are the tables that 0.3.0 published.
+
+### Additions while something is wrong
+
+```sh
+python -m benchmarks.isolation [SITUATION...] --duration 25 --full-epochs 0 --seed 611
+```
+
+Cell additions arrive open loop on the `many-hubs` [workload](../docs/workloads.md). They are Zipf-skewed, so the largest hub makes 9% of
+them. Latency runs from an addition's scheduled time until its owner reports a solved epoch that covers it. The floor is two
+one-way delays, 0.1 s, and a lost segment adds 0.3 s. Each figure is the worst of three or four runs, with streams of 12 to 30 s.
+
+| Situation | From 2 s into the stream | p50 s | p99 s | Maximum s | Runs |
+| --- | --- | ---: | ---: | ---: | --- |
+| `healthy` | No fault, at 10 additions a second | 0.14 | 0.45 | 1.03 | quiet |
+| `high-rate` | No fault, at 500 a second | 0.16 | 0.90 | 2.24 | quiet |
+| `all-at-once` | See [the method](../docs/performance.md). Its nightly run took 5.0 s. | 0.26 | 1.12 | 1.53 | quiet |
+| `hub-killed` | The largest hub is down | 0.14 | 0.47 | 0.51 | quiet |
+| `partition` | 10% of the agent processes are cut off | 0.17 | 0.55 | 15.5 | one quiet, three loaded |
+| `leader-killed` | The leader of three coordinators is down | 0.15 | 2.91 | 3.11 | one quiet, two loaded |
+
+The 15.5 s occurred on an overloaded machine, and its cause is not known. The other three `partition` runs, one with the same seed,
+stayed below 1.1 s.
+
+**Saturation** begins near 1,000 additions a second, with a p50 of 0.22 s and a p99 of 2.3 s (`high-rate --rate 1000`, one quiet
+run of 15 s, whose verification was cut short). At 500 a second the leader uses 0.8 cores, the largest hub 0.3, and all agents
+together 13 ms for each addition.
+
+#### Slow changes beside 100 additions a second
+
+Loaded runs, three seeds.
+
+| Situation | Change | Result |
+| --- | --- | --- |
+| `long-change` | It retunes a chain of 250 operators that includes the ten busiest. | 74-76 s alone, and then 66-70 s beside the additions |
+| `busy-hub` | The largest hub saves twice a second, and each save retunes a chain of 8 operators. | All 60 saves commit, with a p50 of 2.2 s and a maximum of 3.6 s |
+
+Both changes are bound by round trips and not by CPU time. The additions' p99 stayed below 0.9 s, except in two `long-change`
+runs on an overloaded machine, where it was 7 to 7.5 s.
+
+#### Other changes
+
+| Measure, at 2,000 operators, loaded | Result | Command |
+| --- | --- | --- |
+| Burst of 300 withdrawals in a second | all decided in 1.4-1.7 s | `python -m benchmarks.suite changes-small` |
+| Odd cycle over 9 operators | refuted in 2.3-2.9 s, solved 0.15 s after its retraction | the same |
+| Cells retuned by 60 changes, `tight` | 9, 29 and 55, where CP-SAT's minima are 9, 21 and 27 | `python -m benchmarks.suite retuning --changes 60` |
+
+### Cold solve and nightly run
+
+From the request until the last agent reports the epoch through its API. `medium`, quiet, seeds 621 to 623, alternating with
+release 0.2.0. `python -m benchmarks.suite cold-medium changes` measures the same phases.
+
+| Measure | 0.3.0 | 0.2.0 |
+| --- | --- | --- |
+| Cold solve, s | 6.2, 5.0, 6.1 | 5.3, 4.4, 4.7 |
+| Its agents' CPU s | 113, 106, 119 | 102, 75, 83 |
+| Nightly run with no change, s. It retunes nothing. | 2.4, 2.4, 2.6 | 2.7, 2.3, 3.6 |
+| 100 additions, worst p50 and p99, s | 0.14, 0.44 | 0.67, 1.05 |
+| Start-up of all agents, s | 35, 30, 41 | 29, 26, 29 |
+| Peak memory of all processes, GiB | 5.9 | 5.5 |
+
+The machine's host was short of CPU during the third pair.
+
+### 200,000 operators
+
+`python -m benchmarks.scaling --operators N` runs `many-hubs` in the simulator, where each agent has a core of its own and its CPU
+time counts. One run of each size, with 2,000 additions at 10 a second.
+
+| Measure | 20,000 | 200,000 |
+| --- | ---: | ---: |
+| Neighbours of the largest hub | 3,160 | 4,472 |
+| Addition, p50 and p99, s | 0.135, 0.436 | 0.136, 0.437 |
+| Messages for each addition | 11.6 | 12.2 |
+| Cold solve, s | 3.8 | 7.1 |
+| Messages for each agent, from its start to the first epoch | 18.6 | 19.7 |
+
+### One agent
+
+`python -m benchmarks.footprint`, worst of three runs.
+
+| Measure | Result |
+| --- | --- |
+| Ordinary agent alone, idle, after its metrics were read | 61.1 MiB and 0.06% of a core |
+| Once it has needed the SAT solver | 66.2 MiB |
+| Each further co-hosted agent | 0.18 MiB |
+
+#### Hub
+
+One core, 3,000 TLS connections, 50,000 messages a second offered for 30 s, of which 1% are nogoods, and no injected delay
+(`python -m benchmarks.hub --load 50000 30 --nogood-fraction 0.01`). Three loaded runs. In the third, the senders reached only 46,000 a second.
+
+| Measure | Result |
+| --- | --- |
+| View staleness, p99, s | 1.2, 1.2, 3.6 |
+| Memory. No frame was dropped. | 247 MiB |
+| API p99 for the latest epoch, ms | 200, 160, 430 |
+| Restart until it votes on all links, s | 8.6, 8.0, 12.1 |
+
+#### Client paths
+
+Median milliseconds on loopback, one loaded run (`python -m benchmarks.client_paths`).
+
+| Path | 500 constraints | 5,000 constraints |
+| --- | ---: | ---: |
+| Patch | 5.1 | 23 |
+| Patch until its epoch | 11 | 33 |
+| Document write | 8.3 | 88 |
+| Document read | 1.4 | 12 |
+| Assignment read | 2.1 | 2.6 |
+| Long poll | 5.1 | 10 |
+
+## Runs of 0.4.0
+
+`python -m benchmarks.isolation healthy all-at-once --duration 15 --full-epochs 0 --seed 712`, quiet, in this order. Latencies are p50, p99 and maximum in seconds.
+12c98d1 is 0.3.0. No addition was blocked, and every run verified its answers. CPU wait is the time that the virtual CPUs waited for their host.
+
+| Commit | First solve | `healthy` | Its agents' CPU s | `all-at-once` | Nightly run | CPU wait, s |
+| --- | ---: | --- | ---: | --- | ---: | ---: |
+| 12c98d1 | 5.64 | 0.138, 0.432, 0.443 | 23.0 | 0.219, 1.077, 1.088 | 4.40 | 4.6 |
+| e7295c5 | 6.12 | 0.139, 0.666, 0.703 | 4.4 | 0.162, 0.578, 0.613 | 3.47 | 14.1 |
+| 12c98d1 | 4.91 | 0.137, 0.434, 0.435 | 20.4 | 0.217, 0.982, 1.135 | 3.82 | 3.0 |
+| e7295c5 | 6.52 | 0.142, 0.448, 0.737 | 9.5 | 0.165, 0.633, 1.027 | 3.60 | 5.6 |
+| 12c98d1 | 5.88 | 0.141, 0.437, 0.440 | 24.8 | 0.212, 1.074, 1.149 | 4.10 | 36.1 |
+| e7295c5 | 6.28 | 0.142, 0.441, 0.447 | 10.5 | 0.163, 0.865, 0.931 | 4.22 | 6.6 |
+
+**The first solve is slower in every pair**, by 11% at the median. Each agent now syncs an epoch before it answers. That commit's cost was not measured
+alone. It may also explain the lower CPU time during the stream, which no longer includes the first epoch's delayed commits.
+**The `healthy` tail is higher in two runs.** 0.7 s fits two lost segments, but that was not traced.
+
+An earlier alternating quiet series, `healthy --duration 20 --seed 711`, ran before the new search was merged. Its commit is not recorded here.
+
+| Version | p50 and p99, s | First solve, s |
+| --- | --- | --- |
+| 0.4.0 in development | 0.140, 0.436; 0.140, 0.435; 0.139, 0.445 | 6.9, 6.5, 6.6 |
+| 12c98d1 | 0.139, 0.447; 0.139, 0.434; 0.140, 0.468 | 6.0, 5.1, 5.1 |
+
+These ran at 9e9314c, on three cores of a machine with a load average of 6 to 23:
+
+| Benchmark | Result |
+| --- | --- |
+| `footprint`, three runs | Alone 61.9, 61.8, 61.9 MiB and 0.067, 0.049, 0.058% of a core. With the solver 68.8, 68.7, 68.8 MiB. Co-hosted 0.186 MiB each time. 0.3.0 had 61.1 and 66.2 MiB, and **the budget of 60 MiB is still missed**. |
+| `scaling --operators 20000` | Cold solve 3.26 s and 18.75 messages for each agent. Additions 0.136, 0.436, 0.728 s, and 11.65 messages each. |
+| `client_paths`, ms at 500 and 5,000 constraints | Patch 8.3, 32; until its epoch 18, 48; document write 15, 108; document read 2.9, 15; assignment read 7.6, 13; long poll 8.6, 16. All are slower than the figures of 0.3.0, which had another load. |
+
+The restart runs are in [cold-solves.md](cold-solves.md), and the frame runs in [frames.md](frames.md).
