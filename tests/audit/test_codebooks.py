@@ -25,7 +25,7 @@ def test_a_proof_fails_if_a_neighbour_misreads_codes(is_misread, is_compared, mo
         monkeypatch.setattr(VariableTable, "receive_values", reverse_channels)
     if not is_compared:
         monkeypatch.setattr(Trace, "_register_codebooks", lambda *arguments: None)
-    options = ScenarioOptions(seed=1, agent_options=AgentOptions(search=EAGER_SPACES), timeout_s=20)
+    options = ScenarioOptions(seed=1, agent_options=AgentOptions(search=EAGER_SPACES), timeout_s=10)
     run = ScenarioRun(build_mycielski_graph(5), options)
     assert run.start_agents()
     assert run.solve() == (not (is_misread and is_compared))
