@@ -238,4 +238,7 @@ These ran at 9e9314c, on three cores of a machine with a load average of 6 to 23
 | `scaling --operators 20000` | Cold solve 3.26 s and 18.75 messages for each agent. Additions 0.136, 0.436, 0.728 s, and 11.65 messages each. |
 | `client_paths`, ms at 500 and 5,000 constraints | Patch 8.3, 32; until its epoch 18, 48; document write 15, 108; document read 2.9, 15; assignment read 7.6, 13; long poll 8.6, 16. All are slower than the figures of 0.3.0, which had another load. |
 
+`client_paths` then ran once for 12c98d1 and for 4d6703a at the same time, on two cores each. At 5,000 constraints, a patch took 38 and 29 ms, and a document
+write 130 and 103 ms. **An assignment read regressed**, from 6.6 to 11.7 ms, and from 2.1 to 7.6 ms by epoch. It now grows with the document. It was not profiled.
+
 The restart runs are in [cold-solves.md](cold-solves.md), and the frame runs in [frames.md](frames.md).
