@@ -223,7 +223,7 @@ Median milliseconds on loopback, one loaded run (`python -m benchmarks.client_pa
 alone. It may also explain the lower CPU time during the stream, which no longer includes the first epoch's delayed commits.
 **The `healthy` tail is higher in two runs.** 0.7 s fits two lost segments, but that was not traced.
 
-An earlier alternating quiet series, `healthy --duration 20 --seed 711`, ran before the new search was merged. Its commit is not recorded here.
+An earlier alternating quiet series, `healthy --duration 20 --seed 711`, ran at 091fb3a, before the new search was merged.
 
 | Version | p50 and p99, s | First solve, s |
 | --- | --- | --- |
