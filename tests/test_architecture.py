@@ -20,8 +20,6 @@ ALLOWED_IMPORTS = {
     "checkers": {"errors"},
     "testing.history": {"errors", "checkers"},
     "search": FOUNDATION | {"wire.fields", "wire.search"},
-    "search.local_solver": FOUNDATION
-    | {"search.derivation", "search.options", "search.problem", "wire.fields"},
     "wire": FOUNDATION,
     "core.timeline": set(),
     "core.io": {"wire"},
@@ -61,6 +59,19 @@ ALLOWED_IMPORTS = {
     },
 }
 """For each package or module, what it may import besides itself. `cli` may import anything."""
+SEARCH_LAYERS = (
+    {"arc_consistency", "interface", "options", "sealing"},
+    {"derivation", "priority", "ticker"},
+    {"problem"},
+    {"cliques", "keyring", "outbox"},
+    {"disclosure", "local_solver"},
+    {"scope"},
+    {"abt", "counting", "local_search", "spaces", "stall"},
+    {"regions"},
+    {"scheduler"},
+    {"engine"},
+)
+"""The parts of `search`, lowest first. Each imports only from earlier layers."""
 UNRESTRICTED = {
     "cli",
     "__main__",
@@ -123,6 +134,22 @@ def test_package_imports_only_lower_layers(package, imports):
         (module, name)
         for module, name in imports
         if is_within(module, [package]) and is_within(name, ["chanmesh"]) and not is_within(name, allowed)
+    ]
+    assert violations == []
+
+
+def test_search_imports_only_lower_layers(imports):
+    layer_indexes = {part: index for index, layer in enumerate(SEARCH_LAYERS) for part in layer}
+    edges = {
+        (module.split(".")[1], name.split(".")[2])
+        for module, name in imports
+        if is_within(module, ["search"]) and is_within(name, ["chanmesh.search"])
+    }
+    assert ("engine", "scheduler") in edges
+    violations = [
+        (source, target)
+        for source, target in sorted(edges)
+        if source != target and layer_indexes[source] <= layer_indexes[target]
     ]
     assert violations == []
 

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 from chanmesh.model.parsing import apply_patch
-from chanmesh.search.counting.local_counting import LocalCounting
 from chanmesh.search.derivation import (
     LOG_PREFIX,
     Certificate,
@@ -16,6 +15,7 @@ from chanmesh.search.derivation import (
     Footprint,
     decode_derivation,
 )
+from chanmesh.search.local_solver.lemmas import LocalCounting
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import LocalProblem
 from chanmesh.wire.fields import Nogood

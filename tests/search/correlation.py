@@ -79,7 +79,7 @@ class Observer:
             scope = self._network.engines[owner.name]._attempt.scope
             for token in [token for token, literal in literals.items() if literal.is_true]:
                 if (mask := scope.keyring.open_token(token)).bit_count() == 1:
-                    cell = scope.get_bit_index().find_cell(mask.bit_length() - 1)
+                    cell = scope.problem.find_cell(mask.bit_length() - 1)
                     if (owner.name, cell.name) not in readable:
                         value = (token, cell.get_channel(mask >> cell.offset))
                         self._exclude_channels((operator, (owner.name, cell.name), value), readable, 1)

@@ -10,9 +10,9 @@ from pysat.solvers import Solver
 
 from chanmesh.checkers.central_sat import Encoder
 from chanmesh.checkers.problem import build_problem
-from chanmesh.search.counting.full_cliques import Candidate, iterate_full_cliques
-from chanmesh.search.counting.local_counting import LocalCounting
+from chanmesh.search.cliques.full_cliques import Candidate, iterate_full_cliques
 from chanmesh.search.derivation import Footprint
+from chanmesh.search.local_solver.lemmas import LocalCounting
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import LocalProblem
 from tests.search.network import SearchNetwork

@@ -4,17 +4,22 @@ It outlives attempts and is updated incrementally. A *mask* is a set of one cell
 in its sorted domain. A *wide mask* spans all cells: bit `cell.offset + index` is one channel of one cell.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from copy import copy
+from operator import attrgetter
 
 from chanmesh.model.channel_sets import ChannelSet
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document
 from chanmesh.model.rules import BaseRule, Constraint, Rule
+from chanmesh.search.arc_consistency import compute_mask, prune_domains
 from chanmesh.search.interface import BoundConstraint, Priority
-from chanmesh.search.local_solver.arc_consistency import compute_mask, prune_domains
 from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.priority import OFFLINE_RANK, UNKNOWN_PRIORITY, compute_rank, compute_tie_break
+
+Clause = tuple[int, ...]
+"""Wide masks. It is violated when the values intersect every one of them."""
 
 
 def iterate_bits(mask: int) -> Iterator[int]:
@@ -140,6 +145,8 @@ class LocalProblem:
         self._rule_parts: dict[str, list[BaseRule]] = {}
         self.peers: dict[str, Peer] = {}
         self.bit_count = 0
+        self._cells_by_offset: list[Cell] = []
+        self._clause_cells: dict[Clause, tuple[Cell, ...]] = {}
         self.state = 0
         """The wide mask of the current values."""
         self.violated_arcs: dict[Arc, None] = {}
@@ -235,6 +242,25 @@ class LocalProblem:
             cell.offset = self.bit_count
             self.state |= cell.value << cell.offset
             self.bit_count += len(cell.channels)
+        self._cells_by_offset, self._clause_cells = list(self.cells.values()), {}
+
+    def find_cell(self, bit: int) -> Cell:
+        """Return the cell that `bit` of a wide mask belongs to."""
+        return self._cells_by_offset[bisect_right(self._cells_by_offset, bit, key=attrgetter("offset")) - 1]
+
+    def list_cells(self, clause: Clause) -> tuple[Cell, ...]:
+        cells = self._clause_cells.get(clause)
+        if cells is None:
+            found, mask = [], 0
+            for part in clause:
+                mask |= part
+            while mask:
+                found.append(self.find_cell(mask.bit_length() - 1))
+                mask &= (1 << found[-1].offset) - 1
+            if len(self._clause_cells) >= MAX_CACHE_SIZE:
+                self._clause_cells.clear()
+            cells = self._clause_cells[clause] = tuple(found)
+        return cells
 
     def get_or_create_peer(self, name: str) -> Peer:
         peer = self.peers.get(name)
@@ -319,6 +345,15 @@ class LocalProblem:
                 self.unchecked_cells[cell] = None
         self.changed_arcs.update(self.violated_arcs)
         self.touched_cells = {}
+
+    def end_attempt(self, ranked_peers: Iterable[Peer]) -> None:
+        """Drop what only the attempt needed. `ranked_peers` are those whose priorities it has set."""
+        self.initial_masks, self._clause_cells = None, {}
+        for peer in ranked_peers:
+            peer.priority = UNKNOWN_PRIORITY
+            peer.rank = compute_rank(UNKNOWN_PRIORITY, peer.tie_break)
+            if peer.key is None:
+                self.peers.pop(peer.name, None)
 
     def get_channels(self) -> dict[str, int]:
         return {name: cell.channel for name, cell in self.cells.items() if cell.channel is not None}

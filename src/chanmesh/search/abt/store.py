@@ -7,9 +7,9 @@ if all its other agents outrank this one.
 
 from collections.abc import Callable, Iterable
 
-from chanmesh.search.local_solver.restrictions import Clause, RankedClause
+from chanmesh.search.local_solver.restrictions import RankedClause
 from chanmesh.search.priority import UNCONDITIONAL_RANK
-from chanmesh.search.problem import Peer
+from chanmesh.search.problem import Clause, Peer
 from chanmesh.wire.fields import Nogood, SealedLiteral
 
 

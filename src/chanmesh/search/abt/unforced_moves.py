@@ -52,7 +52,7 @@ class UnforcedMoves:
         """Return values that end `conflicts` and violate no arc outside `ignored` anew, or none."""
         if not conflicts:
             return {}
-        repair = Repair(self._scope.problem, Restrictions(self._scope.get_bit_index(), (), -1, ignored))
+        repair = Repair(self._scope.problem, Restrictions(self._scope.problem, (), -1, ignored))
         return repair.values if repair.repair_conflicts(conflicts) else {}
 
     def list_optional_moves(self) -> list[Cell]:

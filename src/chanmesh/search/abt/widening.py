@@ -41,7 +41,7 @@ class LiteralWidener:
         premises.reverse()  # The newest are the widest.
         masks, channel_sets = {arc: arc.mask for arc in dead_end.arcs}, {}
         for arc in sorted(arcs, key=lambda arc: arc.peer.rank):
-            others = SelectedRestrictions(scope.get_bit_index(), premises, masks | {arc: 0})
+            others = SelectedRestrictions(scope.problem, premises, masks | {arc: 0})
             channels = self._build_literal(arc, scope.get_solver().find_feasible(arc.cell, arc.mask, others))
             if channels[-1] - channels[0] > 1:
                 channel_sets[arc] = channels
@@ -49,7 +49,7 @@ class LiteralWidener:
                     masks[arc] &= ~self._find_supports(arc, masks[arc], start, stop)
         if not channel_sets:
             return dead_end
-        restrictions = SelectedRestrictions(scope.get_bit_index(), premises, masks)
+        restrictions = SelectedRestrictions(scope.problem, premises, masks)
         core = scope.get_solver().solve(
             restrictions, {each: each.value for each in scope.problem.cells.values()}
         )

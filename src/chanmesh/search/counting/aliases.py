@@ -4,8 +4,8 @@ from collections.abc import Collection
 from functools import cached_property
 from typing import NamedTuple
 
+from chanmesh.search.cliques.conflict_graph import Edge, Vertex, build_vertices
 from chanmesh.search.counting.blocks import pad_blocks
-from chanmesh.search.counting.conflict_graph import Edge, Vertex, build_vertices
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.sealing import derive_cell_alias

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 from chanmesh.model.channel_sets import ChannelSet, build_interval, build_set, has_channel
-from chanmesh.search.counting.conflict_graph import Edge
+from chanmesh.search.cliques.conflict_graph import Edge
 from chanmesh.wire.fields import Slots
 
 

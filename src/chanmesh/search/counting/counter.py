@@ -9,8 +9,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from chanmesh.search.cliques.conflict_graph import Vertex
 from chanmesh.search.counting.aliases import AliasGraph
-from chanmesh.search.counting.conflict_graph import Vertex
 from chanmesh.search.counting.initiator import CliqueCount, Owner, Replies
 from chanmesh.search.counting.responder import Responder, SelectedCells
 from chanmesh.search.problem import Cell, Peer

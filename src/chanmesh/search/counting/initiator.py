@@ -13,16 +13,16 @@ from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from chanmesh.search.counting.aliases import AliasGraph
-from chanmesh.search.counting.blocks import build_conflict_blocks, build_interval_blocks, pad_blocks
-from chanmesh.search.counting.conflict_graph import Edge, Vertex
-from chanmesh.search.counting.footprints import (
+from chanmesh.search.cliques.conflict_graph import Edge, Vertex
+from chanmesh.search.cliques.footprints import (
     compute_capacity,
     compute_max_demand,
     compute_units,
     count_units,
 )
-from chanmesh.search.counting.full_cliques import Candidate, iterate_full_cliques
+from chanmesh.search.cliques.full_cliques import Candidate, iterate_full_cliques
+from chanmesh.search.counting.aliases import AliasGraph
+from chanmesh.search.counting.blocks import build_conflict_blocks, build_interval_blocks, pad_blocks
 from chanmesh.search.derivation import Footprint, Premise
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope

@@ -6,8 +6,8 @@ from random import Random
 from typing import NamedTuple
 
 from chanmesh.model.channel_sets import ChannelSet, has_channel, unite_sets
+from chanmesh.search.cliques.conflict_graph import Vertex
 from chanmesh.search.counting.aliases import AliasGraph
-from chanmesh.search.counting.conflict_graph import Vertex
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.sealing import derive_slot_alias

@@ -22,7 +22,7 @@ class _WeightedRestrictions(Restrictions):
     """Own rules and offline neighbours bind. Any other constraint costs its weight."""
 
     def __init__(self, scope: AttemptScope, weights: Mapping[Arc, float], random: Random) -> None:
-        super().__init__(scope.get_bit_index(), (), scope.rank, set())
+        super().__init__(scope.problem, (), scope.rank, set())
         self._weights = weights
         self._random = random
 

@@ -8,7 +8,7 @@ from itertools import product
 
 from chanmesh.limits import MAX_CHANNEL, MAX_CHANNEL_COUNT
 from chanmesh.model.channel_sets import ALL_CHANNELS, ChannelSet, build_set, has_channel, intersect_sets
-from chanmesh.search.counting.conflict_graph import Edge
+from chanmesh.search.cliques.conflict_graph import Edge
 from chanmesh.search.derivation import Footprint
 
 NO_FOOTPRINT = Footprint()

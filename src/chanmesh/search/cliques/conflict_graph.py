@@ -21,9 +21,9 @@ from chanmesh.model.channel_sets import (
     unite_sets,
 )
 from chanmesh.model.rules import Allowed, BaseRule, Forbidden, MaxDistinct, Offset, Separation
-from chanmesh.search.counting.footprints import compute_overlaps
+from chanmesh.search.arc_consistency import compute_mask
+from chanmesh.search.cliques.footprints import compute_overlaps
 from chanmesh.search.derivation import Footprint
-from chanmesh.search.local_solver.arc_consistency import compute_mask
 from chanmesh.search.problem import Cell, LocalProblem
 from chanmesh.wire.fields import Slots
 

@@ -8,7 +8,7 @@ from functools import cache
 from itertools import pairwise
 from typing import NamedTuple
 
-from chanmesh.search.counting.footprints import compute_units, count_units
+from chanmesh.search.cliques.footprints import compute_units, count_units
 from chanmesh.search.derivation import Footprint
 from chanmesh.search.problem import iterate_bits
 

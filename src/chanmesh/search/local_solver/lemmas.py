@@ -7,16 +7,23 @@ In an exactly full one, that holds or every unit is occupied, which also keeps o
 from collections import deque
 from collections.abc import Mapping, Sequence
 from itertools import combinations
+from typing import NamedTuple
 
 from chanmesh.model.channel_sets import NO_CHANNELS, has_channel
-from chanmesh.search.counting.conflict_graph import Vertex, build_vertices
-from chanmesh.search.counting.conjectures import NO_FOOTPRINT, guess_further_slots, iterate_conjectures
-from chanmesh.search.counting.footprints import compute_capacity, compute_max_demand, compute_units
-from chanmesh.search.counting.full_cliques import Candidate, FullClique, iterate_full_cliques
+from chanmesh.search.cliques.conflict_graph import Vertex, build_vertices
+from chanmesh.search.cliques.conjectures import NO_FOOTPRINT, guess_further_slots, iterate_conjectures
+from chanmesh.search.cliques.footprints import compute_capacity, compute_max_demand, compute_units
+from chanmesh.search.cliques.full_cliques import Candidate, FullClique, iterate_full_cliques
 from chanmesh.search.derivation import Certificate, CountedCell, Footprint
-from chanmesh.search.local_solver.sat import Lemma
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.problem import Cell, LocalProblem
+
+
+class Lemma(NamedTuple):
+    """By `certificate`, every solution of the rules has a channel in each of the wide masks `clauses`."""
+
+    clauses: list[int]
+    certificate: Certificate
 
 
 class LocalCounting:
