@@ -109,6 +109,15 @@ def _solve_pending_sets(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
     return ()
 
 
+def _may_stay_deferred(snapshot: Snapshot, operator: str, peer: str) -> bool:
+    """The deferred links of a revision in force can be refuted or blocked like any change."""
+    if (state := snapshot.states.get(operator)) is None or peer not in state.revision.deferred:
+        return False
+    return snapshot.results[operator].assignment is None or (
+        _names_lost_member(snapshot, operator) and not _find_committable_set(snapshot, operator)
+    )
+
+
 def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
     if violations := list(check_coverage(snapshot)):
         yield from violations
@@ -125,14 +134,14 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
             yield f"{operator} stays refuted, although its revision fits those in force"
         if withdrawn := snapshot.withdrawn.intersection((result.assignment or {}).values()):
             yield f"{operator} is {result.status} on the withdrawn channels {sorted(withdrawn)}"
-        state = snapshot.states.get(operator)
-        # The deferred links of a revision in force can be refuted or blocked like any change.
-        is_blocked = _names_lost_member(snapshot, operator) and not _find_committable_set(snapshot, operator)
-        deferred = state.revision.deferred if state and (operator in left_out or is_blocked) else ()
         online = [
             name
             for name in result.unverified
-            if name in snapshot.saved and name not in deferred and not snapshot.has_lost_end(operator, name)
+            if name in snapshot.saved
+            and not snapshot.has_lost_end(operator, name)
+            and not (
+                _may_stay_deferred(snapshot, operator, name) or _may_stay_deferred(snapshot, name, operator)
+            )
         ]
         # The repair of a link is blocked too, if the revisions in force need a lost member to move.
         repairs = (

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from chanmesh.checkers.problem import build_problem
 from chanmesh.model.result import Result
+from chanmesh.testing.simulator.checkers.refutation import has_contradiction_in_force
 from chanmesh.testing.simulator.history import Epoch, History
 
 
@@ -58,6 +59,8 @@ def _check_epoch_order(history: History) -> Iterator[str]:
             continue
         for operator, old in earlier.in_force.items():
             new = later.in_force.get(operator, old)
+            if _is_suspension(history, operator, earlier, later):
+                continue
             for peer in earlier.in_force.keys() & later.in_force.keys() & set(new.deferred):
                 relations = build_problem([old.document, earlier.in_force[peer].document]).relations
                 is_bound = any(relation.entry.startswith("constraints.") for relation in relations)
@@ -68,6 +71,22 @@ def _check_epoch_order(history: History) -> Iterator[str]:
             is_completed = (new.whole or new) == old.whole and set(new.deferred) < set(old.deferred)
             if new != old and new.number <= old.number and not is_completed:
                 yield f"epoch {later.number} replaces revision {old.number} of {operator} by {new.number}"
+
+
+def _is_suspension(history: History, operator: str, earlier: Epoch, later: Epoch) -> bool:
+    """Return whether `later` only defers unverified links of a revision that contradicted those in force."""
+    old, new = earlier.in_force[operator], later.in_force.get(operator)
+    if new is None or new.whole != (old.whole or old) or not set(new.deferred) > set(old.deferred):
+        return False
+    epochs = [
+        each
+        for each in history.epochs
+        if each.history_id == later.history_id and each.number < later.number and operator in each.in_force
+    ]
+    results = [result for each in epochs for result in history.results.get((operator, each.number), ())]
+    return any(set(new.deferred) <= set(result.unverified) for result in results[-1:]) and any(
+        has_contradiction_in_force(history, each, operator) for each in reversed(epochs)
+    )
 
 
 def _is_of_hidden_commit(history: History, answer: Result, epoch: Epoch) -> bool:

@@ -117,42 +117,9 @@ def _check_told_channels(history: History) -> Iterator[str]:
 
 def _may_have_lost_channels(history: History, earlier: Read, read: Read, epochs: dict[int, Epoch]) -> bool:
     operator, epoch = read.result.operator, epochs.get(earlier.result.epoch)
-    if history.was_disk_lost(operator, earlier.ended_at, read.ended_at) or history.was_revoked(
+    return history.was_disk_lost(operator, earlier.ended_at, read.ended_at) or history.was_revoked(
         operator, epoch.time if epoch else 0.0, read.ended_at
-    ):
-        return True
-    return _may_yield(history, operator, read.ended_at)
-
-
-def _may_yield(history: History, operator: str, time: float) -> bool:
-    """After two losses, two states can contradict each other, and one then has to leave force.
-
-    That is never the state of an intact disk that applied its commits, if they knew of all other states.
-    """
-    if _is_contradicted_by_missed_commit(history, operator, time):
-        return True
-    commits = [each for each in history.epochs if operator in each.committed and each.time < time]
-    is_blind = any(history.is_hidden_from(lost, commit) for lost in history.epochs for commit in commits)
-    # A second lost registry forgets which of two states was decided without knowledge of the other.
-    is_blind |= any(
-        history.is_hidden_from(own, other) and history.was_registry_lost(other.time, time)
-        for own in commits[-1:]
-        for other in history.epochs
-        if other.committed
     )
-    lost = [name for name in history.lost_disks if history.was_disk_lost(name, 0.0, time)]
-    return is_blind or (operator in lost and (len(lost) > 1 or history.was_registry_lost(0.0, time)))
-
-
-def _is_contradicted_by_missed_commit(history: History, operator: str, time: float) -> bool:
-    """Only its neighbours applied a commit before the registry was lost, and no solution has both ends."""
-    epochs = [each for each in history.epochs if each.time < time and operator in each.in_force]
-    return any(
-        operator in each.committed
-        and (operator, each.number) not in history.results
-        and history.was_registry_lost(each.time, time)
-        for each in epochs
-    ) and history.has_contradiction(operator, epochs[-1], epochs[-1].time)
 
 
 def _list_uncovered_states(
@@ -167,9 +134,7 @@ def _list_uncovered_states(
     )
     if not states or history.was_revoked(operator, states[0].epoch.time, epoch.time):
         return []
-    is_covered = states[0].epoch.history_id == epoch.history_id and (
-        operator in epoch.in_force or _may_yield(history, operator, epoch.time)
-    )
+    is_covered = states[0].epoch.history_id == epoch.history_id and operator in epoch.in_force
     return [] if is_covered or history.is_hidden_from(states[-1].epoch, epoch) else states
 
 

@@ -9,7 +9,7 @@ from itertools import islice, product
 
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
-from chanmesh.testing.simulator.oracle import is_satisfiable, restrict_document
+from chanmesh.testing.simulator.oracle import is_component_satisfiable, is_satisfiable, restrict_document
 
 _MAX_COMBINATION_COUNT = 2_000
 """Beyond this many satisfiable combinations of saves, the checker reports a violation."""
@@ -27,11 +27,21 @@ def check_refutations(history: History) -> Iterator[str]:
             yield from _check_epoch(history, epoch)
 
 
+def has_contradiction_in_force(history: History, epoch: Epoch, operator: str) -> bool:
+    return not is_component_satisfiable(_list_in_force(history, epoch), operator)
+
+
+def _list_withdrawn(history: History, epoch: Epoch) -> set[int]:
+    return {channel for time, channels in history.band_plans if time <= epoch.time for channel in channels}
+
+
+def _list_in_force(history: History, epoch: Epoch) -> dict[str, JsonObject]:
+    withdrawn = _list_withdrawn(history, epoch)
+    return {name: _restrict_in_force(history, epoch, name, withdrawn) for name in epoch.in_force}
+
+
 def _check_epoch(history: History, epoch: Epoch) -> Iterator[str]:
-    withdrawn = {
-        channel for time, channels in history.band_plans if time <= epoch.time for channel in channels
-    }
-    in_force = {name: _restrict_in_force(history, epoch, name, withdrawn) for name in epoch.in_force}
+    withdrawn, in_force = _list_withdrawn(history, epoch), _list_in_force(history, epoch)
     refuted = {name: restrict_document(each.document, withdrawn) for name, each in epoch.refuted.items()}
     if is_satisfiable((in_force | refuted).values()):
         yield f"epoch {epoch.number} refutes {sorted(refuted)}, whose revisions are satisfiable"
