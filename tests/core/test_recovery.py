@@ -171,22 +171,6 @@ def test_name_that_never_was_a_member_is_unverified_after_a_lost_registry_and_pi
     assert cooperative.read_latest("a").status == "solved"
 
 
-def test_state_from_an_old_disk_yields_if_it_contradicts_an_intact_one():
-    cooperative = create_pair()
-    backup = dict(cooperative.agents["a"].store.rows)
-    for operator, channel in (("a", 3), ("b", 1)):
-        cooperative.set_channels(operator, [channel])
-        assert cooperative.wait_for_commit(operator, 1)
-    cooperative.run_for(1)
-    cooperative.stop_agent("a", backup)
-    cooperative.replace_registry({registry_rows.RESTORED_KEY: b""})
-    cooperative.start_agent("a")
-    cooperative.run_for(30)
-    assert (cooperative.list_refuted(), cooperative.read_latest("a").channels) == ("a", None)
-    assert cooperative.read_latest("b").channels == {"x": 1}
-    assert cooperative.sum_counters()["eviction_count"] == 1
-
-
 def test_refuted_repair_of_a_lost_state_is_repeated_only_once_its_proof_ends():
     cooperative = Cooperative(create_document("a", [1, 2], "b", "b"), create_document("b", [2], "a"))
     old_disk = dict(cooperative.agents["a"].store.rows)

@@ -69,10 +69,19 @@ class Revision(Struct, frozen=True, array_like=True, gc=False, omit_defaults=Tru
     number: Counter = 0
     identifier: Identifier = b""
     deferred: tuple[OperatorName, ...] = ()
-    """The offline members whose declarations are left out of the document (`core.agent.link.deferral`)."""
+    """The members whose declarations are left out of the document (`core.agent.link.deferral`)."""
+    suspended: tuple[OperatorName, ...] = ()
+    """Those of `deferred` that are left out because their state in force contradicts this revision."""
+
+    @property
+    def whole(self) -> "Revision":
+        return Revision(self.number, self.identifier)
 
     def is_newer_than(self, other: "Revision") -> bool:
         return (self.number, len(other.deferred)) > (other.number, len(self.deferred))
+
+    def is_suspension_of(self, other: "Revision") -> bool:
+        return self.whole == other.whole and set(self.suspended) > set(other.suspended)
 
 
 NO_REVISION = Revision()
@@ -104,8 +113,6 @@ class StateSummary(Struct, frozen=True, array_like=True, gc=False):
     """A keyed hash of its ends of all links, for the member itself after a lost disk."""
     neighbours: tuple[OperatorName, ...] | None
     """The operators that it shares a cell with. None in a vote that leaves them unchanged."""
-    verified_epoch: Counter = 0
-    """The last state epoch at which the member knew all its links to be verified."""
     held_epoch: Counter = 0
     """The last epoch in which the member knew this state to be in force. An earlier record is outdated."""
 
@@ -160,6 +167,8 @@ class SkipReason(IntEnum):
     """The other end has no revision in force."""
     UNVERIFIED = 2
     """The own end of an unverified link changes, and the other end has no state to compare it with."""
+    UNRECORDED = 3
+    """The other end has reported to a recovering registry, and neither knows a state of it."""
 
 
 class LinkVote(Struct, frozen=True, array_like=True, gc=False):
@@ -240,6 +249,8 @@ class Closure(Struct, frozen=True, array_like=True, gc=False):
     """For a refuted what-if: the operators whose saved revisions may end the contradiction."""
     retuned_count: int = 0
     """For a solved what-if: how many other operators would retune."""
+    contradicting: tuple[str, ...] = ()
+    """For a proof on revisions in force: the peers of the unverified links that the receiver may suspend."""
 
 
 class LogEntry(Struct, array_like=True, gc=False):
@@ -269,7 +280,10 @@ ALL_MEMBERS = ""
 
 
 UNSEALED_WITHOUT_CONSTRAINTS = b"\0"
-"""Stands for a refuted declaration that has no constraint, if its owner lacks the neighbour's key."""
+"""Stands for a refuted declaration that has no constraint, if its owner lacks the neighbour's key.
+
+It also follows such a declaration that is sealed, since the neighbour may lose the key with its disk.
+"""
 
 
 class ProofNotice(Struct, frozen=True, array_like=True, gc=False):
@@ -329,6 +343,8 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     standing: Standing = Standing.CURRENT
     is_diverged: bool = False
     """This registry did not decide `previous_epoch`, so the log does not continue the agent's state."""
+    state_vote: bytes = b""
+    """With `UNREPORTED`: the id of the vote that `state_epoch` committed, which the agent may have missed."""
 
 
 AgentMessage = Sync | Vote | Progress | Abort | Rechecked

@@ -8,6 +8,8 @@ from chanmesh.model.rules import Constraint
 
 NamedConstraints = tuple[tuple[str, Constraint], ...]
 """(the declarer's name for it, constraint), sorted by name. The sender's cell is first in each."""
+SUSPENDED = ("*",)
+"""`restricted` of an end that withholds all its cells, whose channels may conflict with the other end's."""
 
 
 class Declaration(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -25,3 +27,7 @@ class Declaration(Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     """The terms on which this end consents to the other end's constraints."""
     declined: NamedConstraints = ()
     """The terms that this end refuses. They only inform the other end."""
+
+    @property
+    def is_suspended(self) -> bool:
+        return self.restricted == SUSPENDED and not self.cells

@@ -196,7 +196,7 @@ class ChangeScheduler:
             return self._repair_at
         retry_count = min(self._repair_count, MAX_RETRY_COUNT)
         self._repair = self._attempts.start_attempt(
-            AttemptKind.CHANGE, committed.held_revision, retry_count, now
+            AttemptKind.CHANGE, committed.select_repair_revision(), retry_count, now
         )
         self._repair_count += 1
         self._repair_at = now + _BLOCKED_BACKOFF.get_delay_s(self._repair_count)

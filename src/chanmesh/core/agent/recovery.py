@@ -71,12 +71,10 @@ class StoreRecovery:
     def on_gap(self, epoch: int, is_state_lost: bool = False) -> None:
         """The store cannot answer for `epoch` and later ones."""
         committed, header = self._committed, self._header
-        if header.standing is _CURRENT and not committed.link_digests:
-            header.verified_epoch = header.state_epoch
         if header.standing is _CURRENT:
             header.held_epoch = min(header.applied_epoch, epoch - 1)
-        if is_state_lost or header.standing is _LOST:
-            header.state_epoch = 0
+        if header.state_epoch and (is_state_lost or header.standing is _LOST):
+            header.state_epoch = header.held_epoch = 0
         header.awaits_consent = False
         self._apply_event(Event.GAP)
         self.has_reported = False
@@ -104,7 +102,7 @@ class StoreRecovery:
         """Add an unverified link to each of `peers` that has none. With False, the own end has no cell."""
         committed = self._committed
         for peer, may_share in peers.items():
-            if peer not in committed.links:
+            if (link := committed.links.get(peer)) is None or link.is_assumed:
                 empty = LinkEnd(committed.get_index(NO_REVISION).get_declaration(peer), ())
                 own = self._build_end(peer) if may_share else empty
                 committed.set_link(peer, Link(own, UNKNOWN_END, LinkState.UNVERIFIED))
@@ -113,6 +111,12 @@ class StoreRecovery:
         if not self._committed.is_in_force:
             return UNKNOWN_END
         return build_end(self._committed.index.get_declaration(peer), self._header.values)
+
+    def on_contradiction(self, peers: set[str]) -> None:
+        """A proof on the revisions in force uses the links to `peers`. Suspending one of them ends it."""
+        committed = self._committed
+        if committed.contradicting.isdisjoint(peers):
+            committed.contradicting.update(sorted(peers.intersection(committed.link_digests))[:1])
 
     def on_new_state(self, epoch: int) -> None:
         header = self._header
@@ -138,7 +142,7 @@ class StoreRecovery:
         elif not (committed.is_in_force and committed.fingerprint == b""):
             return None
         summary = committed.build_summary(header.in_force, committed.index, header.values, is_whole=True)
-        return replace(summary, verified_epoch=header.verified_epoch, held_epoch=header.held_epoch)
+        return replace(summary, held_epoch=header.held_epoch)
 
     # Lost revisions
 

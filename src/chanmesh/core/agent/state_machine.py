@@ -11,8 +11,6 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from math import inf
 
-from msgspec.structs import replace
-
 from chanmesh.core.agent.attempt.pacing import LoadMeter
 from chanmesh.core.agent.attempt.search_pool import SearchPool
 from chanmesh.core.agent.attempt.table import AttemptTable
@@ -170,7 +168,7 @@ class Agent:
         """It has its entries for deferred members, which are unbound, unless those are refuted."""
         header = self._committed.header
         is_whole = header.refuted.number != header.in_force.number
-        revision = replace(header.in_force, deferred=()) if is_whole else header.in_force
+        revision = header.in_force.whole if is_whole else header.in_force
         return self._revisions.find_document(revision) or Document(self.operator, {})
 
     @property
@@ -362,7 +360,8 @@ class Agent:
         applied_epoch, was_reported = self.applied_epoch, self._is_reported
         is_base_lost = self._replayer.apply_update(update)
         for vote_id in self._session.accept_update(update):
-            committed.remove_candidate(vote_id)
+            if self._is_reported:  # Otherwise a restored registry may still name it in `state_vote`.
+                committed.remove_candidate(vote_id)
         if not attempts.incarnation:
             attempts.incarnation = update.session_id
             self._resume_at = now + self._context.options.presence_timeout_s
@@ -376,8 +375,11 @@ class Agent:
         if update.nightly_number:
             self._answer_nightly_run(update.nightly_number, now, output)
         for closure in (*update.closures, *attempts.list_committed()):
+            proof = self._auditor.proofs.get(closure.attempt)
+            if closure.contradicting and proof is not None:
+                self._recovery.on_contradiction(proof.core.constraints.keys() & closure.contradicting)
+                self._change.delay_repair(now)
             if (state := attempts.leave_attempt(closure.attempt)) is not None:
-                proof = self._auditor.proofs.get(closure.attempt)
                 self._change.on_attempt_closed(state, closure, now)
                 self._what_ifs.on_attempt_closed(state, closure, proof.core if proof else None)
         if is_base_lost:

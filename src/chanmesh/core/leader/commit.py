@@ -72,7 +72,8 @@ class CommitRule:
         record = registry.get_record(operator)
         is_overtaken = bool(record.state_epoch) and vote.revision.number < record.refuted.number
         is_outdated = is_overtaken or not vote.revision.is_newer_than(record.in_force)
-        if vote.is_locking and vote.revision != record.in_force and is_outdated:
+        is_kept = vote.revision == record.in_force or vote.revision.is_suspension_of(record.in_force)
+        if vote.is_locking and is_outdated and not is_kept:
             return False
         return all(
             may_skip_link(registry, peer, link.skip_reason)
@@ -95,7 +96,7 @@ class CommitRule:
                     registry.open_entry(operator).possible_links.setdefault(peer, False)
             registry.open_entry(operator).votes[vote.vote_id] = tuple(joint)
             if vote.summary is not None:
-                registry.set_in_force(operator, epoch, vote.summary)
+                registry.set_in_force(operator, epoch, vote.summary, vote.vote_id)
         for operator, keys in iterate_writes(votes):
             if keys is None:
                 self._floors[operator] = epoch

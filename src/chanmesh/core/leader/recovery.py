@@ -10,19 +10,11 @@ checks the rule.
 from enum import Enum, auto
 from math import inf
 
-from chanmesh.core.leader import verdicts
 from chanmesh.core.leader.changes import ChangeTable
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import SessionTable
-from chanmesh.core.options import MAX_RETRY_COUNT
-from chanmesh.wire.control import (
-    ChangeState,
-    SkipReason,
-    Standing,
-    StateSummary,
-    Sync,
-)
+from chanmesh.wire.control import SkipReason, Standing, StateSummary, Sync
 
 BATCH_INTERVAL_S = 0.25
 """Each batch is an epoch, and changes the result of every hub whose neighbours it holds."""
@@ -51,7 +43,8 @@ TRANSITIONS = {
 def may_skip_link(registry: RegistryState, peer: str, reason: SkipReason) -> bool:
     standing = registry.get_standing(peer)
     if standing is _LOST:
-        return reason is SkipReason.UNVERIFIED
+        is_unrecorded = reason is SkipReason.UNRECORDED and not registry.is_in_force(peer)
+        return is_unrecorded or reason is SkipReason.UNVERIFIED
     return standing is _CURRENT and not registry.is_in_force(peer)
 
 
@@ -125,12 +118,12 @@ class RegistryRecovery:
         registry, record, state_epoch = self._registry, self._registry.get_record(operator), sync.state_epoch
         standing = registry.get_standing(operator)
         was_unreported = standing is _UNREPORTED
-        # A restored record can hold a commit that the member never learnt of, and a later history undid.
-        held_epoch = max(state_epoch, summary.held_epoch) if state_epoch not in (0, record.state_epoch) else 0
-        is_newer = was_unreported and held_epoch > record.state_epoch
+        # A restored record can hold a state that a later history revoked, or undid before it was applied.
+        is_later = max(state_epoch, summary.held_epoch) > record.state_epoch
+        is_newer = was_unreported and is_later and state_epoch != record.state_epoch
         is_equal = (state_epoch, summary.in_force) == (record.state_epoch, record.in_force)
         is_held = state_epoch > 0 and (is_newer or is_equal)
-        if is_held:
+        if is_held or is_newer:
             self._is_copying |= was_unreported
             registry.set_in_force(operator, state_epoch, summary)
         if is_newer:
@@ -140,9 +133,7 @@ class RegistryRecovery:
         is_lost = not is_held and (registry.is_in_force(operator) or standing is not _CURRENT)
         self._apply_event(operator, Event.STATE_DIFFERS if is_lost else Event.STATE_MATCHES)
         entry = registry.open_entry(operator)
-        registry.update_record(
-            operator, report_epoch=entry.epoch, verified_epoch=summary.verified_epoch * is_held
-        )
+        registry.update_record(operator, report_epoch=entry.epoch, held_epoch=summary.held_epoch * is_held)
         registry.resend_exclusions(operator)
         entry.answers_report, named = True, registry.find_neighbours(operator)
         if not (is_held and was_unreported):
@@ -178,29 +169,23 @@ class RegistryRecovery:
         if unmatched:
             self._digests[operator] = (sync.state_epoch, unmatched)
 
-    def select_evicted(self, proof: ProofRecord) -> str | None:
-        """Return the member that has to leave force, if `proof` holds on the revisions in force.
+    def select_suspensions(self, proof: ProofRecord) -> dict[str, tuple[str, ...]]:
+        """Return the peers that each participant may suspend, if `proof` holds on the revisions in force.
 
-        That needs an unverified link whose ends come from different histories. The older state yields, as it
-        was replaced. But a state that an old registry committed in ignorance yields to one that it had lost.
+        That needs an unverified link whose ends come from different histories. The end with the older store
+        suspends it, but one that followed an old registry does so before one whose epochs that had lost.
         """
-        registry = self._registry
-        syncs = {name: sync for name in proof.members if (sync := self._sessions.find_sync(name))}
-        relaxations = verdicts.list_members(proof, ProofRole.PENDING_RELAXATION)
-        if len(relaxations) + len(verdicts.list_members(proof, ProofRole.NEUTRAL)) < len(proof.members):
-            return None
-        is_pending = any(syncs[n].state in (ChangeState.QUEUED, ChangeState.SEARCHING) for n in relaxations)
-        if is_pending and proof.attempt.retry_count < MAX_RETRY_COUNT:
-            return None
-        epochs = {
-            end: registry.get_record(end).verified_epoch
-            for name, sync in syncs.items()
-            for peer in sync.link_digests
-            if peer in syncs
-            for end in (name, peer)
-        }
+        if any(role in (ProofRole.OWNER, ProofRole.VOID) for role, _ in proof.members.values()):
+            return {}
+        registry, sessions = self._registry, self._sessions.sessions
+        epochs = {name: registry.get_record(name).held_epoch for name in proof.members}
         lost_epoch = min((each for each in epochs.values() if not registry.has_decided(each)), default=inf)
-        ignorant = [
-            name for name, epoch in epochs.items() if epoch > lost_epoch and registry.has_decided(epoch)
-        ]
-        return min(ignorant or epochs, key=epochs.__getitem__, default=None)
+        ranks = {
+            name: (0 if epoch > lost_epoch and registry.has_decided(epoch) else epoch, name)
+            for name, epoch in epochs.items()
+        }
+        links = {
+            name: tuple(peer for peer in sessions[name].sync.link_digests if ranks.get(peer, rank) > rank)
+            for name, rank in ranks.items()
+        }
+        return {name: peers for name, peers in links.items() if peers}

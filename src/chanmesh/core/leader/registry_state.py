@@ -199,7 +199,9 @@ class RegistryState:
             epoch.entries[operator] = LogEntry(epoch.number)
         return epoch.entries[operator]
 
-    def set_in_force(self, operator: str, state_epoch: int, summary: StateSummary) -> None:
+    def set_in_force(
+        self, operator: str, state_epoch: int, summary: StateSummary, vote_id: bytes = b""
+    ) -> None:
         if not self.is_in_force(operator):
             self.resend_exclusions(operator)
         self.update_record(
@@ -208,6 +210,7 @@ class RegistryState:
             in_force=summary.in_force,
             fingerprint=summary.fingerprint,
             standing=Standing.CURRENT,
+            vote_id=vote_id,
         )
         if summary.neighbours is not None:
             self._neighbours[operator] = self.writes[f"neighbours/{operator}"] = encode(summary.neighbours)

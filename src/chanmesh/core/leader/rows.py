@@ -43,8 +43,10 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     standing: Standing = Standing.CURRENT
     report_epoch: int = 0
     """The epoch that answered the member's last report."""
-    verified_epoch: int = 0
+    held_epoch: int = 0
     """From that report, or 0 if the state was lost."""
+    vote_id: bytes = b""
+    """That of the vote which `state_epoch` committed. Empty if the state was copied."""
 
 
 class PendingChange(Struct, frozen=True, array_like=True, gc=False):

@@ -33,7 +33,16 @@ from chanmesh.core.leader.status import (
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.errors import ConflictError
-from chanmesh.wire.control import AgentMessage, ChangeState, Outcome, Presence, Rechecked, Revision, Sync
+from chanmesh.wire.control import (
+    AgentMessage,
+    ChangeState,
+    Closure,
+    Outcome,
+    Presence,
+    Rechecked,
+    Revision,
+    Sync,
+)
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND
 
 MAINTENANCE_INTERVAL_S = 0.5
@@ -93,9 +102,6 @@ class Leader:
         self._events = [event for event in self._events if event[0] != operator]
         self._events.insert(0, (operator, None))
         self._removed[operator] = None
-        self._take_out_of_force(operator)
-
-    def _take_out_of_force(self, operator: str) -> None:
         for number in self._proofs.list_proofs(operator):
             self._proofs.remove_proof(number)
         for attempt in list(self._attempts.open.values()):
@@ -279,11 +285,10 @@ class Leader:
         self._updates.add_broadcast(self._sessions.sessions)
 
     def _resolve_contradiction(self, proof: ProofRecord) -> None:
-        if (operator := self._recovery.select_evicted(proof)) is not None:
-            self.counters["eviction_count"] += 1
-            self._take_out_of_force(operator)
-            self._sessions.republish((operator,))
-            self._updates.add_recipients((operator,))
+        for operator, peers in self._recovery.select_suspensions(proof).items():
+            self.counters["contradiction_count"] += 1
+            closure = Closure(proof.attempt.number, Outcome.ABORTED, contradicting=peers)
+            self._updates.add_closure(operator, closure)
 
     def _on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome, now: float) -> None:
         self._solves.on_attempt_closed(attempt, outcome)

@@ -10,7 +10,7 @@ from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.repeated_audit import RepeatedAudit
 from chanmesh.core.leader.sessions import SessionTable
-from chanmesh.wire.control import Closure, ProofNotice, Update
+from chanmesh.wire.control import Closure, ProofNotice, Standing, Update
 from chanmesh.wire.peer import AttemptId
 
 
@@ -104,6 +104,7 @@ class UpdateQueue:
                 vote.vote_id if vote is not None and vote.number == KEPT_VOTE_NUMBER else b"",
                 standing=registry.get_standing(operator),
                 is_diverged=not registry.has_decided(previous),
+                state_vote=record.vote_id if record.standing is Standing.UNREPORTED else b"",
             )
             updates.append((operator, update))
         return updates

@@ -177,7 +177,8 @@ class AttemptState:
             self._builder.invalidate_vote(reached)
         if is_state_changed:
             is_cold_solve = self.id.is_global and committed.is_in_force
-            if is_cold_solve or not self.revision.is_newer_than(committed.header.in_force):
+            is_change = self._is_initiator and self.revision.is_newer_than(committed.header.in_force)
+            if is_cold_solve or not is_change:
                 self.revision = committed.header.in_force
             overlay.rebase_state(overlay.index if self._is_unsaved else committed.get_index(self.revision))
             if run is not None:
@@ -245,7 +246,7 @@ class AttemptState:
                 return
         self._stepped_at = now
         self._drain_started_at, self.is_vote_postponed = inf, False
-        if not self._context.committed.index.declarations.keys().isdisjoint(self.revision.deferred):
+        if self.revision.deferred and not self._context.committed.may_defer(self.revision):
             self._request_abort()  # An older revision has bound a deferred member, and this would unbind it.
         if now >= self._timer_at:
             self._check_timers(now)

@@ -113,7 +113,8 @@ class AttemptTable:
             if (peer in previous and not peers.is_absent(peer))
             or peers.presence.get(peer) in (Presence.OFFLINE, Presence.RECOVERING, Presence.UNRECORDED)
         ]
-        return replace(saved, deferred=tuple(sorted(deferred)))
+        suspended = tuple(peer for peer in committed.header.in_force.suspended if peer in deferred)
+        return replace(saved, deferred=tuple(sorted(deferred)), suspended=suspended)
 
     def _add_attempt(
         self, attempt: AttemptId, revision: Revision, now: float, index: DeclarationIndex | None = None

@@ -123,7 +123,7 @@ class VoteBuilder:
             was_named = is_listed and peer in committed.index.declarations
             if own.declaration.cells and not was_named:
                 may_be_lost = committed.is_in_force and self._context.peers.is_unrecorded(peer)
-                self._skipped[peer] = SkipReason.UNVERIFIED if may_be_lost else SkipReason.ABSENT
+                self._skipped[peer] = SkipReason.UNRECORDED if may_be_lost else SkipReason.ABSENT
             return LinkChange(own) if was_named or own.declaration.cells else None
         # Neither the nonce, which a new disk replaces, nor a refusal affects what binds.
         kept = replace(base.own.declaration, nonce=own.declaration.nonce, declined=own.declaration.declined)

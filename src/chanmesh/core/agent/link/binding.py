@@ -38,7 +38,7 @@ def validate_declaration(declaration: Declaration, receiver: str) -> None:
     cells = set(declaration.cells)
     if len(cells) != len(declaration.cells):
         raise PeerProtocolError("declaration repeats a cell")
-    if not cells.issuperset(declaration.restricted):
+    if not (cells.issuperset(declaration.restricted) or declaration.is_suspended):
         raise PeerProtocolError("declaration restricts a cell that it does not share")
     _validate_constraints(declaration.constraints, cells, receiver)
     _validate_constraints(declaration.accepted, cells, receiver)

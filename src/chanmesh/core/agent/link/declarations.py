@@ -6,7 +6,7 @@ from hashlib import blake2b
 from chanmesh.model.derived_dict import derive_dict, find_changed_names
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.rules import Constraint
-from chanmesh.wire.declaration import Declaration, NamedConstraints
+from chanmesh.wire.declaration import SUSPENDED, Declaration, NamedConstraints
 
 _Changes = dict[str, Constraint | None]
 """The new entry for each changed name, or None for a removed one."""
@@ -46,12 +46,19 @@ def _group_toggled_cells(old: Document, new: Document) -> dict[str, list[str]]:
 class DeclarationIndex:
     """The declarations of one revision of a document."""
 
-    __slots__ = ("_refusals", "_secret", "declarations", "document", "peers_by_cell")
+    __slots__ = ("_refusals", "_secret", "_suspended", "declarations", "document", "peers_by_cell")
 
-    def __init__(self, document: Document, secret: bytes, base: "DeclarationIndex | None" = None) -> None:
+    def __init__(
+        self,
+        document: Document,
+        secret: bytes,
+        base: "DeclarationIndex | None" = None,
+        suspended: tuple[str, ...] = (),
+    ) -> None:
         """With `base`, only the declarations that differ from it are built. The others are shared with it."""
         self.document = document
         self._secret = secret
+        self._suspended = suspended
         self.declarations: dict[str, Declaration] = {}
         """For the peers with which the document shares a cell. Each of them needs a link."""
         self.peers_by_cell: dict[str, list[str]] = {}
@@ -109,11 +116,13 @@ class DeclarationIndex:
         return DeclarationIndex(document, self._secret, self)
 
     def get_declaration(self, peer: str) -> Declaration:
-        if found := self.declarations.get(peer) or self._refusals.get(peer):
+        if found := self.declarations.get(peer) or (peer not in self._suspended and self._refusals.get(peer)):
             return found
-        return Declaration(blake2b(peer.encode(), key=self._secret, digest_size=16).digest(), (), ())
+        nonce = blake2b(peer.encode(), key=self._secret, digest_size=16).digest()
+        return Declaration(nonce, (), (), SUSPENDED if peer in self._suspended else ())
 
     def find_changed_peers(self, other: "DeclarationIndex") -> list[str]:
         """Return the peers for which `get_declaration` differs from that of `other`."""
         changed = find_changed_names(other.declarations, self.declarations)
+        changed |= dict.fromkeys(sorted(set(other._suspended) ^ set(self._suspended)))
         return list(changed | find_changed_names(other._refusals, self._refusals))

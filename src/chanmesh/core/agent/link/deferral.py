@@ -2,7 +2,8 @@
 
 Creating a link needs both ends online. A revision with `deferred` peers is the saved one without its
 declarations to them, so two operators in force without a link still have no binding constraint. The whole
-revision then follows as an ordinary change.
+revision then follows as an ordinary change. A recovery also defers, or *suspends*, a link that no channels
+can satisfy.
 """
 
 from collections.abc import Collection

@@ -73,18 +73,18 @@ def _derive_exclusion_key(receiver_nonce: bytes) -> bytes:
 
 
 def seal_exclusion(refuted: Declaration, receiver_nonce: bytes | None, sender: str) -> bytes:
+    suffix = b"" if refuted.constraints else UNSEALED_WITHOUT_CONSTRAINTS
     if receiver_nonce is None:
-        return b"" if refuted.constraints else UNSEALED_WITHOUT_CONSTRAINTS
-    return _seal_content(_derive_exclusion_key(receiver_nonce), sender, refuted)
+        return suffix
+    return _seal_content(_derive_exclusion_key(receiver_nonce), sender, refuted) + suffix
 
 
 def open_exclusion(sealed: bytes, own: Declaration, sender: str, receiver: str) -> Declaration | None:
     """Return the refuted declaration of `sender`, or None if the sender or this agent lacked the key."""
-    if sealed == UNSEALED_WITHOUT_CONSTRAINTS:
-        return UNKNOWN_CONSENT
+    length = len(sealed) - len(sealed) % 2  # Only the suffix makes it odd.
     try:
-        declaration = _open_content(_derive_exclusion_key(own.nonce), sender, sealed, Declaration)
+        declaration = _open_content(_derive_exclusion_key(own.nonce), sender, sealed[:length], Declaration)
         validate_declaration(declaration, receiver)
     except PeerProtocolError:
-        return None
+        return UNKNOWN_CONSENT if sealed[length:] == UNSEALED_WITHOUT_CONSTRAINTS else None
     return declaration

@@ -51,6 +51,10 @@ class CommittedState:
         """The peers whose link is missing, is not verified, or differs from the document in force."""
         self.link_digests: dict[str, bytes] = {}
         """For each unverified link. Empty if an end is unknown."""
+        self.contradicting: set[str] = set()
+        """The peers of the unverified links that the next repair suspends."""
+        self._suspending: set[str] = set()
+        """The peers that have suspended their link."""
         self._unbound: dict[str, list[str]] = {}
         self._changed_peers: dict[str, None] = {}
         self._is_state_changed = False
@@ -68,10 +72,22 @@ class CommittedState:
         in_force = self.header.in_force
         return NO_REVISION if self._revisions.find_document(in_force) is None else in_force
 
+    def select_repair_revision(self) -> Revision:
+        held = self.held_revision
+        peers = self.contradicting.intersection(self.index.declarations) if self.is_in_force else set()
+        deferred, suspended = (tuple(sorted(peers.union(each))) for each in (held.deferred, held.suspended))
+        return replace(held, deferred=deferred, suspended=suspended)
+
+    def may_defer(self, revision: Revision) -> bool:
+        """Return whether `revision` leaves out no declaration in force, except on a contradictory link."""
+        dropped = self.index.declarations.keys() & revision.deferred
+        return dropped <= self.contradicting.intersection(revision.suspended)
+
     def is_new_neighbour(self, peer: str) -> bool:
         """Return whether the state in force is known to share no cell with `peer`, and needs a new link."""
         if (link := self.links.get(peer)) is not None:
-            return link.is_assumed and peer not in self.index.declarations
+            is_unshared = link.own != UNKNOWN_END and not link.own.values
+            return bool(link.state) and is_unshared and peer not in self.index.declarations
         # Without a fingerprint, the registry could not list the neighbours of a lost state.
         is_listed = bool(self.fingerprint) or self.is_in_force or not self.header.state_epoch
         return is_listed and peer not in self.index.declarations
@@ -87,7 +103,8 @@ class CommittedState:
         document = self.restrictions.restrict_document(revision, document, saved, values)
         if index is None or index.document is not document:
             base = next(reversed(self._indexes.values()), None)
-            index = self._indexes[revision] = DeclarationIndex(document, self.header.secret, base)
+            index = DeclarationIndex(document, self.header.secret, base, revision.suspended)
+            self._indexes[revision] = index
         return index
 
     def build_summary(
@@ -124,12 +141,12 @@ class CommittedState:
     def list_unbound(self) -> tuple[str, ...]:
         unbound = [name for names in self._unbound.values() for name in names]
         if deferred := self.held_revision.deferred:
-            whole = self.get_index(replace(self.header.in_force, deferred=()))
+            whole = self.get_index(self.header.in_force.whole)
             unbound += [name for peer in deferred for name, _ in whole.get_declaration(peer).constraints]
         return tuple(sorted(unbound))
 
     def list_unverified(self) -> tuple[str, ...]:
-        return tuple(sorted({*self.link_digests, *self.header.in_force.deferred}))
+        return tuple(sorted({*self.link_digests, *self._suspending, *self.header.in_force.deferred}))
 
     def list_excluded(self) -> tuple[str, ...]:
         """Return the constraints that would bind if the neighbours' refuted revisions were in force."""
@@ -205,6 +222,11 @@ class CommittedState:
             self.set_state(candidate.revision, candidate.values)
         for peer in links:
             self._index_link(peer)
+        # A copy of a lost end, or a possible link, can arrive between a vote and its commit.
+        for peer in list(self.link_digests) if self.is_in_force else ():
+            link, own = self.links[peer], build_end(self.index.get_declaration(peer), self.header.values)
+            if link.own != own and not link.is_assumed:
+                self.set_link(peer, replace(link, own=own))
 
     def set_link(self, peer: str, link: Link | None) -> None:
         self._store_link(peer, link)
@@ -231,6 +253,10 @@ class CommittedState:
         self._unbound.pop(peer, None)
         self.link_digests.pop(peer, None)
         own, link = self.index.get_declaration(peer), self.links.get(peer)
+        is_suspended = link is not None and link.peer.declaration.is_suspended
+        (self._suspending.add if is_suspended else self._suspending.discard)(peer)
+        if link is None or not link.state:
+            self.contradicting.discard(peer)
         if own.cells if link is None else link.state or link.own.declaration != own:
             self.unverified[peer] = None
         if link is not None and link.state:

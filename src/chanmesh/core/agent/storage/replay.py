@@ -12,7 +12,7 @@ from chanmesh.core.agent.link.state import Link, LinkState, map_values
 from chanmesh.core.agent.link.upgrade import add_implied_consent
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.storage.history import Entry, History
-from chanmesh.core.agent.storage.rows import Candidate, LinkChange
+from chanmesh.core.agent.storage.rows import LinkChange
 from chanmesh.errors import PeerProtocolError
 from chanmesh.model.retuning import Move, explain_moves
 from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, Standing, Update
@@ -44,6 +44,9 @@ class LogReplayer:
                 changes if is_diverged else (c for c in update.verdicts if c[0] > applied)
             )
         is_removed = bool(update.entries or update.resets) and self._apply_entries(update, applied)
+        is_missed = header.standing is Standing.UNREPORTED and update.state_epoch > header.held_epoch
+        if is_missed and update.state_vote in committed.candidates:
+            self._commit_candidate(update.state_vote, set(), update.state_epoch)
         if update.epoch > applied or update.cluster_id != header.cluster_id:
             header.cluster_id, header.applied_epoch = update.cluster_id, update.epoch
             header.refuted = update.refuted
@@ -112,8 +115,7 @@ class LogReplayer:
         moves: list[Move] = []
         for vote_id, joint in entry.votes.items():
             if vote_id in committed.candidates:
-                moves += self._commit_candidate(committed.candidates[vote_id], set(joint), entry.epoch)
-                committed.remove_candidate(vote_id)
+                moves += self._commit_candidate(vote_id, set(joint), entry.epoch)
         for peer, exclusion in entry.exclusions.items():
             if exclusion is None:
                 committed.remove_exclusion(peer)
@@ -140,9 +142,10 @@ class LogReplayer:
             self._counters["link_update_count"] += 1
             self._committed.set_link(peer, updated)
 
-    def _commit_candidate(self, candidate: Candidate, joint: set[str], epoch: int) -> list[Move]:
+    def _commit_candidate(self, vote_id: bytes, joint: set[str], epoch: int) -> list[Move]:
         committed, header = self._committed, self._committed.header
-        previous, previous_index = header.values, committed.index
+        candidate, previous, previous_index = committed.candidates[vote_id], header.values, committed.index
+        committed.remove_candidate(vote_id)
         links = {peer: self._build_link(peer, change, joint) for peer, change in candidate.links.items()}
         if candidate.values is not None:
             self._recovery.on_new_state(epoch)

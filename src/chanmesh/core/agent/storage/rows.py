@@ -26,9 +26,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     """Unless the store holds the state in force, they are only a preference."""
     refuted: Revision = NO_REVISION
     standing: Standing = Standing.CURRENT
-    verified_epoch: int = 0
     held_epoch: int = 0
-    """Both as in `StateSummary`."""
+    """As in `StateSummary`."""
     lost_revision: int = 0
     """The highest revision that the registry names and this store lacks, until it is replaced."""
     replacement: int = 0

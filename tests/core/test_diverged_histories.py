@@ -1,0 +1,163 @@
+"""After a lost registry, the stores and the records can be of different histories. Nobody loses channels."""
+
+import pytest
+
+from chanmesh.core.leader.rows import RESTORED_KEY
+from chanmesh.wire.control import Presence, Vote
+from chanmesh.wire.peer import CopyReply, NonceMessage
+from tests.core.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_pair
+
+RESTORED = {RESTORED_KEY: b""}
+
+
+def create_contradiction(stale, intact):
+    """The old disk of `stale` holds the only channel of `intact`. c has to avoid that channel too."""
+    channels = {stale: [1], intact: [2]}
+    cooperative = Cooperative(
+        create_document("a", channels["a"], "c", "b"),
+        create_document("b", channels["b"], "ac"),
+        create_document("c", [7], (), stale),
+    )
+    backup = dict(cooperative.agents[stale].store.rows)
+    for operator, channel in ((stale, 3), (intact, 1)):
+        cooperative.set_channels(operator, [channel])
+        assert cooperative.wait_for_commit(operator, 1)
+    cooperative.run_for(1)
+    cooperative.stop_agent(stale, backup)
+    cooperative.replace_registry(RESTORED)
+    cooperative.start_agent(stale)
+    cooperative.run_for(30)
+    return cooperative
+
+
+@pytest.mark.parametrize(("stale", "intact"), ["ab", "ba"])
+def test_contradictory_states_keep_their_channels_and_list_each_other(stale, intact):
+    cooperative = create_contradiction(stale, intact)
+    results = [cooperative.read_latest(name) for name in (stale, intact, "c")]
+    assert [(each.status, each.channels, each.unverified) for each in results] == [
+        ("unsatisfiable", {"x": 1}, (intact,)),
+        ("incomplete", {"x": 1}, (stale,)),
+        ("solved", {"x": 7}, ()),
+    ]
+    cooperative.set_channels("c", [1])
+    assert not cooperative.wait_for_commit("c", 10)
+    cooperative.check_promises()
+    first_epoch = cooperative.history.epochs[-1].history_id[0]
+    for (operator, epoch), (result,) in cooperative.history.results.items():
+        assert result.unverified or operator == "c" or epoch < first_epoch
+
+
+@pytest.mark.parametrize("operator", "ab")
+def test_suspended_link_binds_again_once_either_end_ends_the_contradiction(operator):
+    cooperative = create_contradiction("a", "b")
+    cooperative.set_channels(operator, [3])
+    cooperative.run_for(10)
+    assert cooperative.read_statuses() == {"solved"}
+    cooperative.check_promises()
+
+
+def test_suspended_link_is_still_listed_after_another_lost_registry():
+    cooperative = create_contradiction("a", "b")
+    cooperative.replace_registry(RESTORED)
+    cooperative.run_for(30)
+    assert [cooperative.read_latest(name).unverified for name in "ab"] == [("b",), ("a",)]
+    assert cooperative.list_refuted() == "a"
+    cooperative.check_promises()
+
+
+def test_store_applies_its_missed_commit_that_a_restored_registry_holds():
+    cooperative = create_pair()
+    cooperative.read_latest("a")
+    updates = cooperative.hold_messages(LEADER, "a")
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(1)
+    backup = cooperative.cluster.registry | RESTORED
+    cooperative.patch_document("a", CONTRADICTION)
+    cooperative.replace_registry(RESTORED)
+    updates.discard()
+    assert cooperative.run_until(lambda: cooperative.agents["a"].agent.get_status().state == "recovering", 10)
+    cooperative.replace_registry(backup)
+    cooperative.run_for(15)
+    assert cooperative.read_latest("a").channels == {"x": 3}
+    cooperative.check_promises()
+
+
+def test_restored_registry_does_not_revive_a_state_whose_revocation_the_store_applied():
+    cooperative = create_pair()
+    backup = cooperative.cluster.registry | RESTORED
+    cooperative.patch_document("a", CONTRADICTION)
+    cooperative.run_for(5)
+    cooperative.stop_agent("a")
+    cooperative.cluster.leader.remove_member("a")
+    cooperative.run_for(1)
+    cooperative.start_agent("a")
+    cooperative.replace_registry(backup)
+    cooperative.run_for(15)
+    assert list(cooperative.history.epochs[-1].in_force) == ["b"]
+
+
+def test_missed_creation_of_a_link_pins_the_own_end_although_it_was_only_assumed_before():
+    cooperative = Cooperative(create_document("a", [1], "n"))
+    cooperative.replace_registry(RESTORED)
+    cooperative.run_for(10)
+    assert cooperative.read_latest("a").unverified == ("n",)
+    cooperative.cluster.add_agent("n")
+    cooperative.run_for(10)
+    updates = cooperative.hold_messages(LEADER, "a")
+    cooperative.clients.save_document(create_document("n", [2], (), "a"))
+    assert cooperative.wait_for_commit("n", 5)
+    cooperative.read_latest("n")
+    cooperative.stop_agent("n")
+    cooperative.replace_registry(RESTORED)
+    updates.discard()
+    cooperative.set_channels("a", [2])
+    assert not cooperative.wait_for_commit("a", 30)
+    cooperative.check_promises()
+
+
+def test_copy_that_arrives_between_a_vote_and_its_commit_does_not_outlive_the_commit():
+    cooperative = Cooperative(create_document("a", [1, 3], "b"), create_document("b", [2], (), "a"))
+    old_disk = dict(cooperative.agents["a"].store.rows)
+    old = cooperative.read_latest("a").assignment["x"]
+    cooperative.patch_document("a", {})
+    cooperative.run_for(1)
+    backup = cooperative.cluster.registry | RESTORED
+    cooperative.set_channels("b", [old])
+    cooperative.run_for(5)
+    cooperative.stop_agent("a", old_disk)
+    cooperative.replace_registry(backup)
+    copies, _ = cooperative.hold_messages("b", "a", CopyReply), cooperative.hold_messages("b", "a")
+    votes = cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.start_agent("a")
+    cooperative.clients.supply_lost_document("a")
+    assert cooperative.run_until(lambda: bool(votes.deliveries), 20)
+    updates = cooperative.hold_messages(LEADER, "a")
+    for hold in (votes, copies, updates):
+        hold.release()
+        cooperative.run_for(0.2)
+    agent = cooperative.agents["a"].agent
+    assert (agent.in_force.assignment, agent.links["b"].own.values) == ({"x": old}, (old,))
+
+
+def test_wrong_presence_does_not_let_a_new_constraint_skip_a_lost_member():
+    cooperative = Cooperative(create_document("a", [1], "b"), create_document("c", [7]))
+    cooperative.stop_agent("a", {})
+    cooperative.start_agent("a")
+    cooperative.add_member(create_document("b", [1], (), "a"))
+    cooperative.run_for(5)
+    cooperative.misreport_presence("b", "a", Presence.UNRECORDED)
+    cooperative.run_for(5)
+    assert cooperative.history.epochs[-1].in_force["b"].deferred == ("a",)
+
+
+def test_refuted_revision_without_a_constraint_excludes_nothing_at_a_neighbour_that_lost_the_key():
+    cooperative = Cooperative(create_document("a", [1], "b"), create_document("b", [2]))
+    cooperative.patch_document("b", CONTRADICTION)
+    cooperative.patch_document("b", {"cells": {"x": {"shared_with": ["a"]}}})
+    cooperative.run_for(5)
+    cooperative.stop_agent("a", {})
+    cooperative.hold_messages("a", "b", NonceMessage)
+    cooperative.start_agent("a")
+    cooperative.clients.supply_lost_document("a")
+    assert cooperative.wait_for_commit("a", 5)
+    assert cooperative.agents["a"].agent.get_result().excluded == ()
