@@ -9,6 +9,7 @@ import pytest
 from chanmesh import limits
 from chanmesh.coordinator import client, leadership, wire
 from chanmesh.coordinator.backup import read_backup, restore_backup
+from chanmesh.coordinator.registry.etcd import EtcdRegistry
 from chanmesh.coordinator.registry.interface import RegistryError
 from chanmesh.coordinator.registry.sqlite import SqliteRegistry
 from chanmesh.errors import ConflictError, InputError
@@ -276,3 +277,20 @@ async def test_registry_rollback_is_detected_before_any_member_connects(tmp_path
             status = await cooperative.client.get_status()
             assert status.epoch > epoch and status.verdict == ("solved" if fault == "none" else None)
             await cooperative.stop_replica()
+
+
+@run_async
+async def test_replica_that_never_led_notices_an_empty_registry(tmp_path, etcd, monkeypatch):
+    async with Cooperative(tmp_path, 2, etcd) as cooperative:
+        leader = await cooperative.find_leader()
+        services = [await cooperative.start_agent(*pair) for pair in (("alder", "birch"), ("birch", "alder"))]
+        epoch, _ = await wait_for_solution(services)
+        await wait_until(cooperative.directories[1 - leader].epoch_marker_path.exists)
+        for operator in ("alder", "birch"):
+            await cooperative.stop_agent(operator)
+        for index in (1 - leader, leader):
+            await cooperative.stop_replica(index)
+        empty = EtcdRegistry(etcd.urls, etcd.tls_directory, f"{tmp_path}-empty/")
+        monkeypatch.setattr(cooperative, "open_registry", lambda index: empty)
+        await cooperative.start_replica(1 - leader)
+        assert (await wait_until(cooperative.client.get_status)).epoch > epoch

@@ -1,7 +1,7 @@
 """Detects a registry that was lost, or replaced by an older copy, without `cooperative restore`.
 
-A file outside the registry holds the latest epoch that this replica committed. It is written after the
-commit and never synced, so it can lag behind an intact registry but never exceed it.
+Every replica keeps the latest epoch in a file outside the registry, since any of them may lead next. The file
+is written after the commit and never synced, so it can lag behind an intact registry but never exceed it.
 
 A copy of the whole directory takes that file back too, but not the files' change times, which no program can
 set. A copied directory therefore counts as behind. Only a snapshot of the file system goes unnoticed.
@@ -38,7 +38,7 @@ class EpochMarker:
         self._saved_epoch = self._epoch
 
     def mark_if_behind(self, stored: dict[str, bytes], cooperative_age_s: float) -> None:
-        """Mark the core's rows `stored` as restored if they lack an epoch that this replica committed."""
+        """Mark the core's rows `stored` as restored if they lack an epoch that this replica has seen."""
         stored_epoch = read_stored_epoch(stored)
         is_lost = not stored and cooperative_age_s > _MAX_NEW_REGISTRY_AGE_S
         if stored_epoch < self._epoch or is_lost or self._is_copy:

@@ -219,7 +219,6 @@ class Leadership:
 
     def _run_maintenance(self, now: float) -> None:
         self._maintenance_at = now + _MAINTENANCE_INTERVAL_S
-        self._epoch_marker.save()
         self._epoch_floor.advance_past(self._core.epoch, time.time())
         for operator in [name for name, deadline in self._reattach_deadlines.items() if deadline <= now]:
             self._end_session(operator)
@@ -231,6 +230,7 @@ class Leadership:
         self._administration.run_maintenance(self._routes)
         self._trends.add_samples(self._core.list_attempts(now))
         for link in self._links:
+            link.publication.epoch = self._core.epoch
             link.publication.surplus_count = count_surplus(
                 len(link.attachments), len(self._routes), len(self._links)
             )

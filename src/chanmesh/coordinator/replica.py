@@ -61,6 +61,7 @@ class Replica:
         self.endpoints = Endpoints(self.authority, self.router, self.counters, lambda: self.leadership)
         self.listener = self.endpoints.listener
         self.router.on_rotation = self._apply_rotation
+        self.router.on_epoch = self._save_epoch
         self._uplink_context = TlsContext(self.authority.certificate_pem)
         self._failure: IncompatibleReplicaError | None = None
         self._lease_value = ""
@@ -109,6 +110,10 @@ class Replica:
             authority.issue_identity_file(path, pki.Role.COORDINATOR, "replica", names, issuer=issuer)
             context.load_identity(path)
             context.load_authorities(authority.certificate_pem)
+
+    def _save_epoch(self, epoch: int) -> None:
+        self._epoch_marker.record_commit(epoch)
+        self._epoch_marker.save()
 
     def _apply_rotation(self, content: bytes) -> None:
         try:

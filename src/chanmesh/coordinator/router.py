@@ -64,6 +64,7 @@ class Router:
         self.on_revocation: Callable[[], None] = lambda: None
         self.on_rotation: Callable[[bytes], None] = lambda _: None
         """Gets `Publication.rotation`, before hosts get that publication's policy."""
+        self.on_epoch: Callable[[int], None] = lambda _: None
         self._band_plan = band_plan
         self._counters = counters
         self._send_event: Callable[[uplink.Event], None] | None = None
@@ -102,6 +103,8 @@ class Router:
         if self._send_event is None:
             return
         self._relay_queue.acknowledge_relays(publication.relay_count)
+        if publication.epoch:
+            self.on_epoch(publication.epoch)
         if publication.revocations:
             self._merge_revocations(publication.revocations)
         if publication.rotation:

@@ -116,6 +116,8 @@ class Publication(Struct, array_like=True):
     surplus_count: int = 0
     """How many operators this replica should ask to move. Sent at most once a second."""
     replies: list[Reply] = []
+    epoch: int = 0
+    """The latest committed epoch, for the replica's `EpochMarker`. Sent once a second."""
 
 
 class Downlink(Protocol):
