@@ -157,6 +157,8 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """For each unverified link. Empty if the other end is unknown."""
     unbound_count: Counter = 0
     """How many of the sender's constraints in force do not bind."""
+    session_id: Counter = 0
+    """From the sender's last `Update`. A delayed sync of a replaced disk cannot have the current one."""
 
 
 class SkipReason(IntEnum):

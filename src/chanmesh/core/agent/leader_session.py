@@ -22,7 +22,7 @@ class LeaderSession:
         self.is_following = False
         self._options = options
         self._is_sync_requested = False
-        self._session_id = 0
+        self.id = 0
         self._version = (0, 0)
         self._retry_at = inf
         self._retry_count = 0
@@ -57,13 +57,13 @@ class LeaderSession:
 
     def is_continuation(self, update: Update, applied_epoch: int) -> bool:
         """A new session must begin at `applied_epoch`, or its leader has not checked that it decided that."""
-        if update.session_id == self._session_id or not update.previous_epoch:
+        if update.session_id == self.id or not update.previous_epoch:
             return update.previous_epoch <= applied_epoch
         return update.previous_epoch == applied_epoch
 
     def reject_update(self, update: Update) -> None:
         """A delayed sync, of this start or an earlier one, may have replaced this session at the leader."""
-        if update.session_id > self._session_id:
+        if update.session_id > self.id:
             self.request_catch_up()
 
     def accept_update(self, update: Update) -> list[bytes]:
@@ -72,8 +72,8 @@ class LeaderSession:
             self._retry_at = inf
         self.answered_sequence, self._version = update.sequence, update.version
         self.is_answered = self.is_connected
-        if update.session_id != self._session_id:
-            self._session_id, self._sent_votes, self._sent_aborts = update.session_id, {}, set()
+        if update.session_id != self.id:
+            self.id, self._sent_votes, self._sent_aborts = update.session_id, {}, set()
         for number, (sequence, epoch) in list(self._sent_votes.items()):
             is_lost = sequence < update.sequence and number not in update.held_votes
             if is_lost or (number in update.stale_votes and epoch < update.epoch):
@@ -112,7 +112,7 @@ class LeaderSession:
             if (vote := attempt.vote) is not None:
                 self._sent_votes[vote.number] = sent.get(vote.number) or (self.sequence, applied_epoch)
                 if vote.number not in sent:
-                    messages.append(replace(vote, session_id=self._session_id, applied_epoch=applied_epoch))
+                    messages.append(replace(vote, session_id=self.id, applied_epoch=applied_epoch))
             if attempt.abort is not None and attempt.id.number not in self._sent_aborts:
                 self._sent_aborts.add(attempt.id.number)
                 messages.append(attempt.abort)

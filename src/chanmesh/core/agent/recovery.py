@@ -164,7 +164,8 @@ class StoreRecovery:
                 header.lost_revision, header.replacement = 0, revisions.saved.number
             self._committed.save_header()
         is_recorded = any(each.number >= header.replacement and revisions.contains(each) for each in named)
-        if self._is_restored or (header.has_unchecked_replacement and is_recorded):
+        # A registry without an epoch may stand in for one that knows the earlier disks.
+        if self._is_restored or (header.has_unchecked_replacement and is_recorded and update.epoch):
             self._is_restored = header.has_unchecked_replacement = False
             self._context.transaction.delete(RESTORED_KEY)
             self._committed.save_header()

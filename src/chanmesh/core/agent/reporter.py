@@ -42,6 +42,8 @@ class StateReporter:
 
     def on_update(self, update: Update, now: float) -> None:
         self._reported_attempts.difference_update(closure.attempt for closure in update.closures)
+        if self._context.revisions.saved.number > max(update.saved.number, update.in_force.number):
+            self._session.request_catch_up()  # The leader takes it only from a sync with the session's id.
         if any(entry.link_updates or entry.exclusions or entry.verified_links for entry in update.entries):
             self._log_ack_at = min(self._log_ack_at, now + self._context.options.log_ack_delay_s)
 
@@ -140,4 +142,5 @@ class StateReporter:
             summary=self._recovery.build_summary(),
             link_digests=context.committed.link_digests.copy(),
             unbound_count=self._history.unbound_count,
+            session_id=session.id,
         )

@@ -105,7 +105,6 @@ class Agent:
         )
         self._view = OperatorView(context, history, attempts, self._auditor, self._change)
         self._read_deadline = -inf
-        self._first_saved_number = revisions.saved.number
         self._is_writable = not has_failed_write
         self._write_probe_at: float | None = None
         self._resume_at = inf
@@ -455,6 +454,7 @@ class Agent:
             else:
                 attempts.deliver_frame(sender, message, now)
         wake_at = inf if attempts.is_held else self._change.schedule_attempts(now)
+        self._what_ifs.reuse_answer()
         if self._what_ifs.what_ifs:
             self._what_ifs.start_attempts(now)
         wake_at = min(wake_at, attempts.step(now, output, has_backlog))
@@ -488,7 +488,7 @@ class Agent:
         if self._revisions.has_older_documents:
             numbers = {revision.number for revision in attempts.list_revisions()}
             if not (attempts.incarnation and self._is_reported):
-                numbers.add(self._first_saved_number)  # On an old disk, it may be in force.
+                numbers.update(self._revisions.loaded_numbers)  # On an old disk, any of them may be in force.
             self._committed.prune_revisions(numbers)
         if context.transaction.needs_sync or not attempts.open:
             context.disclosure.save_changes()

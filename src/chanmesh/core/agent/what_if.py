@@ -1,5 +1,6 @@
 """The operator's what-ifs: attempts at a document that is not saved, which never commit."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from chanmesh.core.agent.attempt.state import AttemptState
@@ -26,12 +27,14 @@ class _WhatIf:
 
 
 class WhatIfTable:
-    __slots__ = ("_attempts", "_context", "_last_ticket", "finished_count", "what_ifs")
+    __slots__ = ("_attempts", "_context", "_fitted", "_last_ticket", "finished_count", "what_ifs")
 
     def __init__(self, context: AgentContext, attempts: AttemptTable) -> None:
         self._context = context
         self._attempts = attempts
         self._last_ticket = self.finished_count = 0
+        self._fitted: tuple[Document, int, Mapping[str, int]] | None = None
+        """The document of the last answer `fits`, the state epoch then, and the answer's channels."""
         self.what_ifs: dict[int, _WhatIf] = {}
 
     def add_what_if(self, document: Document) -> int:
@@ -55,6 +58,19 @@ class WhatIfTable:
                 arguments = (committed.header.in_force, what_if.retry_count, now, index)
                 what_if.attempt = self._attempts.start_attempt(AttemptKind.WHAT_IF, *arguments)
 
+    def reuse_answer(self) -> None:
+        """Start a save from the channels with which its document `fits`. Another search may miss them."""
+        if self._fitted is None:
+            return
+        document, state_epoch, values = self._fitted
+        if state_epoch != self._context.committed.header.state_epoch:
+            self._fitted = None
+            return
+        for attempt in self._attempts.open.values():
+            is_own = attempt.id.kind is AttemptKind.CHANGE and self._context.operator in attempt.id.initiators
+            if is_own and not attempt.is_searching and attempt.index.document == document:
+                attempt.start_values = values
+
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, core: UnsatCore | None) -> None:
         for what_if in self.what_ifs.values():
             if what_if.attempt is attempt:
@@ -68,6 +84,8 @@ class WhatIfTable:
         """Return None if the attempt has to be repeated."""
         context = self._context
         if closure.outcome is Outcome.SOLVED and attempt.voted_values is not None:
+            fitted = (attempt.index.document, context.committed.header.state_epoch, attempt.voted_values)
+            self._fitted = None if closure.retuned_count else fitted
             return WhatIfResult(
                 "retunes_neighbours" if closure.retuned_count else "fits",
                 dict(attempt.voted_values),

@@ -8,7 +8,7 @@ so a deposed leader can neither decide nor answer a read.
 import os
 from collections import Counter
 from collections.abc import Callable, Mapping
-from itertools import islice
+from itertools import filterfalse, islice
 from math import inf
 
 from chanmesh.core.io import LeaderOutput
@@ -239,7 +239,6 @@ class Leader:
         if not sessions.accept_sync(operator, sync):
             return
         is_new_session = sessions.sessions[operator] is not previous
-        self._removed.pop(operator, None)
         self._updates.answer_sync(
             operator, sync.applied_epoch * (sync.cluster_id == registry.header.cluster_id)
         )
@@ -248,7 +247,8 @@ class Leader:
         if sync.cluster_id == registry.header.cluster_id:
             registry.truncate_log(operator, sync.durable_epoch)
             self._recovery.on_sync(operator, sync)
-        self._changes.add_revision(operator, sync.saved)
+        if sync.session_id == sessions.sessions[operator].id:
+            self._changes.add_revision(operator, sync.saved)
         self._decider.handle_sync(operator, sync, is_new_session, now)
         self._solves.update_member(operator, now)
         self._proofs.update_roles(operator)
@@ -280,7 +280,7 @@ class Leader:
         if not self._was_cold_requested:
             self._registry.update_header(is_cold_due=False)
         self._nightly = None
-        for operator in self._removed:
+        for operator in filterfalse(self._registry.is_in_force, self._removed):
             self._registry.remove_member(operator)
         self._updates.add_broadcast(self._sessions.sessions)
 

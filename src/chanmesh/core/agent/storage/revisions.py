@@ -21,6 +21,7 @@ class RevisionLog:
         self._identifiers = {int(key): row for key, row in transaction.load_all("revision/", bytes)}
         self._rows = DocumentRows(transaction)
         self._documents = self._rows.load_documents()
+        self.loaded_numbers = tuple(self._documents)
         self._reduced: dict[Revision, Document] = {}
         self._requests = {
             name: (fingerprint, int(key))

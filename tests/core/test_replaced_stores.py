@@ -1,0 +1,89 @@
+"""A store that was replaced, or whose member was revoked, blocks no change and needs its document once."""
+
+from chanmesh.wire.control import Sync
+from tests.core.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_pair
+
+
+def create_unsolved_pair():
+    documents = create_document("a", [1], differs_from="b"), create_document("b", [2, 3], "a")
+    return Cooperative(*documents, is_solved=False)
+
+
+def run_first_solve(cooperative):
+    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.run_for(10)
+
+
+def test_delayed_sync_of_a_revoked_store_names_no_revision():
+    cooperative = create_pair()
+    delayed = cooperative.hold_messages("b", LEADER, Sync)
+    cooperative.set_channels("b", [2, 3])
+    cooperative.run_for(0.1)
+    cooperative.stop_agent("b", rows={})
+    delayed.discard()
+    cooperative.cluster.revoke_member("b")
+    cooperative.cluster.removed_operators.remove("b")
+    cooperative.start_agent("b")
+    cooperative.clients.supply_lost_document("b")
+    assert cooperative.wait_for_commit("b", 5)
+    cooperative.run_for(1)
+    cooperative.stop_agent("b")
+    cooperative.start_agent("b")
+    for deliver, arguments in delayed.deliveries:
+        deliver(*arguments)
+    assert cooperative.read_statuses() == {"solved"}
+    cooperative.check_promises()
+
+
+def test_registry_without_an_epoch_confirms_no_replacement():
+    cooperative = create_unsolved_pair()
+    run_first_solve(cooperative)
+    solved = dict(cooperative.cluster.registry)
+    cooperative.stop_agent("a")
+    cooperative.stop_agent("b", rows={})
+    cooperative.replace_registry({})
+    cooperative.start_agent("b")
+    cooperative.clients.supply_lost_document("b")
+    cooperative.run_for(2)
+    cooperative.set_channels("b", [2, 3, 4])
+    cooperative.run_for(2)
+    cooperative.stop_agent("b")
+    cooperative.replace_registry(solved)
+    cooperative.start_agent("a")
+    cooperative.start_agent("b")
+    assert cooperative.read_statuses() == {"solved"}
+    cooperative.check_promises()
+
+
+def test_old_disk_keeps_the_revision_in_force_across_restarts_before_its_report():
+    cooperative = create_unsolved_pair()
+    old_disk = dict(cooperative.agents["b"].store.rows)
+    run_first_solve(cooperative)
+    channel = cooperative.read_latest("b").assignment["x"]
+    cooperative.stop_agent("b", rows=old_disk)
+    updates = cooperative.hold_messages(LEADER, "b")
+    cooperative.start_agent("b")
+    cooperative.patch_document("b", CONTRADICTION)
+    cooperative.run_for(1)
+    cooperative.stop_agent("b")
+    updates.discard()
+    cooperative.start_agent("b")
+    cooperative.set_channels("a", [channel])
+    assert cooperative.wait_for_commit("a", 60)
+    assert cooperative.list_refuted() == "b"
+    cooperative.check_promises()
+
+
+def test_revocation_outlasts_an_enrolment_before_the_registry_is_known_to_be_lost():
+    cooperative = create_pair()
+    cooperative.stop_agent("a")
+    cooperative.stop_agent("b", rows={})
+    cooperative.replace_registry({})
+    cooperative.cluster.revoke_member("b")
+    cooperative.cluster.removed_operators.remove("b")
+    cooperative.start_agent("b")
+    cooperative.patch_document("b", CONTRADICTION)
+    cooperative.start_agent("a")
+    cooperative.set_channels("a", [2])
+    assert cooperative.wait_for_commit("a", 60)
+    cooperative.check_promises()
