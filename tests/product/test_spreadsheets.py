@@ -110,6 +110,12 @@ def test_assumed_unit_and_ignored_columns_are_named():
     assert "not checked against a band plan: channel n is n * 100 Hz" in output
 
 
+def test_workbook_with_only_prose_is_refused():
+    write_workbook("plan.xlsx", Readme=[["One row for each cell."]], Notes=[["Spring plan"]])
+    output = run_validate("plan.xlsx", 2).output
+    assert "plan.xlsx: no header row found" in output and "at most one value in each row" in output
+
+
 def test_workbook_has_one_table_on_each_sheet():
     write_workbook(
         "plan.xlsx",

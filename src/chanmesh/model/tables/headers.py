@@ -127,11 +127,15 @@ def find_header(records: Mapping[str, Iterable[Record]], mapping: ColumnMapping)
                     closest = header
     if closest is not None:
         _check_header(closest)
-    choices = "; ".join(f"{section}: {', '.join(required)}" for section, (required, _) in COLUMNS.items())
     raise InputError(
-        f"no header row found; expected the columns of one table ({choices}), got {format_value(widest)}; "
+        f"{describe_missing_header()}, got {format_value(widest)}; "
         "map your own headers with --column HEADER=COLUMN"
     )
+
+
+def describe_missing_header() -> str:
+    choices = "; ".join(f"{section}: {', '.join(required)}" for section, (required, _) in COLUMNS.items())
+    return f"no header row found; expected the columns of one table ({choices})"
 
 
 def has_column_names(texts: Iterable[str], mapping: ColumnMapping) -> bool:

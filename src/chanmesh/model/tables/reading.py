@@ -20,6 +20,7 @@ from chanmesh.model.tables.headers import (
     ColumnMapping,
     Header,
     apply_unit_row,
+    describe_missing_header,
     find_header,
     has_column_names,
 )
@@ -200,4 +201,6 @@ def load_tables(
             tables.append(table)
         else:
             report_skipped(source)
-    return tables or [_parse_sheet(records, source, mapping)]  # Raises the error for a missing header.
+    if not tables:
+        raise InputError(f"{path}: {describe_missing_header()}, got at most one value in each row")
+    return tables
