@@ -234,7 +234,6 @@ class ScriptedSearch:
     def __init__(self, channels, operator, *_):
         self._channels, self._operator = channels, operator
         self.values = None
-        self.counters = {}
 
     def step(self, now):
         if self.values != (values := {"x": self._channels[self._operator]}):

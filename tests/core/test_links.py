@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
-from chanmesh.core.agent.link.state import LinkEnd, compute_digest, derive_literal_key
+from chanmesh.core.agent.link.state import LinkEnd, compute_link_digest, derive_literal_key
 from chanmesh.model.rules import Allowed, Forbidden, Offset, Separation
 from chanmesh.wire.declaration import Declaration
 
@@ -28,7 +28,7 @@ TAG = bytes(range(32, 48))
 
 
 def test_link_digest_is_frozen():
-    assert compute_digest(*ENDS, TAG).hex() == "b899cc7cff2c966d4cf5018583945168"
+    assert compute_link_digest("a", "b", *ENDS, TAG).hex() == "b899cc7cff2c966d4cf5018583945168"
 
 
 def test_fingerprint_is_frozen_and_independent_of_nonces_and_order():

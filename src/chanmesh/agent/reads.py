@@ -114,9 +114,9 @@ def _find_next_change(core: Agent, after: int) -> Result | None:
 
     A client with `after` 0 has seen no epoch, so old channels are not replayed to it.
     """
-    latest, change = core.get_result(), core.find_next_result(after)
+    latest, change = core.get_result(), core.history.find_next_result(after)
     if change is None:
         return None if latest.status == "pending" else latest
-    if after and core.find_next_result(change.epoch) is not None:
+    if after and core.history.find_next_result(change.epoch) is not None:
         return replace(change, latest_epoch=latest.epoch)
     return latest

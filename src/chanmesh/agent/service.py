@@ -118,7 +118,7 @@ class AgentService:
             declined=causes.get("declined", ()),
             unbound_causes=causes,
             last_known=None if state == "revoked" or status.lost_revisions else core.in_force,
-            first_epoch=None if (first := core.find_next_result(0)) is None else first.epoch,
+            first_epoch=None if (first := core.history.find_next_result(0)) is None else first.epoch,
             connectivity=connectivity,
             band_plan=plan,
             band_plan_violations=tuple(islice(violations, MAX_LISTED_VIOLATION_COUNT)),
@@ -127,11 +127,11 @@ class AgentService:
 
     def list_neighbour_constraints(self) -> list[IncomingConstraint]:
         core = self._runner.get_core()
-        counts = Counter(cause for retuning in core.list_retunings() for cause in retuning.causes)
+        counts = Counter(cause for retuning in core.history.list_retunings() for cause in retuning.causes)
         return consent.list_incoming_constraints(core.declarations, core.links, counts)
 
     def list_retunings(self) -> list[Retuning]:
-        return list(self._runner.get_core().list_retunings())
+        return list(self._runner.get_core().history.list_retunings())
 
     def get_disclosure(self) -> dict[str, CellDisclosure]:
         core = self._runner.get_core()
@@ -304,19 +304,19 @@ class AgentService:
         runner = self._runner
         core = runner.get_core()
         try:
-            ticket = core.start_what_if(document)
+            what_if = core.start_what_if(document)
         except ConflictError as error:
             return WhatIfResult("undecided", reason=str(error))
         try:
             runner.request_step()
             async with asyncio.timeout_at(deadline):
                 while runner.core is core:
-                    if (result := core.get_what_if(ticket)) is not None:
+                    if (result := what_if.result) is not None:
                         return add_retunings(result, document, _get_committed_values(core))
                     await runner.wait_for_progress()
             return WhatIfResult("undecided", reason="the agent restarted during the search")
         except TimeoutError:
             return WhatIfResult("undecided", reason="the search did not end within the timeout")
         finally:
-            core.cancel_what_if(ticket)
+            core.cancel_what_if(what_if)
             runner.request_step()

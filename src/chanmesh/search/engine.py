@@ -1,5 +1,6 @@
 """The implementation of `Search`: the problem that outlives attempts, and the search of the open one."""
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from chanmesh.errors import PeerProtocolError
@@ -35,9 +36,13 @@ _COUNTER_NAMES = (
 
 
 class SearchEngine:
-    def __init__(self, operator: str, options: SearchOptions, seed: int) -> None:
+    def __init__(
+        self, operator: str, options: SearchOptions, seed: int, counters: Counter[str] | None = None
+    ) -> None:
+        """The search adds to `counters`, which an agent's engines share."""
         self.values: Mapping[str, int] | None = None
-        self.counters = dict.fromkeys(_COUNTER_NAMES, 0)
+        self.counters = Counter[str]() if counters is None else counters
+        self.counters.update(dict.fromkeys(_COUNTER_NAMES, 0))
         self._operator = operator
         self._options = options
         self._seed = seed

@@ -75,8 +75,6 @@ class SearchOutput:
 class Search(Protocol):
     values: Mapping[str, int] | None
     """The candidate after the last step, or None while a cell has no value. Replaced only when it changes."""
-    counters: dict[str, int]
-    """Totals since construction, such as `nogood_count` (derived here) and `dead_end_count`."""
 
     @property
     def priority(self) -> Priority:

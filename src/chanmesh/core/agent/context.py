@@ -10,6 +10,7 @@ from chanmesh.core.agent.peers import PeerDirectory
 from chanmesh.core.agent.storage.attempt_rows import AttemptRows
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
+from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.options import AgentOptions
@@ -22,6 +23,7 @@ class AgentContext:
     transaction: Transaction
     revisions: RevisionLog
     committed: CommittedState
+    history: History
     rows: AttemptRows
     disclosure: DisclosureLog
     peers: PeerDirectory

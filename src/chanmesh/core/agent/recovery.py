@@ -15,7 +15,7 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
-from chanmesh.core.agent.storage.history import Entry, History
+from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.core.io import AgentOutput
 from chanmesh.errors import ConflictError, InputError, UndecidedError
@@ -45,11 +45,11 @@ TRANSITIONS = {
 
 
 class StoreRecovery:
-    def __init__(self, context: AgentContext, history: History) -> None:
+    def __init__(self, context: AgentContext) -> None:
         self._context = context
         self._committed = context.committed
         self._header = context.committed.header
-        self._history = history
+        self._history = context.history
         self._is_restored = context.transaction.store.get(RESTORED_KEY) is not None
         self._is_replaced = self._header.has_unchecked_replacement and not self._is_restored
         """The operator has replaced the document since any other disk can have saved a revision."""

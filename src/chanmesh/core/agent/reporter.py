@@ -8,7 +8,6 @@ from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.recovery import StoreRecovery
-from chanmesh.core.agent.storage.history import History
 from chanmesh.core.io import AgentOutput
 from chanmesh.wire.control import ChangeState, Sync, Update
 
@@ -22,7 +21,6 @@ class StateReporter:
         auditor: Auditor,
         change: ChangeScheduler,
         recovery: StoreRecovery,
-        history: History,
     ) -> None:
         self._context = context
         self._session = session
@@ -30,7 +28,7 @@ class StateReporter:
         self._auditor = auditor
         self._change = change
         self._recovery = recovery
-        self._history = history
+        self._history = context.history
         self._durable_epoch = context.committed.header.applied_epoch
         self._log_ack_at = inf
         self._reported: object = None

@@ -14,7 +14,7 @@ from math import inf
 from chanmesh.core.agent.attempt.pacing import LoadMeter
 from chanmesh.core.agent.attempt.search_pool import SearchPool
 from chanmesh.core.agent.attempt.table import AttemptTable
-from chanmesh.core.agent.audit.auditor import Auditor, load_proofs
+from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
@@ -32,7 +32,7 @@ from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.replay import LogReplayer
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.transaction import Transaction
-from chanmesh.core.agent.what_if import WhatIfTable
+from chanmesh.core.agent.what_if import WhatIf, WhatIfTable
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.errors import ConflictError, PeerProtocolError, UndecidedError
@@ -40,8 +40,7 @@ from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.restrictions import find_held_locks
-from chanmesh.model.result import AgentState, AgentStatus, InForce, Result, Retuning
-from chanmesh.model.what_if import WhatIfResult
+from chanmesh.model.result import AgentState, AgentStatus, InForce, Result
 from chanmesh.wire.control import LeaderMessage, Presence, Rechecked, Standing, Update
 from chanmesh.wire.peer import AttemptId, AuditMessage, CopyMessage, CopyRequest, Frame, PeerMessage
 
@@ -75,35 +74,35 @@ class Agent:
         """Rows that the core stores for its driver, and never reads."""
         self._revisions = revisions = RevisionLog(operator, transaction, random_bytes)
         self._committed = committed = CommittedState(transaction, revisions, random_bytes)
-        self._history = history = History(operator, transaction, options.history_length)
+        self.history = History(operator, transaction, options.history_length)
         self._context = context = AgentContext(
             operator,
             options,
             transaction,
             revisions,
             committed,
+            self.history,
             AttemptRows(transaction),
             DisclosureLog(transaction),
             PeerDirectory(),
-            SearchPool(operator, options, random_bytes),
+            SearchPool(operator, options, counters, random_bytes),
             LoadMeter(options.max_frame_rate),
             counters,
             random_bytes,
             request_vote,
             wall_clock,
         )
-        proofs = load_proofs(context)
-        self._recovery = recovery = StoreRecovery(context, history)
-        self._replayer = LogReplayer(context, history, recovery)
-        self._attempts = attempts = AttemptTable(context, proofs)
-        self._auditor = Auditor(context, attempts, proofs)
+        self._recovery = recovery = StoreRecovery(context)
+        self._replayer = LogReplayer(context, recovery)
+        self._attempts = attempts = AttemptTable(context)
+        self._auditor = Auditor(context, attempts)
         self._change = ChangeScheduler(context, attempts)
         self._what_ifs = WhatIfTable(context, attempts)
         self._session = LeaderSession(int.from_bytes(random_bytes(7)), options)
         self._reporter = StateReporter(
-            context, self._session, attempts, self._auditor, self._change, recovery, history
+            context, self._session, attempts, self._auditor, self._change, recovery
         )
-        self._view = OperatorView(context, history, attempts, self._auditor, self._change)
+        self._view = OperatorView(context, attempts, self._auditor, self._change)
         self._read_deadline = -inf
         self._is_writable = not has_failed_write
         self._write_probe_at: float | None = None
@@ -208,7 +207,7 @@ class Agent:
 
     @property
     def counters(self) -> dict[str, int]:
-        return {**self._context.searches.sum_counters(), **self._context.counters}
+        return dict(self._context.counters)
 
     def save_document(
         self,
@@ -259,29 +258,20 @@ class Agent:
             raise UndecidedError("the store or the registry has missed epochs, and they are being compared")
         return self._view.get_latest_result()
 
-    def find_next_result(self, after_epoch: int) -> Result | None:
-        return self._history.find_next_result(after_epoch)
-
-    def list_retunings(self) -> list[Retuning]:
-        return self._history.list_retunings()
-
     def get_disclosure(self) -> dict[str, dict[str, int]]:
         return self._context.disclosure.count_channels(self.document, self._committed.links)
 
     def get_explanation(self) -> Explanation:
         return self._view.get_explanation()
 
-    def start_what_if(self, document: Document) -> int:
-        """Return a ticket, which `cancel_what_if` must release."""
+    def start_what_if(self, document: Document) -> WhatIf:
+        """A later step sets its `result`. `cancel_what_if` must release it."""
         if not (self.is_ready and self._is_available and self._committed.is_in_force):
             raise ConflictError("asking the neighbours needs a coordinator and a revision in force")
         return self._what_ifs.add_what_if(document)
 
-    def get_what_if(self, ticket: int) -> WhatIfResult | None:
-        return self._what_ifs.what_ifs[ticket].result
-
-    def cancel_what_if(self, ticket: int) -> None:
-        self._what_ifs.remove_what_if(ticket)
+    def cancel_what_if(self, what_if: WhatIf) -> None:
+        self._what_ifs.remove_what_if(what_if)
 
     def get_status(self) -> AgentStatus:
         state: AgentState | None = None
@@ -455,8 +445,7 @@ class Agent:
                 attempts.deliver_frame(sender, message, now)
         wake_at = inf if attempts.is_held else self._change.schedule_attempts(now)
         self._what_ifs.reuse_answer()
-        if self._what_ifs.what_ifs:
-            self._what_ifs.start_attempts(now)
+        self._what_ifs.start_attempts(now)
         wake_at = min(wake_at, attempts.step(now, output, has_backlog))
         return min(wake_at, auditor.step(now, output))
 

@@ -6,7 +6,6 @@ from chanmesh.core.agent.audit.unsat_core import build_explanation
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import find_unbound
-from chanmesh.core.agent.storage.history import History
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.document import split_reference
 from chanmesh.model.explanation import Explanation
@@ -33,15 +32,10 @@ class OperatorView:
     __slots__ = ("_attempts", "_auditor", "_change", "_context", "_history")
 
     def __init__(
-        self,
-        context: AgentContext,
-        history: History,
-        attempts: AttemptTable,
-        auditor: Auditor,
-        change: ChangeScheduler,
+        self, context: AgentContext, attempts: AttemptTable, auditor: Auditor, change: ChangeScheduler
     ) -> None:
         self._context = context
-        self._history = history
+        self._history = context.history
         self._attempts = attempts
         self._auditor = auditor
         self._change = change

@@ -18,8 +18,8 @@ from chanmesh.wire.peer import AttemptKind
 MAX_OPEN_COUNT = 2
 
 
-@dataclass(slots=True)
-class _WhatIf:
+@dataclass(eq=False, slots=True)
+class WhatIf:
     document: Document
     attempt: AttemptState | None = None
     retry_count: int = 0
@@ -27,31 +27,30 @@ class _WhatIf:
 
 
 class WhatIfTable:
-    __slots__ = ("_attempts", "_context", "_fitted", "_last_ticket", "finished_count", "what_ifs")
+    __slots__ = ("_attempts", "_context", "_fitted", "_what_ifs", "finished_count")
 
     def __init__(self, context: AgentContext, attempts: AttemptTable) -> None:
         self._context = context
         self._attempts = attempts
-        self._last_ticket = self.finished_count = 0
+        self.finished_count = 0
         self._fitted: tuple[Document, int, Mapping[str, int]] | None = None
         """The document of the last answer `fits`, the state epoch then, and the answer's channels."""
-        self.what_ifs: dict[int, _WhatIf] = {}
+        self._what_ifs: list[WhatIf] = []
 
-    def add_what_if(self, document: Document) -> int:
-        if len(self.what_ifs) >= MAX_OPEN_COUNT:
+    def add_what_if(self, document: Document) -> WhatIf:
+        if len(self._what_ifs) >= MAX_OPEN_COUNT:
             raise ConflictError(f"{MAX_OPEN_COUNT} what-ifs are asking the neighbours already")
-        self._last_ticket += 1
-        self.what_ifs[self._last_ticket] = _WhatIf(document)
-        return self._last_ticket
+        self._what_ifs.append(WhatIf(document))
+        return self._what_ifs[-1]
 
-    def remove_what_if(self, ticket: int) -> None:
-        what_if = self.what_ifs.pop(ticket, None)
-        if what_if is not None and what_if.attempt is not None:
+    def remove_what_if(self, what_if: WhatIf) -> None:
+        self._what_ifs.remove(what_if)
+        if what_if.attempt is not None:
             self._attempts.leave_attempt(what_if.attempt.id.number)
 
     def start_attempts(self, now: float) -> None:
         committed = self._context.committed
-        for what_if in self.what_ifs.values():
+        for what_if in self._what_ifs:
             is_open = what_if.attempt is not None and what_if.attempt.id.number in self._attempts.open
             if what_if.result is None and not is_open and committed.is_in_force:
                 index = DeclarationIndex(what_if.document, committed.header.secret, committed.index)
@@ -72,7 +71,7 @@ class WhatIfTable:
                 attempt.start_values = values
 
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, core: UnsatCore | None) -> None:
-        for what_if in self.what_ifs.values():
+        for what_if in self._what_ifs:
             if what_if.attempt is attempt:
                 what_if.result = self._build_result(attempt, closure, core)
                 what_if.retry_count = min(what_if.retry_count + 1, MAX_RETRY_COUNT)

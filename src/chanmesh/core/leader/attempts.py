@@ -7,6 +7,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from chanmesh.core.leader.audits import Audit
 from chanmesh.core.leader.status import AttemptStatus, format_attempt_id
 from chanmesh.core.options import LeaderOptions
 from chanmesh.wire.control import Closure, Sync, Vote
@@ -46,6 +47,7 @@ class OpenAttempt:
     vote_syncs: dict[str, Sync] = field(default_factory=dict)
     """The sync that preceded each vote."""
     digest_sum: int = 0
+    audit: Audit = field(default_factory=Audit)
     waiting_for: tuple[str, ...] = ()
     """Once it is closed: the operators that blocked it."""
     progress: dict[str, float] = field(default_factory=dict)

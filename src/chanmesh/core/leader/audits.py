@@ -5,41 +5,57 @@ these steps need only the requests that it sent. The digests cancel exactly when
 reporter sent was received by a reporter, so that the whole derivation below the root has been checked.
 """
 
-from typing import NamedTuple
+from collections.abc import Collection, Iterable
 
+from msgspec.structs import replace
+
+from chanmesh.core.leader.status import AuditStatus
 from chanmesh.wire.control import ProofReport
-from chanmesh.wire.peer import DIGEST_MODULUS
+from chanmesh.wire.peer import DIGEST_MODULUS, FIRST_AUDIT_ROUND
 
 
-class FinishedAudit(NamedTuple):
-    digests: dict[str, bytes]
-    """Of each participant's last report."""
-    depth: int
-    failed_at: str | None
+class Audit:
+    """One round of the audit of one proof."""
+
+    def __init__(self, round_number: int = FIRST_AUDIT_ROUND) -> None:
+        self.digests: dict[str, bytes] = {}
+        """Of each participant's last report."""
+        self.depth = 0
+        self.failed_at: str | None = None
+        self._round = round_number
+        self._is_root: dict[str, bool] = {}
+
+    def add_report(self, operator: str, report: ProofReport) -> bool:
+        """Return whether `report` ends the audit."""
+        if (result := report.audit) is None or result.round != self._round:
+            return False
+        self.digests[operator], self._is_root[operator] = result.digest, report.is_root
+        self.depth = max(self.depth, result.depth)
+        if result.is_failed:
+            self.failed_at = operator
+        is_balanced = sum(map(int.from_bytes, self.digests.values())) % DIGEST_MODULUS == 0
+        return result.is_failed or (is_balanced and any(self._is_root.values()))
 
 
-class AuditTracker:
-    def __init__(self) -> None:
-        self._reports: dict[int, dict[str, ProofReport]] = {}
+class RepeatedAudit:
+    """An audit of all standing refutations, at the cooperative's request."""
 
-    def add_report(self, operator: str, report: ProofReport, round_number: int) -> FinishedAudit | None:
-        """Return the outcome of round `round_number`, if `report` completes it."""
-        if report.audit is None or report.audit.round != round_number:
-            return None
-        reports = self._reports.setdefault(report.attempt, {})
-        reports[operator] = report
-        results = {name: each.audit for name, each in reports.items() if each.audit is not None}
-        digests = {name: result.digest for name, result in results.items()}
-        depth = max(result.depth for result in results.values())
-        if report.audit.is_failed:
-            return FinishedAudit(digests, depth, operator)
-        digest_sum = sum(map(int.from_bytes, digests.values()))
-        if digest_sum % DIGEST_MODULUS or not any(each.is_root for each in reports.values()):
-            return None
-        return FinishedAudit(digests, depth, None)
+    def __init__(self, epoch: int, round_number: int, proofs: Iterable[int]) -> None:
+        self.round = round_number
+        self.remaining = {number: Audit(round_number) for number in proofs}
+        self._outcome = AuditStatus(epoch, round_number, "verified")
 
-    def has_reports(self, attempt: int) -> bool:
-        return attempt in self._reports
+    def add_report(self, operator: str, report: ProofReport) -> bool:
+        """Return False if `report` says that a step of its proof has failed."""
+        audit, outcome = self.remaining.get(report.attempt), self._outcome
+        if audit is None or not audit.add_report(operator, report):
+            return True
+        del self.remaining[report.attempt]
+        if audit.failed_at and not outcome.failed_at:
+            outcome = replace(outcome, state="failed", failed_at=audit.failed_at)
+        self._outcome = replace(outcome, depth=max(outcome.depth, audit.depth))
+        return audit.failed_at is None
 
-    def remove_reports(self, attempt: int) -> None:
-        self._reports.pop(attempt, None)
+    def get_status(self, proofs: Collection[int]) -> AuditStatus:
+        """It does not wait for a proof that is no longer among `proofs`."""
+        return replace(self._outcome, state="running") if self.remaining.keys() & proofs else self._outcome

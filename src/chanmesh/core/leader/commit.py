@@ -83,7 +83,7 @@ class CommitRule:
 
     def commit_votes(self, votes: Mapping[str, Vote]) -> None:
         registry = self._registry
-        epoch = registry.open_epoch().number
+        epoch = registry.open_epoch().epoch
         for operator, vote in votes.items():
             joint = []
             for peer, link in vote.links.items():

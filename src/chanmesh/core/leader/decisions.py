@@ -4,43 +4,26 @@ from collections import Counter
 from collections.abc import Mapping
 from math import inf
 
-from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER, AttemptTable, OpenAttempt, is_withdrawn
-from chanmesh.core.leader.audits import AuditTracker
-from chanmesh.core.leader.changes import ChangeTable
+from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER, OpenAttempt, is_withdrawn
 from chanmesh.core.leader.commit import CommitRule
-from chanmesh.core.leader.proofs import ProofTable
-from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.reservations import ReservationTable
 from chanmesh.core.leader.rows import ProofRecord
-from chanmesh.core.leader.sessions import SessionTable
+from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import LeaderOptions
 from chanmesh.wire.control import Abort, Closure, Outcome, Progress, ProofReport, Sync, Vote
-from chanmesh.wire.peer import FIRST_AUDIT_ROUND, AttemptId, AttemptKind
+from chanmesh.wire.peer import AttemptId, AttemptKind
 
 
 class AttemptDecider:
     def __init__(
-        self,
-        registry: RegistryState,
-        sessions: SessionTable,
-        attempts: AttemptTable,
-        proofs: ProofTable,
-        changes: ChangeTable,
-        updates: UpdateQueue,
-        options: LeaderOptions,
-        counters: Counter[str],
+        self, tables: LeaderTables, updates: UpdateQueue, options: LeaderOptions, counters: Counter[str]
     ) -> None:
-        self._registry = registry
-        self._sessions = sessions
-        self._attempts = attempts
-        self._proofs = proofs
-        self._changes = changes
+        self._registry, self._sessions, self._attempts, self._proofs, self._changes = tables
         self._updates = updates
         self._counters = counters
-        self._rule = CommitRule(registry)
-        self._reservations = ReservationTable(attempts, options)
-        self._audits = AuditTracker()
+        self._rule = CommitRule(tables.registry)
+        self._reservations = ReservationTable(tables.attempts, options)
         self._undecided: dict[OpenAttempt, None] = {}
         """The attempts that may be ready to commit."""
         self._closed: list[tuple[OpenAttempt, Outcome]] = []
@@ -81,7 +64,7 @@ class AttemptDecider:
                     self._sessions.republish(name for name, link in message.links.items() if link.skip_reason)
         elif isinstance(message, Progress):
             # An agent outside the proof searches on, and must not keep an audit open that cannot finish.
-            if message.is_auditing or not self._audits.has_reports(attempt.id.number):
+            if message.is_auditing or not attempt.audit.digests:
                 attempt.active_at = attempt.progress[operator] = now
             (attempt.conflicted.add if message.has_conflict else attempt.conflicted.discard)(operator)
             if message.waiting_for and attempt.id.is_global:
@@ -120,20 +103,22 @@ class AttemptDecider:
         return attempt
 
     def _handle_audit(self, attempt: OpenAttempt, operator: str, report: ProofReport) -> None:
-        finished = self._audits.add_report(operator, report, FIRST_AUDIT_ROUND)
-        if finished is None:
+        audit, proofs = attempt.audit, self._proofs
+        if not audit.add_report(operator, report):
             return
-        is_proved = finished.failed_at is None and (
-            attempt.id.kind is AttemptKind.WHAT_IF
-            or self._proofs.add_proof(attempt.id, finished.digests, finished.depth)
-        )
-        if not is_proved and finished.failed_at is None:
-            self.ownerless_proofs.append(self._proofs.build_proof(attempt.id, finished.digests, 0))
-        name = "proof" if is_proved else "failed_audit" if finished.failed_at else "outdated_proof"
-        self._counters[f"{name}_count"] += 1
-        is_what_if = is_proved and attempt.id.kind is AttemptKind.WHAT_IF
-        relaxations = self._proofs.list_relaxations(attempt.id, finished.digests) if is_what_if else ()
-        self.close_attempt(attempt, Outcome.REFUTED if is_proved else Outcome.ABORTED, relaxations)
+        if audit.failed_at is not None:
+            self._counters["failed_audit_count"] += 1
+            self.close_attempt(attempt, Outcome.ABORTED)
+        elif attempt.id.kind is AttemptKind.WHAT_IF:
+            self._counters["proof_count"] += 1
+            self.close_attempt(attempt, Outcome.REFUTED, proofs.list_relaxations(attempt.id, audit.digests))
+        elif proofs.add_proof(attempt.id, audit.digests, audit.depth):
+            self._counters["proof_count"] += 1
+            self.close_attempt(attempt, Outcome.REFUTED)
+        else:
+            self._counters["outdated_proof_count"] += 1
+            self.ownerless_proofs.append(proofs.build_proof(attempt.id, audit.digests, 0))
+            self.close_attempt(attempt, Outcome.ABORTED)
 
     def close_attempt(
         self,
@@ -145,7 +130,6 @@ class AttemptDecider:
         closure = Closure(attempt.id.number, outcome, waiting_for, retuned_count)
         self._attempts.close_attempt(attempt, closure)
         self._reservations.remove_attempt(attempt)
-        self._audits.remove_reports(attempt.id.number)
         self._undecided.pop(attempt, None)
         self._closed.append((attempt, outcome))
         for operator in attempt.listeners:

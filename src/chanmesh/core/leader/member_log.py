@@ -23,15 +23,13 @@ class MemberLog:
     def count_entries_until(self, epoch: int) -> int:
         return bisect_right(self.entries, epoch, key=lambda entry: entry.epoch)
 
-    def count_excess_entries(self, max_bytes: int) -> int:
-        """Return how many of the oldest entries must go for the rest to fit in `max_bytes`."""
-        count, remaining_bytes = 0, self._total_bytes
-        while remaining_bytes > max_bytes:
-            count, remaining_bytes = count + 1, remaining_bytes - self._sizes[count]
-        return count
-
-    def take_oldest_entries(self, count: int) -> list[LogEntry]:
+    def truncate(self, durable_epoch: int, max_bytes: int) -> list[LogEntry]:
+        """Remove and return the entries up to `durable_epoch`, and more until the rest fit in `max_bytes`."""
+        count = 0
+        for entry, size in zip(self.entries, self._sizes, strict=True):
+            if entry.epoch > durable_epoch and self._total_bytes <= max_bytes:
+                break
+            count, self._total_bytes = count + 1, self._total_bytes - size
         oldest = self.entries[:count]
-        self._total_bytes -= sum(self._sizes[:count])
         del self.entries[:count], self._sizes[:count]
         return oldest

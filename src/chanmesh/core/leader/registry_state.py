@@ -6,8 +6,7 @@ is truncated once the member has applied it durably, or when it exceeds `LeaderO
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable, Mapping
 
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
@@ -15,7 +14,7 @@ from msgspec.structs import replace
 from chanmesh.core.io import format_number
 from chanmesh.core.leader.member_log import MemberLog
 from chanmesh.core.leader.rows import FORMAT_VERSION, HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
-from chanmesh.core.leader.status import EpochKind, EpochSummary, Verdict
+from chanmesh.core.leader.status import EpochSummary, Verdict
 from chanmesh.core.options import LeaderOptions
 from chanmesh.core.timeline import UNKNOWN, VerdictTimeline
 from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision, Standing, StateSummary
@@ -26,17 +25,6 @@ MAX_SKIPPED_RANGE_COUNT = 10_000
 MAX_SOLVE_SUMMARY_COUNT = 30
 MAX_EPOCH_LEAD = 1 << 42
 """How far a lost history can be ahead of this one: 139 years of one epoch in each millisecond."""
-
-
-@dataclass(slots=True)
-class OpenEpoch:
-    number: int
-    kind: EpochKind = "change"
-    initiator_count: int = 0
-    voter_count: int = 0
-    duration_s: float = 0.0
-    unanswered: tuple[str, ...] = ()
-    entries: dict[str, LogEntry] = field(default_factory=dict)
 
 
 class RegistryState:
@@ -50,7 +38,8 @@ class RegistryState:
         self._options = options
         self._minimum_epoch = minimum_epoch
         self._is_new = HEADER_KEY not in stored
-        self._open_epoch: OpenEpoch | None = None
+        self._open_epoch: EpochSummary | None = None
+        self._open_entries: dict[str, LogEntry] = {}
         self.writes: dict[str, bytes | None] = {}
         self.records: dict[str, MemberRecord] = {}
         self._logs: defaultdict[str, MemberLog] = defaultdict(MemberLog)
@@ -88,8 +77,7 @@ class RegistryState:
         elif table == "exclusions":
             self._exclusions[name] = decode(data, type=dict[str, bytes])
         elif table == "epoch":
-            summary = decode(data, type=EpochSummary)
-            self._summaries[summary.kind in ("nightly", "cold")].append(summary)
+            self._add_summary(decode(data, type=EpochSummary))
 
     def update_header(self, **changes: object) -> None:
         for name, value in changes.items():
@@ -180,7 +168,7 @@ class RegistryState:
     def has_open_epoch(self) -> bool:
         return self._open_epoch is not None
 
-    def open_epoch(self) -> OpenEpoch:
+    def open_epoch(self) -> EpochSummary:
         """Return this step's epoch, which the first call creates."""
         if self._open_epoch is None:
             first = self.header.epoch + 1
@@ -189,15 +177,12 @@ class RegistryState:
                 self._skipped = [*self._skipped, (first, number - 1)][-MAX_SKIPPED_RANGE_COUNT:]
                 self.writes["skipped"] = encode(self._skipped)
                 self.timeline.set_verdict(first, UNKNOWN)
-            self._open_epoch = OpenEpoch(number)
+            self._open_epoch = EpochSummary(number, self._derive_verdict(), "change", 0, 0, 0.0)
         return self._open_epoch
 
     def open_entry(self, operator: str) -> LogEntry:
         """Return the log entry of `operator` for this step's epoch."""
-        epoch = self.open_epoch()
-        if operator not in epoch.entries:
-            epoch.entries[operator] = LogEntry(epoch.number)
-        return epoch.entries[operator]
+        return self._open_entries.setdefault(operator, LogEntry(self.open_epoch().epoch))
 
     def set_in_force(
         self, operator: str, state_epoch: int, summary: StateSummary, vote_id: bytes = b""
@@ -243,16 +228,15 @@ class RegistryState:
             self.set_refuted(operator, NO_REVISION, {})
         if self.header.epoch or self.has_open_epoch:
             self._add_reset(operator)
-        if self._open_epoch is not None:
-            self._open_epoch.entries.pop(operator, None)
-        self._delete_log(operator)
+        self._open_entries.pop(operator, None)
+        self.truncate_log(operator, self.header.epoch)
         self.records.pop(operator, None)
         self._neighbours.pop(operator, None)
         self.writes[f"member/{operator}"] = self.writes[f"neighbours/{operator}"] = None
 
     def announce_recovery(self, highest_epoch: int) -> None:
         """Open an epoch above `highest_epoch` of the lost history."""
-        if self._open_epoch is not None and self._open_epoch.number <= highest_epoch:
+        if self._open_epoch is not None and self._open_epoch.epoch <= highest_epoch:
             self.close_epoch()
         self._is_new = False
         self._minimum_epoch = max(self._minimum_epoch, highest_epoch + 1)
@@ -260,12 +244,11 @@ class RegistryState:
         self._add_reset(ALL_MEMBERS)
         self.update_header(base_epoch=self.last_reset_epoch)
 
-    def close_epoch(self) -> OpenEpoch | None:
-        """Write this step's epoch, if there is one, and return it."""
-        epoch, self._open_epoch = self._open_epoch, None
-        if epoch is None:
-            return None
-        for operator, entry in epoch.entries.items():
+    def close_epoch(self) -> Iterable[str]:
+        """Write this step's epoch. Return the members whose logs it adds to."""
+        summary, entries = self.open_epoch(), self._open_entries
+        self._open_epoch, self._open_entries = None, {}
+        for operator, entry in entries.items():
             log, row = self._logs[operator], encode(entry)
             if 2 * len(row) > self._options.max_log_bytes:
                 # Each recovery brings the exclusions again, so they must not be what makes it necessary.
@@ -273,33 +256,24 @@ class RegistryState:
                 row = encode(entry)
             log.append_entry(entry, len(row))
             self.writes[format_log_key(operator, entry.epoch)] = row
-            self._delete_oldest_entries(operator, log.count_excess_entries(self._options.max_log_bytes))
-        if self.timeline.set_verdict(epoch.number, len(self.refuted)):
+            self.truncate_log(operator, 0)
+        summary.verdict, summary.refuted_count = self._derive_verdict(), len(self.refuted)
+        if self.timeline.set_verdict(summary.epoch, summary.refuted_count):
             self.writes["verdicts"] = encode(self.timeline.changes)
-        self.update_header(epoch=epoch.number)
-        self._add_summary(epoch)
-        return epoch
+        self.update_header(epoch=summary.epoch)
+        self.writes[f"epoch/{format_number(summary.epoch)}"] = encode(summary)
+        self._add_summary(summary)
+        return entries
 
-    def _add_summary(self, epoch: OpenEpoch) -> None:
-        counts = (epoch.initiator_count, epoch.voter_count)
-        summary = EpochSummary(
-            epoch.number,
-            self._derive_verdict(),
-            epoch.kind,
-            *counts,
-            epoch.duration_s,
-            len(self.refuted),
-            epoch.unanswered,
-        )
-        is_solve = epoch.kind in ("nightly", "cold")
+    def _add_summary(self, summary: EpochSummary) -> None:
+        is_solve = summary.kind in ("nightly", "cold")
         summaries = self._summaries[is_solve]
         summaries.append(summary)
-        self.writes[f"epoch/{format_number(epoch.number)}"] = encode(summary)
         while len(summaries) > (MAX_SOLVE_SUMMARY_COUNT if is_solve else self._options.history_length):
             self.writes[f"epoch/{format_number(summaries.pop(0).epoch)}"] = None
 
     def _add_reset(self, operator: str) -> None:
-        number = self.open_epoch().number
+        number = self.open_epoch().epoch
         self._index_reset(number, operator)
         operators = [name for _, name in self.list_resets_after(number - 1)]
         self.writes[f"reset/{format_number(number)}"] = encode(operators)
@@ -317,16 +291,7 @@ class RegistryState:
 
     def truncate_log(self, operator: str, durable_epoch: int) -> None:
         log = self._logs.get(operator, _EMPTY_LOG)
-        self._delete_oldest_entries(operator, log.count_entries_until(durable_epoch))
-
-    def _delete_oldest_entries(self, operator: str, count: int) -> None:
-        if not count:
-            return
-        entries = self._logs[operator].take_oldest_entries(count)
-        self.update_record(operator, truncated_epoch=entries[-1].epoch)
-        for entry in entries:
-            self.writes[format_log_key(operator, entry.epoch)] = None
-
-    def _delete_log(self, operator: str) -> None:
-        for entry in self._logs.pop(operator, _EMPTY_LOG).entries:
-            self.writes[format_log_key(operator, entry.epoch)] = None
+        if entries := log.truncate(durable_epoch, self._options.max_log_bytes):
+            self.update_record(operator, truncated_epoch=entries[-1].epoch)
+            for entry in entries:
+                self.writes[format_log_key(operator, entry.epoch)] = None

@@ -13,13 +13,13 @@ from math import inf
 
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader.attempts import MAX_LISTED_NAME_COUNT, AttemptTable, OpenAttempt
+from chanmesh.core.leader.audits import RepeatedAudit
 from chanmesh.core.leader.changes import ChangeTable
 from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.core.leader.repeated_audit import RepeatedAudit
 from chanmesh.core.leader.rows import RESTORED_KEY, ProofRecord
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.solves import SolveScheduler
@@ -30,6 +30,7 @@ from chanmesh.core.leader.status import (
     LeaderStatus,
     format_attempt_id,
 )
+from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.errors import ConflictError
@@ -68,9 +69,9 @@ class Leader:
         self._attempts = AttemptTable(options)
         self._proofs = ProofTable(stored, registry, self._sessions)
         self._changes = ChangeTable(stored, registry, wall_clock)
-        tables = (registry, self._sessions, self._attempts, self._proofs, self._changes)
-        self._updates = UpdateQueue(*tables, options.max_step_update_count)
-        self._decider = AttemptDecider(*tables, self._updates, options, self.counters)
+        tables = LeaderTables(registry, self._sessions, self._attempts, self._proofs, self._changes)
+        self._updates = UpdateQueue(tables, options.max_step_update_count)
+        self._decider = AttemptDecider(tables, self._updates, options, self.counters)
         self._solves = SolveScheduler(
             *tables, self._updates, self._decider, options, self.counters, random_bytes, now
         )
@@ -137,7 +138,7 @@ class Leader:
         self._audit = RepeatedAudit(self.epoch, self._sessions.take_number(), standing)
         for number in standing:
             self._updates.add_recipients(self._proofs.proofs[number].members)
-        return self._audit.status.round
+        return self._audit.round
 
     # Queries
 
@@ -174,8 +175,9 @@ class Leader:
 
     def _get_audit_status(self) -> AuditStatus | None:
         depths = [self._proofs.proofs[number].depth for number in self._proofs.list_standing()]
-        if self._audit is not None and (depths or self._audit.status.failed_at):
-            return self._audit.status
+        status = None if self._audit is None else self._audit.get_status(self._proofs.proofs)
+        if status is not None and (depths or status.failed_at):
+            return status
         return AuditStatus(self.epoch, FIRST_AUDIT_ROUND, "verified", max(depths)) if depths else None
 
     # Stepping
@@ -195,8 +197,8 @@ class Leader:
         self._decide_refutations(now)
         self._solves.open_global_attempt(now)
         wake_at = min(wake_at, self._advance_nightly(now))
-        if (epoch := registry.close_epoch()) is not None:
-            updates.add_recipients(epoch.entries)
+        if registry.has_open_epoch:
+            updates.add_recipients(registry.close_epoch())
             self._followers_due_at = self._followers_pushed_at + self._options.follower_interval_s
         if now >= self._followers_due_at:
             updates.add_broadcast(sessions.followers)
@@ -267,7 +269,7 @@ class Leader:
             self.request_audit()  # A restarted participant has lost its part of the round.
             return
         for report in sync.proofs:
-            if not audit.add_report(operator, report) and report.attempt in proofs.proofs:
+            if report.attempt in proofs.proofs and not audit.add_report(operator, report):
                 proofs.remove_proof(report.attempt)
 
     def _start_recovery(self, highest_epoch: int) -> None:
@@ -300,9 +302,6 @@ class Leader:
         if not self._proofs.is_changed:
             return
         self._updates.add_recipients(self._proofs.publish_refuted(self._find_refuted()))
-        if self._audit is not None:
-            for number in [each for each in self._audit.remaining if each not in self._proofs.proofs]:
-                self._audit.finish_proof(number)
         self._solves.open_joint_attempts(now)
 
     def _advance_nightly(self, now: float) -> float:

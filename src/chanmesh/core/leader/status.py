@@ -10,7 +10,9 @@ Verdict = Literal["solved", "partial", "unsatisfiable"]
 """A partial epoch leaves out refuted revisions. In an unsatisfiable one, no revision is in force."""
 
 
-class EpochSummary(Struct, frozen=True):
+class EpochSummary(Struct):
+    """It changes only while its epoch is open."""
+
     epoch: int
     verdict: Verdict
     kind: EpochKind

@@ -3,32 +3,17 @@
 from collections.abc import Iterable
 from itertools import islice
 
-from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER, AttemptTable
-from chanmesh.core.leader.changes import ChangeTable
+from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER
+from chanmesh.core.leader.audits import RepeatedAudit
 from chanmesh.core.leader.nightly import NightlyRun
-from chanmesh.core.leader.proofs import ProofTable
-from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.core.leader.repeated_audit import RepeatedAudit
-from chanmesh.core.leader.sessions import SessionTable
+from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.wire.control import Closure, ProofNotice, Standing, Update
 from chanmesh.wire.peer import AttemptId
 
 
 class UpdateQueue:
-    def __init__(
-        self,
-        registry: RegistryState,
-        sessions: SessionTable,
-        attempts: AttemptTable,
-        proofs: ProofTable,
-        changes: ChangeTable,
-        max_step_update_count: int,
-    ) -> None:
-        self._registry = registry
-        self._sessions = sessions
-        self._attempts = attempts
-        self._proofs = proofs
-        self._changes = changes
+    def __init__(self, tables: LeaderTables, max_step_update_count: int) -> None:
+        self._registry, self._sessions, self._attempts, self._proofs, self._changes = tables
         self._max_step_update_count = max_step_update_count
         self._recipients: dict[str, None] = {}
         self._broadcast: dict[str, None] = {}
@@ -129,7 +114,7 @@ class UpdateQueue:
     def _list_proofs(self, operator: str, audit: RepeatedAudit | None) -> tuple[ProofNotice, ...]:
         return tuple(
             self._proofs.build_notice(
-                number, operator, audit.status.round if audit and number in audit.remaining else 0
+                number, operator, audit.round if audit and number in audit.remaining else 0
             )
             for number in self._proofs.list_proofs(operator)
         )

@@ -97,20 +97,21 @@ class Clients:
             return results
         agent = driver.agent
         try:
-            ticket = agent.start_what_if(apply_band_plan(parse_document(data), driver.band_plan[0]))
+            what_if = agent.start_what_if(apply_band_plan(parse_document(data), driver.band_plan[0]))
         except ConflictError:
             return results
+        is_open = True
 
         def finish_what_if(is_expired: bool = False) -> bool:
-            nonlocal ticket
-            if ticket and (result := agent.get_what_if(ticket)) is not None:
+            nonlocal is_open
+            if is_open and (result := what_if.result) is not None:
                 self._recorder.log(f"what-if of {agent.operator}: {result}")
                 results.append(result)
-            if ticket and (results or is_expired):
-                agent.cancel_what_if(ticket)
+            if is_open and (results or is_expired):
+                agent.cancel_what_if(what_if)
                 driver.request_step()
-                ticket = 0
-            return not ticket
+                is_open = False
+            return not is_open
 
         self._recorder.log(f"WHAT-IF {data}")
         driver.call_after_steps(finish_what_if)

@@ -69,43 +69,41 @@ class SearchAdapter:
 
 
 class SearchPool:
-    __slots__ = ("_busy", "_idle", "_operator", "_options", "_random_bytes", "_retired_counters")
+    __slots__ = ("_busy_count", "_counters", "_idle", "_operator", "_options", "_random_bytes")
 
-    def __init__(self, operator: str, options: AgentOptions, random_bytes: Callable[[int], bytes]) -> None:
+    def __init__(
+        self,
+        operator: str,
+        options: AgentOptions,
+        counters: Counter[str],
+        random_bytes: Callable[[int], bytes],
+    ) -> None:
         self._operator = operator
         self._options = options
+        self._counters = counters
         self._random_bytes = random_bytes
         self._idle: list[SearchAdapter] = []
-        self._busy: list[SearchAdapter] = []
-        self._retired_counters: Counter[str] = Counter()
-
-    def sum_counters(self) -> Counter[str]:
-        counters = self._retired_counters.copy()
-        for adapter in (*self._idle, *self._busy):
-            counters.update(adapter.search.counters)
-        return counters
+        self._busy_count = 0
 
     def acquire_adapter(self, linked_peers: Iterable[str]) -> SearchAdapter | None:
         """Return an engine that no attempt uses, or None while `max_search_count` are in use."""
-        if len(self._busy) >= self._options.max_search_count:
+        if self._busy_count >= self._options.max_search_count:
             return None
         if not self._idle:
-            engine = SearchEngine(self._operator, self._options.search, int.from_bytes(self._random_bytes(8)))
+            seed = int.from_bytes(self._random_bytes(8))
+            engine = SearchEngine(self._operator, self._options.search, seed, self._counters)
             self._idle.append(SearchAdapter(engine, linked_peers))
-        self._busy.append(self._idle.pop())
-        return self._busy[-1]
+        self._busy_count += 1
+        return self._idle.pop()
 
     def release_adapter(self, adapter: SearchAdapter, changed_peers: Iterable[str]) -> None:
-        self._busy.remove(adapter)
+        self._busy_count -= 1
         if len(self._idle) < MAX_IDLE_COUNT:
             adapter.outdated = dict.fromkeys(changed_peers)
             self._idle.append(adapter)
-        else:
-            self._retired_counters.update(adapter.search.counters)
 
     def retire_idle_engines(self) -> None:
-        while self._idle:
-            self._retired_counters.update(self._idle.pop().search.counters)
+        self._idle.clear()
 
     def on_links_changed(self, peers: dict[str, None]) -> None:
         for adapter in self._idle:

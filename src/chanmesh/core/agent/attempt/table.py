@@ -1,7 +1,6 @@
 """The attempts that an agent takes part in: joining, leaving, and sharing the agent's steps among them."""
 
 from collections import deque
-from collections.abc import Container
 from math import inf
 
 from msgspec.structs import replace
@@ -21,11 +20,10 @@ YOUNG_AGE_S = 1.0
 
 
 class AttemptTable:
-    def __init__(self, context: AgentContext, proved: Container[int]) -> None:
-        """The stored attempts with a number in `proved` are over."""
+    def __init__(self, context: AgentContext) -> None:
         self._context = context
         self.open: dict[int, AttemptState] = {}
-        self.dormant = {number: row for number, row in context.rows.stored.items() if number not in proved}
+        self.dormant = dict(context.rows.stored)
         """The attempts that were open before a restart, until they are resumed."""
         self.incarnation = 0
         self.is_held = False

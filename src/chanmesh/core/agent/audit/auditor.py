@@ -1,9 +1,9 @@
 """The proofs that an agent takes part in: their audits, and which of its revisions they hold on."""
 
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 from math import inf
-
-from msgspec import Struct
+from weakref import WeakKeyDictionary
 
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
@@ -28,67 +28,70 @@ REPORT_INTERVAL_S = 0.1
 MAX_SNAPSHOT_COUNT = 32
 
 
-class StoredProof(Struct, array_like=True):
-    """It is stored once the leader has accepted the proof. A restart before that voids the proof."""
+@dataclass(eq=False, slots=True)
+class Proof:
+    """Its first three fields are stored once the leader has accepted it. A restart before that voids it."""
 
     attempt: AttemptId
     core: UnsatCore
     empty_nogood_id: bytes | None = None
+    notice: ProofNotice | None = None
+    """None until the leader has accepted it."""
+    trace: Trace | None = None
+    result: AuditResult | None = None
+    """The one that is reported."""
+    snapshots: dict[bytes, tuple[UnsatCore, bytes | None]] = field(default_factory=dict)
+    """By reported digest. The audit of a second empty nogood can add entries that the verdict lacks."""
+    containment: WeakKeyDictionary[DeclarationIndex, bool] = field(default_factory=WeakKeyDictionary)
 
-
-def load_proofs(context: AgentContext) -> dict[int, StoredProof]:
-    return {proof.attempt.number: proof for _, proof in context.transaction.load_all("proof/", StoredProof)}
+    def report_result(self, result: AuditResult | None) -> None:
+        self.result = result
+        self.containment.clear()
+        if result is not None and self.notice is None:
+            self.snapshots[result.digest] = (self.core.copy(), self.empty_nogood_id)
+            if len(self.snapshots) > MAX_SNAPSHOT_COUNT:
+                del self.snapshots[next(iter(self.snapshots))]
 
 
 class Auditor:
-    def __init__(self, context: AgentContext, attempts: AttemptTable, stored: dict[int, StoredProof]) -> None:
+    def __init__(self, context: AgentContext, attempts: AttemptTable) -> None:
         self._context = context
         self._attempts = attempts
-        self.proofs = stored
-        self._notices = {number: ProofNotice(number, 0, ()) for number in stored}
-        self._traces: dict[int, Trace] = {}
-        self._results: dict[int, AuditResult | None] = {}
-        self._snapshots: dict[int, dict[bytes, StoredProof]] = {}
-        """By reported digest. The audit of a second empty nogood can add entries that the verdict lacks."""
         self._report_at = -inf
-        self._containment: dict[tuple[int, DeclarationIndex], bool] = {}
         self.sealer = ExclusionSealer(context)
+        self.proofs: dict[int, Proof] = {}
+        for key, row in context.transaction.load_all("proof/", tuple[AttemptId, UnsatCore, bytes | None]):
+            self.proofs[int(key)] = Proof(*row, notice=ProofNotice(int(key), 0, ()))
+            attempts.dormant.pop(int(key), None)
 
     def apply_notices(self, notices: Iterable[ProofNotice]) -> None:
         """Take the leader's list of this agent's proofs, after leaving the attempts that are over."""
-        previous = self._notices
-        self._notices = {each.attempt: each for each in notices if each.attempt in self.proofs}
-        transaction = self._context.transaction
+        listed = {each.attempt: each for each in notices}
         for number, proof in list(self.proofs.items()):
-            notice, trace = self._notices.get(number), self._traces.get(number)
-            if notice is None:
-                if number in previous or number not in self._attempts.open:
-                    self._remove_proof(number, is_stored=number in previous)
-                continue
-            if number not in previous:
-                self._attempts.leave_attempt(number)
-                proof = self.proofs[number] = self._snapshots.pop(number, {}).get(notice.digest, proof)
-                self._containment = {}
-                transaction.put(f"proof/{format_number(number)}", proof)
-                transaction.require_sync()
-            # A peer's request can start a round before the leader's notice of it arrives.
-            last_round = previous[number].round if number in previous else FIRST_AUDIT_ROUND
-            if (
-                trace is not None
-                and trace.round != notice.round
-                and trace.round <= max(last_round, notice.round)
-            ):
-                del self._traces[number]
-            if notice.round and proof.empty_nogood_id is not None:
-                self._find_repeated_trace(proof, notice.round)
+            if number in listed:
+                self._apply_notice(proof, listed[number])
+            elif proof.notice or number not in self._attempts.open:
+                del self.proofs[number]
+                if proof.notice:
+                    self._context.transaction.delete(f"proof/{format_number(number)}")
 
-    def _remove_proof(self, number: int, is_stored: bool) -> None:
-        del self.proofs[number]
-        self._traces.pop(number, None)
-        self._results.pop(number, None)
-        self._snapshots.pop(number, None)
-        if is_stored:
-            self._context.transaction.delete(f"proof/{format_number(number)}")
+    def _apply_notice(self, proof: Proof, notice: ProofNotice) -> None:
+        previous, proof.notice = proof.notice, notice
+        if previous is None:
+            self._attempts.leave_attempt(notice.attempt)
+            if notice.digest in proof.snapshots:
+                proof.core, proof.empty_nogood_id = proof.snapshots[notice.digest]
+            proof.snapshots.clear()
+            proof.containment.clear()
+            row = (proof.attempt, proof.core, proof.empty_nogood_id)
+            self._context.transaction.put(f"proof/{format_number(notice.attempt)}", row)
+            self._context.transaction.require_sync()
+        # A peer's request can start a round before the leader's notice of it arrives.
+        last_round = max(previous.round if previous else FIRST_AUDIT_ROUND, notice.round)
+        if proof.trace is not None and notice.round != proof.trace.round <= last_round:
+            proof.trace = None
+        if notice.round and proof.empty_nogood_id is not None:
+            self._find_repeated_trace(proof, notice.round)
 
     # Audits
 
@@ -97,44 +100,35 @@ class Auditor:
             if isinstance(message, NonceMessage):
                 self.sealer.receive_nonce(sender, message)
             elif not isinstance(message, TraceRequest):
-                if (trace := self._traces.get(message.attempt.number)) is not None:
-                    trace.receive_reply(sender, message)
+                if (proof := self.proofs.get(message.attempt.number)) and proof.trace:
+                    proof.trace.receive_reply(sender, message)
             elif (trace := self._find_trace(message, now)) is not None:
                 trace.receive_request(sender, message)
         except PeerProtocolError:
             self._context.counters["bad_message_count"] += 1
 
     def _find_trace(self, request: TraceRequest, now: float) -> Trace | None:
-        number = request.attempt.number
-        if request.round == FIRST_AUDIT_ROUND:
-            state = None if number in self._notices else self._attempts.join_attempt(request.attempt, now)
-            return None if state is None else self._open_first_trace(state)
-        return (
-            self._find_repeated_trace(self.proofs[number], request.round) if number in self._notices else None
-        )
+        proof, is_first = self.proofs.get(request.attempt.number), request.round == FIRST_AUDIT_ROUND
+        if proof is not None and proof.notice is not None:
+            return None if is_first else self._find_repeated_trace(proof, request.round)
+        state = self._attempts.join_attempt(request.attempt, now) if is_first else None
+        return None if state is None else proof.trace if proof else self._open_first_trace(state)
 
     def _open_first_trace(self, state: AttemptState) -> Trace:
-        number = state.id.number
-        if number not in self._traces:
-            state.begin_audit()
-            declarations = (
-                self._context.committed.collect_verified_declarations() | state.collect_declarations()
-            )
-            trace = Trace(self._context, state.id, FIRST_AUDIT_ROUND, state.index, declarations)
-            self._traces[number], self.proofs[number] = trace, StoredProof(state.id, trace.core)
-        return self._traces[number]
+        state.begin_audit()
+        trace = Trace(self._context, state.id, FIRST_AUDIT_ROUND, state.index, state.collect_declarations())
+        self.proofs[state.id.number] = Proof(state.id, trace.core, trace=trace)
+        return trace
 
-    def _find_repeated_trace(self, proof: StoredProof, round_number: int) -> Trace | None:
-        context, number = self._context, proof.attempt.number
-        trace = self._traces.get(number)
-        if trace is None or trace.round < round_number:
+    def _find_repeated_trace(self, proof: Proof, round_number: int) -> Trace | None:
+        context = self._context
+        if proof.trace is None or proof.trace.round < round_number:
             saved, in_force = context.revisions.saved, context.committed.held_revision
-            index = context.committed.get_index(saved if self._is_contained(number, saved) else in_force)
-            declarations = context.committed.collect_verified_declarations() | proof.core.declarations
-            trace = self._traces[number] = Trace(context, proof.attempt, round_number, index, declarations)
+            index = context.committed.get_index(saved if self._is_contained(proof, saved) else in_force)
+            proof.trace = Trace(context, proof.attempt, round_number, index, proof.core.declarations)
             if proof.empty_nogood_id is not None:
-                trace.open_root(proof.empty_nogood_id)
-        return trace if trace.round == round_number else None
+                proof.trace.open_root(proof.empty_nogood_id)
+        return proof.trace if proof.trace.round == round_number else None
 
     def step(self, now: float, output: AgentOutput) -> float:
         """Add this step's messages to `output`, and return when to step again."""
@@ -143,37 +137,20 @@ class Auditor:
                 self._open_first_trace(state).open_root(state.empty_nogood_id)
                 self.proofs[number].empty_nogood_id = state.empty_nogood_id
         wake_at = inf
-        for number, trace in self._traces.items():
-            trace_at = trace.step(now, output.peer_messages)
-            wake_at = min(wake_at, trace_at)
-            if trace.take_progress() and number in self._attempts.open:
+        for number, proof in self.proofs.items():
+            if (trace := proof.trace) is None:
+                continue
+            if trace.has_work and number in self._attempts.open:
                 self._attempts.open[number].report_progress(now, output)
-            if trace.result != self._results.get(number):
+            wake_at = min(wake_at, trace.step(now, output.peer_messages))
+            if trace.result != proof.result:
                 if now >= self._report_at:
-                    self._results[number], self._report_at = trace.result, now + REPORT_INTERVAL_S
-                    self._containment = {}
-                    if trace.result is not None and number not in self._notices:
-                        self._take_snapshot(number, trace.result.digest)
+                    self._report_at = now + REPORT_INTERVAL_S
+                    proof.report_result(trace.result)
                 else:
                     wake_at = min(wake_at, self._report_at)
-        owned = [
-            proof.core
-            for number, proof in self.proofs.items()
-            if self._is_reported(number)
-            and proof.attempt.kind is not AttemptKind.WHAT_IF
-            and self._is_owner(number)
-        ]
+        owned = [each.core for each in self._list_owned() if each.attempt.kind is not AttemptKind.WHAT_IF]
         return min(wake_at, self.sealer.step([] if self._attempts.is_held else owned, now, output))
-
-    def _take_snapshot(self, number: int, digest: bytes) -> None:
-        snapshots, proof = self._snapshots.setdefault(number, {}), self.proofs[number]
-        constraints = {peer: used.copy() for peer, used in proof.core.constraints.items()}
-        core = UnsatCore(
-            dict(proof.core.cells), dict(proof.core.rules), constraints, dict(proof.core.declarations)
-        )
-        snapshots[digest] = StoredProof(proof.attempt, core, proof.empty_nogood_id)
-        if len(snapshots) > MAX_SNAPSHOT_COUNT:
-            del snapshots[next(iter(snapshots))]
 
     # Reports
 
@@ -183,41 +160,39 @@ class Auditor:
         revisions = dict.fromkeys((committed.held_revision, *pending, self._context.revisions.saved))
         return tuple(
             ProofReport(
-                number,
-                tuple(each for each in revisions if self._is_contained(number, each)),
+                proof.attempt.number,
+                tuple(each for each in revisions if self._is_contained(proof, each)),
                 proof.empty_nogood_id is not None,
-                self._results.get(number),
+                proof.result,
             )
-            for number, proof in self.proofs.items()
-            if self._is_reported(number)
+            for proof in self._list_reported()
         )
 
-    def _is_reported(self, number: int) -> bool:
-        return number in self._notices or number in self._results
+    def _list_reported(self) -> list[Proof]:
+        return [proof for proof in self.proofs.values() if proof.notice or proof.result]
 
-    def _is_owner(self, number: int) -> bool:
+    def _list_owned(self) -> list[Proof]:
         committed = self._context.committed
-        is_in_force = committed.header.state_epoch and self._is_contained(number, committed.held_revision)
-        return not is_in_force and self._is_contained(number, self._context.revisions.saved)
+        return [
+            proof
+            for proof in self._list_reported()
+            if not (committed.header.state_epoch and self._is_contained(proof, committed.held_revision))
+            and self._is_contained(proof, self._context.revisions.saved)
+        ]
 
-    def _is_contained(self, number: int, revision: Revision) -> bool:
+    def _is_contained(self, proof: Proof, revision: Revision) -> bool:
         committed, document = self._context.committed, self._context.revisions.find_document(revision)
         if committed.header.lost_revision or not revision.number or document is None:
             return False
         if revision == committed.header.in_force and not committed.is_in_force:
             return False  # Without its channels, the member cannot stay at that revision.
-        key = (number, committed.get_index(revision))
-        if key not in self._containment:
-            if len(self._containment) > 16 * len(self.proofs):
-                self._containment = {}
-            self._containment[key] = self.proofs[number].core.is_contained_in(key[1])
-        return self._containment[key]
+        if (index := committed.get_index(revision)) not in proof.containment:
+            proof.containment[index] = proof.core.is_contained_in(index)
+        return proof.containment[index]
 
     def list_owned_notices(self) -> list[ProofNotice]:
         """Return the accepted proofs that this operator's saved revision fails alone."""
-        return [each for each in self._notices.values() if not each.is_joint and self._is_owner(each.attempt)]
+        return [each.notice for each in self._list_owned() if each.notice and not each.notice.is_joint]
 
     def list_standing_cores(self) -> list[UnsatCore]:
-        return [
-            self.proofs[number].core for number, notice in self._notices.items() if not notice.waiting_for
-        ]
+        return [each.core for each in self.proofs.values() if each.notice and not each.notice.waiting_for]

@@ -49,7 +49,7 @@ class Trace:
         index: DeclarationIndex,
         declarations: Mapping[str, Declaration],
     ) -> None:
-        """The steps are checked against the document of `index` and the neighbours' `declarations`."""
+        """The steps are checked against `index` and the links. `declarations` replace committed ends."""
         self.round = round_number
         self.core = UnsatCore()
         self.result: AuditResult | None = None
@@ -57,7 +57,7 @@ class Trace:
         self._context = context
         self._attempt = attempt
         self._index = index
-        self._declarations = declarations
+        self._declarations = {**context.committed.collect_verified_declarations(), **declarations}
         self._verifier: ProofStepVerifier | None = None
         self._nogoods: dict[bytes, Nogood] = {}
         self._steps: dict[bytes, Derivation] = {}
@@ -66,7 +66,7 @@ class Trace:
         self._dependents: dict[bytes, list[bytes]] = {}
         """For each premise that its author has yet to send, the steps that use it."""
         self._ready: deque[bytes] = deque()
-        self._is_checking = self._is_failed = self._has_progress = False
+        self._is_checking = self._is_failed = False
         self._digest = self._depth = 0
         self._codebooks: dict[tuple[str, bytes], Codebook] = {}
         """The longest of each (owner, handle)."""
@@ -124,12 +124,11 @@ class Trace:
             messages += self._unanswered.values()
             self._retry_at = inf
         self._retry_at = min(self._retry_at, now + RETRY_INTERVAL_S) if self._unanswered else inf
-        return now if self._ready and not self._is_failed else self._retry_at
+        return now if self.has_work else self._retry_at
 
-    def take_progress(self) -> bool:
-        """Return whether a step was worked on since the last call."""
-        has_progress, self._has_progress = self._has_progress, False
-        return has_progress
+    @property
+    def has_work(self) -> bool:
+        return bool(self._ready) and not self._is_failed
 
     def _open_steps(self, nogood_ids: list[bytes], depth: int) -> None:
         """Load the steps of `nogood_ids` and of their own premises, and ask for the other premises."""
@@ -193,7 +192,7 @@ class Trace:
 
     def _check_steps(self) -> None:
         for _ in range(CHECKS_PER_STEP):
-            if not self._ready or self._is_failed:
+            if not self.has_work:
                 return
             derivation, verifier = self._steps[self._ready[0]], self._get_verifier()
             if not self._is_checking:
@@ -201,7 +200,7 @@ class Trace:
                     derivation, [self._nogoods[premise.id] for premise in derivation.premises]
                 )
             is_valid = verifier.continue_step()
-            self._is_checking, self._has_progress = is_valid is None, True
+            self._is_checking = is_valid is None
             if is_valid is None:
                 return
             self._context.counters["audited_step_count"] += 1

@@ -42,6 +42,10 @@ class UnsatCore(Struct, array_like=True):
     declarations: dict[str, Declaration] = {}
     """The neighbours' ends in the refuted attempt, at least for the keys of `constraints`."""
 
+    def copy(self) -> "UnsatCore":
+        constraints = {peer: used.copy() for peer, used in self.constraints.items()}
+        return UnsatCore(dict(self.cells), dict(self.rules), constraints, dict(self.declarations))
+
     def add_constraint(self, peer: str, used: UsedConstraint, index: DeclarationIndex) -> bool:
         """Return False if `used` was there already."""
         known = self.constraints.setdefault(peer, [])

@@ -62,16 +62,13 @@ def derive_literal_key(first: Declaration, second: Declaration) -> bytes:
     return derive_key(first, second, b"literal")
 
 
-def compute_digest(first: LinkEnd, second: LinkEnd, attempt_tag: bytes) -> bytes:
-    """Return a keyed hash of a link. `first` is the end whose operator's name sorts first.
+def compute_link_digest(operator: str, peer: str, own: LinkEnd, other: LinkEnd, attempt_tag: bytes) -> bytes:
+    """Return a keyed hash of a link, which is equal at both its ends.
 
     The encoding is frozen, because neighbours may run different releases: a new field of a declaration or a
     constraint must be omitted at its default. `tests/core/test_links.py` holds the expected digests.
     """
+    first, second = (own, other) if operator < peer else (other, own)
     key = first.declaration.nonce + second.declaration.nonce
     content = encode((attempt_tag, first, second))
     return blake2b(content, key=key, digest_size=16, person=b"digest").digest()
-
-
-def compute_link_digest(operator: str, peer: str, own: LinkEnd, other: LinkEnd, tag: bytes) -> bytes:
-    return compute_digest(own, other, tag) if operator < peer else compute_digest(other, own, tag)

@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 
+from msgspec import Raw
+
 from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import format_number
 from chanmesh.search.derivation import LOG_PREFIX, Derivation, format_log_key
@@ -39,9 +41,8 @@ class AttemptRows:
             self._transaction.put(f"joined/{format_number(attempt.number)}", (attempt, revision))
         prefix = _get_prefix(attempt.number)
         for key, data in rows.items():
-            self._transaction.put_bytes(
-                prefix + key if key.startswith(LOG_PREFIX) else f"{prefix}state/{key}", data
-            )
+            name = key if key.startswith(LOG_PREFIX) else f"state/{key}"
+            self._transaction.put(prefix + name, None if data is None else Raw(data))
 
     def delete_rows(self, number: int) -> None:
         if self.stored.pop(number, None) is not None:

@@ -80,12 +80,12 @@ class DocumentRows:
             self.write_snapshot(number, document)
         else:
             self._deltas[number] = delta
-            self._transaction.put_immutable(f"delta/{format_number(number)}", delta)
+            self._transaction.put(f"delta/{format_number(number)}", delta)
 
     def write_snapshot(self, number: int, document: Document) -> None:
         """No delta may refer to `number`."""
         self._snapshot_numbers.append(number)
-        self._transaction.put_immutable(f"document/{format_number(number)}", document)
+        self._transaction.put(f"document/{format_number(number)}", document)
 
     def retain_documents(self, retained: Mapping[int, object]) -> None:
         """Delete the rows that no revision in `retained` needs."""

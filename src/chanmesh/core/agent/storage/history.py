@@ -27,6 +27,10 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     """None in an entry of format 1."""
     time: float | None = None
 
+    @property
+    def in_force(self) -> InForce | None:
+        return None if self.values is None else InForce(self.revision, self.values)
+
 
 class History:
     def __init__(self, operator: str, transaction: Transaction, length: int) -> None:
@@ -65,34 +69,18 @@ class History:
         revision = entry.refuted_revision or entry.revision
         if verdict == UNKNOWN or not revision:
             return None
+        result = Result(self._operator, epoch, revision, "unsatisfiable")
         if verdict == UNSATISFIABLE:
-            solved = (
-                InForce(each.revision, each.values) for each in self._entries[index - 1 :: -1] if each.values
-            )
-            return Result(self._operator, epoch, revision, "unsatisfiable", in_force=next(solved, None))
+            solved = (each.in_force for each in self._entries[index - 1 :: -1] if each.values)
+            return replace(result, in_force=next(solved, None))
+        result = replace(result, unverified=entry.unverified, refuted_count=verdict)
         if entry.refuted_revision:
-            in_force = None if entry.values is None else InForce(entry.revision, entry.values)
-            return Result(
-                self._operator,
-                epoch,
-                revision,
-                "unsatisfiable",
-                in_force=in_force,
-                unverified=entry.unverified,
-                refuted_count=verdict,
-            )
+            return replace(result, in_force=entry.in_force)
         if entry.values is None:
             return None
-        return Result(
-            self._operator,
-            epoch,
-            revision,
-            "incomplete" if entry.unbound or entry.excluded or entry.unverified else "solved",
-            entry.values,
-            entry.unbound,
-            excluded=entry.excluded,
-            unverified=entry.unverified,
-            refuted_count=verdict,
+        status = "incomplete" if entry.unbound or entry.excluded or entry.unverified else "solved"
+        return replace(
+            result, status=status, assignment=entry.values, unbound=entry.unbound, excluded=entry.excluded
         )
 
     def find_next_result(self, after_epoch: int) -> Result | None:

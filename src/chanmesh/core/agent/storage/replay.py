@@ -11,7 +11,7 @@ from chanmesh.core.agent.link.sealing import open_exclusion, open_link_update
 from chanmesh.core.agent.link.state import Link, LinkState, map_values
 from chanmesh.core.agent.link.upgrade import add_implied_consent
 from chanmesh.core.agent.recovery import StoreRecovery
-from chanmesh.core.agent.storage.history import Entry, History
+from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import LinkChange
 from chanmesh.errors import PeerProtocolError
 from chanmesh.model.retuning import Move, explain_moves
@@ -19,12 +19,12 @@ from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, Standing, 
 
 
 class LogReplayer:
-    def __init__(self, context: AgentContext, history: History, recovery: StoreRecovery) -> None:
+    def __init__(self, context: AgentContext, recovery: StoreRecovery) -> None:
         self._context = context
         self._operator = context.operator
         self._committed = context.committed
         self._counters = context.counters
-        self._history = history
+        self._history = context.history
         self._recovery = recovery
 
     def apply_update(self, update: Update) -> bool:

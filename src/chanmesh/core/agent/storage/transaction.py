@@ -11,12 +11,12 @@ T = TypeVar("T")
 
 
 class Transaction:
-    __slots__ = ("_deleted_prefixes", "_unencoded", "_writes", "delays_report", "needs_sync", "store")
+    __slots__ = ("_deleted_prefixes", "_writes", "delays_report", "needs_sync", "store")
 
     def __init__(self, store: StoreReader) -> None:
         self.store = store
-        self._writes: dict[str, bytes | None] = {}
-        self._unencoded: dict[str, object] = {}
+        self._writes: dict[str, object] = {}
+        """None deletes. Rows are encoded when the step ends, so one that it replaces costs nothing."""
         self._deleted_prefixes: list[str] = []
         self.needs_sync = False
         self.delays_report = False
@@ -24,10 +24,10 @@ class Transaction:
 
     def load(self, key: str, row_type: type[T]) -> T | None:
         """Return the row as of this step's writes so far."""
-        if key in self._unencoded:
-            self.put(key, self._unencoded.pop(key))
-        is_written = key in self._writes or key.startswith(tuple(self._deleted_prefixes))
-        data = self._writes.get(key) if is_written else self.store.get(key)
+        if (row := self._writes.get(key)) is not None:
+            return decode(encode(row), type=row_type)
+        is_deleted = key in self._writes or key.startswith(tuple(self._deleted_prefixes))
+        data = None if is_deleted else self.store.get(key)
         return None if data is None else decode(data, type=row_type)
 
     def load_all(self, prefix: str, row_type: type[T]) -> Iterator[tuple[str, T]]:
@@ -36,17 +36,9 @@ class Transaction:
             yield key[len(prefix) :], decode(data, type=row_type)
 
     def put(self, key: str, row: object) -> None:
-        self._writes[key] = encode(row)
-
-    def put_immutable(self, key: str, row: object) -> None:
-        """Like `put`, but a row that the same step deletes is never encoded."""
-        self._unencoded[key] = row
-
-    def put_bytes(self, key: str, data: bytes | None) -> None:
-        self._writes[key] = data
+        self._writes[key] = row
 
     def delete(self, key: str) -> None:
-        self._unencoded.pop(key, None)
         self._writes[key] = None
 
     def delete_prefix(self, prefix: str) -> None:
@@ -60,9 +52,8 @@ class Transaction:
     def move_to(self, output: AgentOutput) -> None:
         output.needs_sync, self.needs_sync = self.needs_sync, False
         self.delays_report = False
-        while self._unencoded:
-            self.put(*self._unencoded.popitem())
         if self._writes:
-            output.writes, self._writes = self._writes, {}
+            output.writes = {key: None if row is None else encode(row) for key, row in self._writes.items()}
+            self._writes = {}
         if self._deleted_prefixes:
             output.deleted_prefixes, self._deleted_prefixes = self._deleted_prefixes, []
