@@ -5,7 +5,7 @@
  *
  * Two members have one cell each, and their channels must differ. A member applies its log at any later time,
  * which also stands for being offline. A vote is one step, and needs an applied log: commit.pml and session.pml
- * justify that. A member's disk is replaced by an empty or an old one, and the registry by an old one.
+ * justify that. A member's disk is replaced by an empty or an old one, and so is the registry.
  *
  * `spin -DNO_X -a` removes safeguard X, and the search then violates the assertion that names it.
  */
@@ -20,8 +20,10 @@
 #define MAX_REGISTRY_LOSSES 1
 #endif
 
-/* Channels count from 1. */
+/* Channels count from 1. An end has the bit DEFERRED while its revision in force defers or suspends the link. */
 #define UNKNOWN 0
+#define DEFERRED 4
+#define CHANNEL(end) ((end) & 3)
 #define CURRENT 0
 #define UNREPORTED 1
 #define LOST 2
@@ -30,21 +32,21 @@
 typedef Store {
     unsigned standing : 2;
     unsigned state_epoch : 3;
-    unsigned channel : 2;
-    unsigned peer_channel : 2;
+    unsigned channel : 3;
+    unsigned peer_channel : 3;
     bit is_verified;
 };
 
 typedef Record {
     unsigned standing : 2;
     unsigned state_epoch : 3;
-    unsigned channel : 2;        /* Only for the assertions and the fingerprint. The registry cannot read it. */
+    unsigned channel : 3;        /* Only for the assertions and the fingerprint. The registry cannot read it. */
 };
 
 /* What the member has not applied yet, merged into one entry. */
 typedef Log {
-    unsigned channel : 2;
-    unsigned peer_channel : 2;
+    unsigned channel : 3;
+    unsigned peer_channel : 3;
     bit verifies;
     bit has_gap;
 };
@@ -52,8 +54,8 @@ typedef Log {
 /* The digest of a member's last sync, which the leader holds in memory. */
 typedef Digest {
     unsigned state_epoch : 3;
-    unsigned channel : 2;
-    unsigned peer_channel : 2;
+    unsigned channel : 3;
+    unsigned peer_channel : 3;
 };
 
 Store stores[2], backups[2];
@@ -66,6 +68,9 @@ bool has_lost_disk[2];
 #define IS_APPLIED(n) (!logs[n].channel && !logs[n].peer_channel && !logs[n].verifies && !logs[n].has_gap)
 #define IS_ANSWERING(n) (IS_APPLIED(n) && stores[n].standing == CURRENT)
 #define CAN_VOTE(n) (IS_APPLIED(n) && stores[n].standing != UNREPORTED && epoch < MAX_EPOCH)
+#define IS_BOUND(n) (!((stores[n].channel | stores[n].peer_channel) & DEFERRED))
+#define IS_SOLVED(n) (IS_ANSWERING(n) && stores[n].is_verified && IS_BOUND(n))
+#define CAN_BOTH_VOTE (CAN_VOTE(i) && CAN_VOTE(OTHER) && stores[OTHER].standing == CURRENT)
 #define HAS_DIGEST(n) (digests[n].channel && records[n].standing == CURRENT)
 #define HAS_DIGESTED_LINK(n) (!logs[n].channel && stores[n].channel == digests[n].channel && \
                               stores[n].peer_channel == digests[n].peer_channel)
@@ -154,12 +159,10 @@ inline report_state(i) {
     fi;
     records[i].standing = CURRENT;
 #ifndef NO_STATE_COMPARISON
-    records[i].standing = (stores[i].state_epoch == records[i].state_epoch -> CURRENT : LOST);
+    records[i].standing = (stores[i].state_epoch == records[i].state_epoch && stores[i].state_epoch -> CURRENT : LOST);
 #endif
     stores[i].standing = records[i].standing; stores[i].state_epoch = records[i].state_epoch;
-    stores[i].peer_channel = (stores[i].standing == LOST -> UNKNOWN : stores[i].peer_channel);
-    /* A member whose disk is intact keeps its channels: NO_STATE_COPY. */
-    assert(stores[i].standing == CURRENT || has_lost_disk[i])
+    stores[i].peer_channel = (stores[i].standing == LOST -> UNKNOWN : stores[i].peer_channel)
 }
 
 inline keep_end(i, value) {
@@ -172,15 +175,44 @@ inline keep_end(i, value) {
 inline move_alone(i, value) {
     epoch++;
     /* Nobody takes a channel that a neighbour was told to use, unless that neighbour's disk and the
-       registry were both lost: NO_PIN. */
-    assert(has_lost_disk[OTHER] && registry_loss_count ||
-           !IS_ANSWERING(OTHER) && stores[i].is_verified || value != stores[OTHER].channel);
+       registry were both lost, or a deferral shows in its own result: NO_PIN. */
+    assert(has_lost_disk[OTHER] && registry_loss_count || !IS_BOUND(i) ||
+           !IS_ANSWERING(OTHER) && stores[i].is_verified || value != CHANNEL(stores[OTHER].channel));
     commit_channel(i, value);
     logs[OTHER].peer_channel = (stores[i].is_verified -> value : logs[OTHER].peer_channel)
 }
 
+inline commit_link(i, value) {
+    epoch++;
+    commit_channel(i, value);
+    logs[i].peer_channel = stores[OTHER].channel; logs[OTHER].peer_channel = value;
+    logs[0].verifies = 1; logs[1].verifies = 1
+}
+
+/* The documents, which the model lacks, may allow no other channels. Both ends then keep theirs. */
+inline suspend_link(i, value) {
+#ifdef NO_SUSPENSION
+    stores[i].standing = LOST; records[i].standing = LOST
+#else
+    value = stores[i].channel | DEFERRED; commit_link(i, value);
+#ifdef NO_SUSPENSION_MARK
+    logs[OTHER].peer_channel = CHANNEL(value)
+#endif
+#endif
+}
+
+/* A member whose disk and record are both lost comes into force without its offline neighbour. */
+inline defer_link(i, value) {
+    epoch++;
+#ifdef NO_DEFERRAL
+    commit_channel(i, value); logs[i].verifies = 1
+#else
+    commit_channel(i, value | DEFERRED)
+#endif
+}
+
 active proctype cooperative() {
-    byte i, value;
+    byte i, value, peer_end;
     atomic {
         for (i : 0 .. 1) {
             stores[i].state_epoch = 1; stores[i].channel = i + 1; stores[i].peer_channel = 2 - i;
@@ -204,7 +236,8 @@ active proctype cooperative() {
             logs[i].verifies = logs[i].verifies || HAS_DIGESTED_LINK(i)
         /* A change that fits the other end. An unverified link pins the own end, unless the other is lost. */
         :: CAN_VOTE(i) && stores[i].standing == CURRENT && !IS_PINNED(i) ->
-            select_channel(value, stores[i].peer_channel); move_alone(i, value)
+            peer_end = (IS_BOUND(i) -> stores[i].peer_channel : UNKNOWN); select_channel(value, peer_end);
+            value = value | stores[i].channel & DEFERRED; move_alone(i, value)
         /* A lost member keeps the end that it has copied from a neighbour that has applied its log. */
         :: CAN_VOTE(i) && stores[i].standing == LOST && CAN_SEND_COPY(OTHER) ->
             value = stores[OTHER].peer_channel; keep_end(i, value)
@@ -218,11 +251,12 @@ active proctype cooperative() {
             :: else -> keep_end(i, value)
             fi
         /* An attempt in which both ends send everything and vote. */
-        :: CAN_VOTE(i) && CAN_VOTE(OTHER) && stores[OTHER].standing == CURRENT && !stores[i].is_verified ->
-            epoch++;
-            select_channel(value, stores[OTHER].channel); commit_channel(i, value);
-            logs[i].peer_channel = stores[OTHER].channel; logs[OTHER].peer_channel = value;
-            logs[0].verifies = 1; logs[1].verifies = 1
+        :: CAN_BOTH_VOTE && (!stores[i].is_verified || stores[i].channel & DEFERRED) ->
+            peer_end = CHANNEL(stores[OTHER].channel); select_channel(value, peer_end); commit_link(i, value)
+        :: CAN_BOTH_VOTE && stores[i].standing == CURRENT && !stores[i].is_verified &&
+           stores[i].channel == stores[OTHER].channel ->
+            suspend_link(i, value)
+        :: CAN_VOTE(i) && !records[i].state_epoch -> select_channel(value, UNKNOWN); defer_link(i, value)
         :: disk_loss_count < MAX_DISK_LOSSES ->
             disk_loss_count++; has_lost_disk[i] = true;
             copy_store(stores[i], backups[i]);
@@ -230,20 +264,26 @@ active proctype cooperative() {
             clear_log(i); logs[i].has_gap = 1
         :: registry_loss_count < MAX_REGISTRY_LOSSES ->
             registry_loss_count++;
+            if :: value = 0 :: value = 1 fi;
             for (i : 0 .. 1) {
-                records[i].standing = UNREPORTED; records[i].state_epoch = 1; records[i].channel = i + 1;
+                records[i].standing = UNREPORTED; records[i].state_epoch = value;
+                records[i].channel = (value -> i + 1 : UNKNOWN);
                 digests[i].channel = UNKNOWN; clear_log(i); logs[i].has_gap = 1
             }
         :: else
         fi;
         for (i : 0 .. 1) {
+            /* A member whose disk is intact keeps its channels: NO_STATE_COPY, NO_SUSPENSION. */
+            assert(stores[i].standing != LOST || has_lost_disk[i]);
+            /* Nobody is "solved" on its neighbour's channel in force: NO_DEFERRAL, NO_SUSPENSION_MARK. */
+            assert(!IS_SOLVED(i) || stores[i].channel != CHANNEL(records[OTHER].channel));
             /* A member answers only with its channel in force: NO_STATE_COMPARISON. */
             assert(!IS_ANSWERING(i) || stores[i].channel == records[i].channel);
             /* A verified link holds the other's channel in force, so "solved" is true:
                NO_LINK_INVALIDATION, NO_REPORT_BEFORE_VERIFICATION. */
             assert(!IS_ANSWERING(i) || !stores[i].is_verified || stores[i].peer_channel == records[OTHER].channel)
         }
-        i = 0; value = 0
+        i = 0; value = 0; peer_end = 0
     }
     od
 }

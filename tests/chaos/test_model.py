@@ -29,7 +29,8 @@ SAFEGUARDS = {
         ">= reported_epochs": "NO_READ_FENCE",
     },
     "recovery": {
-        "|| has_lost_disk": "NO_STATE_COPY",
+        "|| has_lost_disk": "NO_STATE_COPY NO_SUSPENSION",
+        "!IS_SOLVED(i)": "NO_DEFERRAL NO_SUSPENSION_MARK",
         "&& registry_loss_count ||": "NO_PIN",
         "value == records[i].channel": "NO_COPY_AGE_CHECK NO_FINGERPRINT",
         "digests[i].peer_channel == records": "NO_DIGEST_AGE_CHECK NO_DIGEST_COMPARISON",
