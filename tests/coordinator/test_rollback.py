@@ -123,6 +123,24 @@ async def test_restore_keeps_an_offline_member_whose_key_was_replaced_since(tmp_
 
 
 @run_async
+async def test_mistyped_name_is_told_from_an_offline_member_after_a_restore(tmp_path):
+    async with Cooperative(tmp_path) as cooperative:
+        services = [await cooperative.start_agent(*pair) for pair in PAIRS]
+        await wait_for_solution(services)
+        (tmp_path / "backup").write_bytes(await cooperative.client.download_backup())
+        await cooperative.stop_agent("alder")
+        await cooperative.stop_replica()
+        registry = cooperative.open_registry()
+        await restore_backup(read_backup(tmp_path / "backup", cooperative.authority), registry)
+        await registry.close()
+        await cooperative.start_replica()
+        cedar = await cooperative.start_agent("cedar", "adler")
+        await wait_until(lambda: cedar.get_status().unverified == ("adler",))
+        assert cedar.get_status().unbound_causes == {"absent": ("k1",)}
+        await wait_until(lambda: services[1].get_status().neighbours == {"alder": "offline"})
+
+
+@run_async
 async def test_copy_from_before_the_first_start_repeats_no_epoch(tmp_path, monkeypatch):
     created_at = time.time() - 2 * DAY_S
     with monkeypatch.context() as patch:

@@ -20,7 +20,7 @@ from chanmesh.coordinator.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, RevisionMismatchError, UndecidedError
 from chanmesh.model.band_plan import BandPlan, check_document
-from chanmesh.model.connectivity import Connectivity, RefusalKind
+from chanmesh.model.connectivity import UNKNOWN_NAME_REASON, Connectivity, RefusalKind
 from chanmesh.model.consent import CellDisclosure, ConsentChange, ConsentChangeError, IncomingConstraint
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
@@ -62,7 +62,7 @@ def _describe_stale_links(core: Agent) -> str:
         return str(error)
     # A deferred member has no link, so nothing binds with it.
     peer = next((name for name in unverified if name in core.links), None)
-    return "" if peer is None else f"the link to {peer}, which is offline, is not verified"
+    return "" if peer is None else f"the link to {peer}, which is offline or in conflict, is not verified"
 
 
 class AgentService:
@@ -108,8 +108,15 @@ class AgentService:
         )
         pending = _list_pending_withdrawals(core)
         pending += protections.describe_pending_locks(core.document, _get_committed_values(core))
-        causes = consent.classify_unbound(core.document_in_force, core.links, status)
         connectivity = self._get_connectivity()
+        # After a lost registry, the protocol has to take a mistyped name for that of an offline member.
+        neighbours = {
+            name: "absent" if connectivity.unreachable.get(name) == UNKNOWN_NAME_REASON else presence
+            for name, presence in status.neighbours.items()
+            if presence == "offline"
+        }
+        status = replace(status, neighbours=status.neighbours | neighbours)
+        causes = consent.classify_unbound(core.document_in_force, core.links, status)
         state = "revoked" if connectivity.coordinator == "revoked" else status.state
         return replace(
             status,

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 RefusalKind = Literal["revoked", "expired", "invalid", "outdated", "too_new", "duplicate"]
 CoordinatorState = Literal["connected", "connecting", "unreachable", "no_leader", RefusalKind]
+UNKNOWN_NAME_REASON = "no agent of that name has connected to the coordinator"
 
 
 class Connectivity(Struct, frozen=True):

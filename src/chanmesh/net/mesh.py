@@ -15,6 +15,7 @@ from typing import Annotated, NamedTuple, Protocol
 import msgspec
 
 from chanmesh import limits
+from chanmesh.model.connectivity import UNKNOWN_NAME_REASON
 from chanmesh.net import pki
 from chanmesh.net.connection import Connection, Listener
 from chanmesh.net.mesh_options import MeshOptions
@@ -137,7 +138,7 @@ class Mesh:
             if not host_id and self._revocations.get_generation(peer):
                 unreachable[peer] = "it has left the cooperative, or its certificate was revoked"
             elif not host_id:
-                unreachable[peer] = "no agent of that name has connected to the coordinator"
+                unreachable[peer] = UNKNOWN_NAME_REASON
             elif not presence.is_connected:
                 unreachable[peer] = "the coordinator reports that its agent is not available"
             elif host is not None and host.is_unreachable:

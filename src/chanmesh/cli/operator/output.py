@@ -116,8 +116,8 @@ def describe_result(result: Result, causes: UnboundCauses | None = None) -> str:
         )
     if result.unverified:
         sentences.append(
-            "Constraints and consent are not confirmed for neighbours that are offline: "
-            f"{format_names(result.unverified)}."
+            "Constraints and consent are not confirmed for neighbours that are misspelt, "
+            f"in conflict with your channels, or offline: {format_names(result.unverified)}."
         )
     if result.refuted_count:
         owners = format_count(result.refuted_count, "operator")

@@ -26,7 +26,8 @@ function describeResult(result, status) {
       ([cause, names]) => `Unbound, so not enforced: ${formatNames(names)} (${UNBOUND_CAUSES[cause]}).`,
     ),
     unverified &&
-      `Constraints and consent are not confirmed for neighbours that are offline: ${formatNames(unverified)}.`,
+      "Constraints and consent are not confirmed for neighbours that are misspelt, " +
+        `in conflict with your channels, or offline: ${formatNames(unverified)}.`,
     excluded.length &&
       `Not enforced, because they are part of an unsatisfiable change: ${formatNames(excluded)}.`,
     refutedCount &&
