@@ -161,3 +161,73 @@ def test_refuted_revision_without_a_constraint_excludes_nothing_at_a_neighbour_t
     cooperative.clients.supply_lost_document("a")
     assert cooperative.wait_for_commit("a", 5)
     assert cooperative.agents["a"].agent.get_result().excluded == ()
+
+
+def miss_first_commit(*others):
+    """b has applied the epoch that put a in force on channel 1. a has not, and has saved a typo since."""
+    cooperative = Cooperative(create_document("b", [2], "a"), *others)
+    cooperative.cluster.add_agent("a")
+    cooperative.run_for(2)
+    updates = cooperative.hold_messages(LEADER, "a")
+    cooperative.documents["a"] = create_document("a", [1, 2], (), "b")
+    cooperative.patch_document("a", {})
+    cooperative.read_latest("b")
+    assert "a" in cooperative.history.epochs[-1].in_force
+    cooperative.patch_document("a", CONTRADICTION)
+    cooperative.run_for(1)
+    cooperative.stop_agent("a")
+    updates.discard()
+    return cooperative
+
+
+def test_member_whose_first_commit_was_lost_with_the_registry_blocks_nobody():
+    cooperative = miss_first_commit()
+    cooperative.replace_registry(RESTORED)
+    cooperative.start_agent("a")
+    cooperative.run_for(15)
+    cooperative.set_channels("b", [1])
+    assert cooperative.wait_for_commit("b", 10)
+    assert cooperative.read_latest("a").channels == {"x": 2}
+    cooperative.check_promises()
+
+
+def test_missed_commit_does_not_revive_the_link_to_a_revoked_member():
+    cooperative = miss_first_commit(create_document("c", [7]))
+    backup = cooperative.cluster.registry | RESTORED
+    cooperative.cluster.remove_agent("b")
+    cooperative.replace_registry(RESTORED)
+    cooperative.start_agent("a")
+    cooperative.replace_registry(backup)
+    cooperative.run_for(15)
+    result = cooperative.read_latest("a")
+    assert (result.channels, result.unverified) == ({"x": 1}, ())
+
+
+def test_pruned_revision_in_the_stored_change_of_a_new_leader_is_not_lost():
+    cooperative = Cooperative(create_document("a", [1]), create_document("b", [2], "a"))
+    cooperative.stop_agent("a")
+    cooperative.stop_agent("b")
+    cooperative.start_agent("a")
+    cooperative.patch_document("a", {"cells": {"x": {"shared_with": ["b"]}}})
+    cooperative.run_for(5)
+    cooperative.set_channels("a", [3])
+    assert cooperative.wait_for_commit("a", 1)
+    cooperative.replace_leader()
+    cooperative.run_for(0.01)
+    cooperative.stop_agent("a")
+    cooperative.start_agent("a")
+    cooperative.run_for(15)
+    assert cooperative.read_latest("a").channels == {"x": 3}
+
+
+def test_offline_member_that_names_the_owner_one_sidedly_is_deferred_after_a_lost_registry():
+    cooperative = Cooperative(create_document("a", [1]))
+    cooperative.add_member(create_document("b", [2], "a"))
+    assert cooperative.wait_for_commit("b", 5)
+    cooperative.stop_agent("b")
+    cooperative.replace_registry(RESTORED)
+    cooperative.run_for(10)
+    cooperative.patch_document("a", {"cells": {"x": {"shared_with": ["b"]}}})
+    assert cooperative.wait_for_commit("a", 5)
+    cooperative.check_promises()
+    assert cooperative.read_statuses() == {"solved"}

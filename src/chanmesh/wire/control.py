@@ -274,7 +274,7 @@ class LogEntry(Struct, array_like=True, gc=False):
     possible_links: dict[str, bool] = {}
     """The neighbours that may hold a link, each with whether the member's end of it may have a cell."""
     verified_links: dict[str, bytes] = {}
-    """Neighbour to the digest that both ends have sent. Empty: neither knows of a link, so none exists."""
+    """Neighbour to the digest that both ends have sent. Empty: the neighbour holds no link."""
 
 
 ALL_MEMBERS = ""

@@ -205,6 +205,6 @@ class ChangeScheduler:
     def _needs_repair(self) -> bool:
         committed, peers = self._context.committed, self._context.peers
         if not committed.is_in_force:
-            held = committed.held_revision
+            held = committed.select_repair_revision()
             return bool(held.number) and self._revision.is_newer_than(held) and self._repair_proof is None
         return any(peer in peers.presence and peer not in peers.unreachable for peer in committed.unverified)

@@ -90,6 +90,8 @@ class StoreRecovery:
         self._apply_event(Event.STATE_MATCHES if update.standing is _CURRENT else Event.STATE_DIFFERS)
         header.state_epoch, self.copier = update.state_epoch, LinkCopier(self._context)
         self._late_copies = {}
+        if committed.held_revision.number and not update.state_epoch:
+            header.unrecorded_revision = committed.held_revision
         committed.set_state(update.in_force, header.values)
         for peer, link in list(committed.links.items()):
             other = link.peer if committed.is_in_force else UNKNOWN_END
@@ -122,6 +124,7 @@ class StoreRecovery:
         header = self._header
         header.awaits_consent |= header.standing is _LOST and self._is_consent_lost
         header.state_epoch, header.restored_consent = epoch, None
+        header.unrecorded_revision = NO_REVISION
         self._apply_event(Event.NEW_STATE)
 
     def on_update_applied(self, update: Update, first_epoch: int) -> None:
@@ -153,7 +156,7 @@ class StoreRecovery:
         if update.state_epoch < header.held_epoch and update.in_force.number < revisions.saved.number:
             named = named[1:]  # An old registry has revived a revision that this store may have pruned.
         lost = max([each.number for each in named if not revisions.contains(each)], default=0)
-        if lost > header.lost_revision and lost >= header.replacement:
+        if lost > header.lost_revision and lost >= max(header.replacement, header.in_force.number):
             self._context.counters["lost_revision_count"] += 1
             header.lost_revision = lost
             # A recovering registry may name revisions from before a replacement that has no state yet.

@@ -162,12 +162,13 @@ class RegistryRecovery:
                 del others[operator]
                 registry.open_entry(operator).verified_links[peer] = digest
                 registry.open_entry(peer).verified_links[operator] = digest
-            elif not digest and (may_skip_link(registry, peer, SkipReason.ABSENT) or is_dropped):
+            elif may_skip_link(registry, peer, SkipReason.ABSENT) or (is_dropped and not digest):
                 registry.open_entry(operator).verified_links[peer] = b""
             else:
                 unmatched[peer] = digest
         if unmatched:
             self._digests[operator] = (sync.state_epoch, unmatched)
+            self._sessions.republish(unmatched)  # The directory calls a name without a record absent.
 
     def select_suspensions(self, proof: ProofRecord) -> dict[str, tuple[str, ...]]:
         """Return the peers that each participant may suspend, if `proof` holds on the revisions in force.

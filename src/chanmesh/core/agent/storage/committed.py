@@ -73,7 +73,10 @@ class CommittedState:
         return NO_REVISION if self._revisions.find_document(in_force) is None else in_force
 
     def select_repair_revision(self) -> Revision:
-        held = self.held_revision
+        """Return the revision at which an attempt verifies links or regains a lost state."""
+        header, held = self.header, self.held_revision
+        if not header.state_epoch and any(link.own.values for link in self.links.values()):
+            return header.unrecorded_revision  # A neighbour's copy shows that a state was in force.
         peers = self.contradicting.intersection(self.index.declarations) if self.is_in_force else set()
         deferred, suspended = (tuple(sorted(peers.union(each))) for each in (held.deferred, held.suspended))
         return replace(held, deferred=deferred, suspended=suspended)
@@ -127,7 +130,7 @@ class CommittedState:
     def prune_revisions(self, retained: set[int]) -> None:
         """Delete the older documents, except those that a candidate or a number in `retained` refers to."""
         numbers = retained.union(candidate.revision.number for candidate in self.candidates.values())
-        self._revisions.prune(self.header.in_force.number, numbers)
+        self._revisions.prune(self.header.in_force.number, numbers | {self.header.unrecorded_revision.number})
         self._indexes = {key: row for key, row in self._indexes.items() if self._revisions.find_document(key)}
         self.restrictions.retain_revisions(self._indexes)
 
@@ -189,6 +192,9 @@ class CommittedState:
 
     def add_candidate(self, vote_id: bytes, candidate: Candidate) -> None:
         self.candidates[vote_id] = candidate
+        if not self.header.state_epoch:
+            self.header.unrecorded_revision = candidate.revision
+            self.save_header()
         self._transaction.put(f"vote/{vote_id.hex()}", candidate)
         self._transaction.require_sync()
 

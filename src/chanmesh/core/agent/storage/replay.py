@@ -107,7 +107,7 @@ class LogReplayer:
         if header.standing is not Standing.UNREPORTED:
             recovery.add_links(entry.possible_links)
             for peer, digest in entry.verified_links.items():
-                if committed.link_digests.get(peer) == digest:
+                if peer in committed.link_digests and digest in (b"", committed.link_digests[peer]):
                     link = replace(committed.links[peer], state=LinkState.VERIFIED)
                     committed.set_link(peer, link if digest else None)
             for peer, sealed in entry.link_updates.items():
