@@ -212,9 +212,10 @@ def test_pruned_revision_in_the_stored_change_of_a_new_leader_is_not_lost():
     cooperative.run_for(5)
     cooperative.set_channels("a", [3])
     assert cooperative.wait_for_commit("a", 1)
-    cooperative.replace_leader()
-    cooperative.run_for(0.01)
+    cooperative.cluster.leader.crash()
+    cooperative.run_for(1)
     cooperative.stop_agent("a")
+    cooperative.cluster.elect_leader()
     cooperative.start_agent("a")
     cooperative.run_for(15)
     assert cooperative.read_latest("a").channels == {"x": 3}
@@ -231,3 +232,23 @@ def test_offline_member_that_names_the_owner_one_sidedly_is_deferred_after_a_los
     assert cooperative.wait_for_commit("a", 5)
     cooperative.check_promises()
     assert cooperative.read_statuses() == {"solved"}
+
+
+def test_log_from_epoch_0_does_not_continue_a_delayed_update_of_a_lost_history():
+    cooperative = Cooperative(create_document("b", [2]))
+    backup = cooperative.cluster.registry | RESTORED
+    cooperative.cluster.add_agent("a")
+    first_updates = cooperative.hold_messages(LEADER, "a")
+    cooperative.set_channels("b", [3])
+    cooperative.run_for(3)
+    first_updates.discard()
+    second_updates = cooperative.hold_messages(LEADER, "a")
+    cooperative.replace_registry(backup)
+    cooperative.run_for(5)
+    for deliver, arguments in (first_updates.deliveries[-1], second_updates.deliveries[-1]):
+        deliver(*arguments)
+        cooperative.run_for(0.1)
+    assert cooperative.agents["a"].agent.applied_epoch == 2
+    second_updates.release()
+    cooperative.run_for(1)
+    assert cooperative.agents["a"].agent.applied_epoch > 2

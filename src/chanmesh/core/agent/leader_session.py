@@ -57,7 +57,7 @@ class LeaderSession:
 
     def is_continuation(self, update: Update, applied_epoch: int) -> bool:
         """A new session must begin at `applied_epoch`, or its leader has not checked that it decided that."""
-        if update.session_id == self.id or not update.previous_epoch:
+        if update.session_id == self.id:
             return update.previous_epoch <= applied_epoch
         return update.previous_epoch == applied_epoch
 

@@ -337,9 +337,12 @@ class Agent:
     def _apply_updates(self, now: float, output: AgentOutput) -> None:
         updates, self._updates, session = self._updates, [], self._session
         for update in updates:
+            applied_epoch = (
+                self.applied_epoch if update.cluster_id == self._committed.header.cluster_id else 0
+            )
             if not session.is_newest(update):
                 session.reject_update(update)
-            elif not session.is_continuation(update, self.applied_epoch):
+            elif not session.is_continuation(update, applied_epoch):
                 session.request_catch_up()
             else:
                 self._apply_update(update, now, output)
