@@ -250,5 +250,5 @@ def test_log_from_epoch_0_does_not_continue_a_delayed_update_of_a_lost_history()
         cooperative.run_for(0.1)
     assert cooperative.agents["a"].agent.applied_epoch == 2
     second_updates.release()
-    cooperative.run_for(1)
-    assert cooperative.agents["a"].agent.applied_epoch > 2
+    cooperative.read_latest("a")
+    assert cooperative.agents["a"].agent.applied_epoch == cooperative.history.epochs[-1].number
