@@ -78,3 +78,20 @@ async def test_permanent_overload_does_not_starve_background_jobs():
         scheduler.enqueue(job)
     await wait_until(lambda: len(finished) == 3)
     assert not scheduler.has_spare_capacity
+
+
+@run_async
+async def test_urgent_job_repeats_within_a_slice_before_waiting_jobs(monkeypatch):
+    monkeypatch.setattr("chanmesh.agent.scheduler.TIME_SLICE_S", 3600)
+    scheduler, order = Scheduler(), []
+
+    def receive_batch():
+        order.append("receive")
+        if len(order) < 3:
+            scheduler.enqueue(receive_job, is_urgent=True)
+
+    receive_job = Job(receive_batch)
+    scheduler.enqueue(Job(lambda: order.append("search")))
+    scheduler.enqueue(receive_job, is_urgent=True)
+    await wait_until(lambda: len(order) == 4)
+    assert order == ["receive", "receive", "receive", "search"]

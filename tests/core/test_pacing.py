@@ -39,6 +39,19 @@ def test_paced_stream_sends_a_burst_and_then_only_the_newest_value():
     assert stream.take_frame(10.7)[2] == {"value": 7}
 
 
+def test_stream_to_an_overdue_peer_only_coalesces_until_it_acknowledges():
+    sender, receiver, attempt = ReliableStream(), ReliableStream(), AttemptId(1, 1, AttemptKind.CHANGE)
+    assert offer_value(sender, 1, now=10) == 1
+    sender.retransmit_count += 1
+    sender.retransmit()
+    base, sequence, _ = sender.take_frame(12)
+    assert [offer_value(sender, value, now=13) for value in (2, 3)] == [None, None]
+    receiver.accept(Frame(attempt, 1, 1, base, sequence, 0, (), None, None, []), 1, 14)
+    assert receiver.is_frame_due
+    sender.accept(Frame(attempt, 1, 1, 0, 0, receiver.received, (), None, None, []), 1, 14)
+    assert sender.take_frame(14)[2] == {"value": 3}
+
+
 def test_peer_hears_of_the_pacing_before_an_acknowledgement_is_due():
     cooperative = Cooperative(
         create_document("a", [1], differs_from="b"),

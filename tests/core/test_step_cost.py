@@ -1,7 +1,5 @@
 """Steps, frames and durable writes that an agent must not spend."""
 
-from chanmesh.core.agent.attempt import state
-from chanmesh.core.io import AgentOutput
 from chanmesh.wire.control import Sync, Vote
 from chanmesh.wire.peer import Frame
 from tests.core.cooperative import LEADER, create_pair, create_star
@@ -52,27 +50,24 @@ def test_changes_beside_one_hub_commit_in_one_epoch_without_its_vote():
     assert len(cooperative.list_messages(Vote)) == 3
 
 
-def test_backlog_that_never_ends_postpones_the_search_but_not_for_ever(monkeypatch):
-    monkeypatch.setattr(state, "DRAIN_SECONDS_PER_SESSION", 0.5)
+def test_backlog_does_not_postpone_a_young_search(monkeypatch):
     cooperative = create_star()
     agent = cooperative.agents["h"].agent
     monkeypatch.setattr(agent, "step", lambda now, _: type(agent).step(agent, now, has_backlog=True))
     cooperative.set_channels("a", [2])
-    assert not cooperative.wait_for_commit("a", 0.4)
-    assert cooperative.wait_for_commit("a", 2)
+    assert cooperative.wait_for_commit("a", 0.4)
     cooperative.check_promises()
 
 
-def test_agent_in_a_dense_region_receives_its_backlog_for_as_long_as_its_tick_took(monkeypatch):
+def test_backlog_postpones_an_old_search_until_it_ends(monkeypatch):
     cooperative = create_pair()
     cooperative.hold_messages("a", LEADER, Vote)
     cooperative.cluster.leader.request_solve(is_cold=True)
     cooperative.run_for(2)
-    (attempt,), search_times = cooperative.agents["b"].agent._attempts.open.values(), []
-    monkeypatch.setattr(
-        state.AttemptState, "_advance_search", lambda _, now, *__: search_times.append(now) or now
-    )
-    for now, has_backlog in ((100, False), (101, True), (101.9, True), (102.1, True)):
-        attempt._run.is_batching = True
-        attempt.step(now, AgentOutput(), has_backlog)
-    assert search_times == [100, 102.1]
+    agent, now, search_times = cooperative.agents["b"].agent, cooperative.agents["b"].read_clock(), []
+    (attempt,) = agent._attempts.open.values()
+    monkeypatch.setattr(attempt, "step", lambda now, _: search_times.append(now))
+    attempt.wake_at = now
+    assert agent.step(now, has_backlog=True).wake_at == now
+    agent.step(now + 1)
+    assert search_times == [now + 1]

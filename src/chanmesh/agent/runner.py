@@ -38,7 +38,9 @@ MAX_STEP_MESSAGE_COUNT = 256
 MAX_STEP_BYTES = 24 << 10
 """Peer messages per step. They bound how long a hub's step holds up clients and co-hosted agents."""
 URGENT_MESSAGE_COUNT = 64
-"""With one step per round of the run queue, a co-hosted hub would fall seconds behind its neighbours."""
+"""An inbox of this length is received before any co-hosted agent searches, which would add to the inboxes."""
+DRAIN_FACTOR = 4
+"""While its inbox is not empty, an agent only receives, for up to this multiple of its last search step."""
 LAZY_COMMIT_DELAY_S = 4.0
 """Writes that need no sync are committed after one to two times this, unless a sync takes them along."""
 MAX_LAZY_COMMIT_DELAY_S = 30.0
@@ -83,6 +85,7 @@ class AgentRunner:
         self._store = store
         self._runtime = runtime
         self._step_job = Job(self._step)
+        self._receive_job = Job(partial(self._step, may_search=False))
         self._lazy_commit_job = Job(self._commit_lazy_writes, is_background=True)
         self._vote_job = Job(self._step_with_vote, is_background=True)
         self._unfollow_job = Job(self._update_following, is_background=True)
@@ -95,7 +98,7 @@ class AgentRunner:
         self._progress: tuple[object, ...] = ()
         self._progress_waiters: set[asyncio.Future[None]] = set()
         self._follower_count = self._failure_count = self._durable_epoch = 0
-        self._resume_at = self._lazy_commit_deadline = 0.0
+        self._resume_at = self._lazy_commit_deadline = self._drain_deadline = 0.0
         self.band_plan = VersionedBandPlan()
         self._error = ChanmeshError(f"the agent of {operator!r} is starting")
         self._retired_counters: Counter[str] = Counter()
@@ -133,9 +136,10 @@ class AgentRunner:
         self._runtime.metrics["received_message_count"] += 1
         self.inbox.append((sender, payload))
         self._inbox_bytes += len(payload)
-        is_full = self._inbox_bytes >= MAX_STEP_BYTES or len(self.inbox) >= URGENT_MESSAGE_COUNT
-        if is_full or not (self._batched_attempts and is_batched(payload, self._batched_attempts)):
-            self._runtime.scheduler.enqueue(self._step_job, is_full)
+        if self._inbox_bytes >= MAX_STEP_BYTES or len(self.inbox) >= URGENT_MESSAGE_COUNT:
+            self._runtime.scheduler.enqueue(self._receive_job, is_urgent=True)
+        elif not (self._batched_attempts and is_batched(payload, self._batched_attempts)):
+            self._runtime.scheduler.enqueue(self._step_job)
 
     def receive_control(self, message: LeaderMessage) -> None:
         self._notify_core(lambda core: core.receive_control(message), is_urgent=True)
@@ -240,7 +244,7 @@ class AgentRunner:
         self._step()
         self._is_vote_granted = False
 
-    def _step(self) -> None:
+    def _step(self, may_search: bool = True) -> None:
         if self._is_closed:
             return
         if self._is_committing:
@@ -256,15 +260,20 @@ class AgentRunner:
                 runtime.scheduler.set_timer(self._step_job, self._resume_at)
                 return
             self._drain_inbox(core)
-            output = core.step(now, has_backlog=bool(self.inbox))
+            has_backlog = not may_search or (bool(self.inbox) and now < self._drain_deadline)
+            output = core.step(now, has_backlog)
             self._apply_output(output, now)
         except Exception as error:
             self._handle_failure(error)
             return
         runtime.metrics["step_count"] += 1
         self._batched_attempts = output.batched_attempts
-        if self.inbox or (output.wake_at is not None and output.wake_at <= now):
-            runtime.scheduler.enqueue(self._step_job, is_urgent=bool(self.inbox))
+        if not has_backlog:
+            self._drain_deadline = now + (1 + DRAIN_FACTOR) * (time.monotonic() - now)
+        if self.inbox:
+            runtime.scheduler.enqueue(self._receive_job, is_urgent=True)
+        if output.wake_at is not None and output.wake_at <= now:
+            runtime.scheduler.enqueue(self._step_job)
         else:
             runtime.scheduler.set_timer(self._step_job, output.wake_at)
         if not self._is_committing:

@@ -10,7 +10,7 @@ from collections.abc import Callable
 TIME_SLICE_S = 0.02
 """After this long, the event loop gets to use sockets and answer clients before more steps run.
 
-Messages to one host share a write per slice. A job runs once per slice, so a lone agent's slice is one step.
+Messages to one host share a write per slice. Only urgent jobs repeat in one, while others wait.
 """
 MAX_BACKGROUND_INTERVAL_S = 0.1
 """An overloaded event loop still runs one background job this often."""
@@ -92,6 +92,8 @@ class Scheduler:
         deadline = time.monotonic() + TIME_SLICE_S
         try:
             remaining_count = self._run_jobs(self._urgent, _URGENT, deadline)
+            while self._urgent and self._queued and time.monotonic() < deadline:
+                remaining_count = self._run_jobs(self._urgent, _URGENT, deadline)
             # Urgent jobs must not starve the others.
             deadline = max(deadline, time.monotonic() + TIME_SLICE_S / 4)
             remaining_count += self._run_jobs(self._queued, _QUEUED, deadline)

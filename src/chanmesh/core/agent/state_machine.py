@@ -294,7 +294,7 @@ class Agent:
         return self._committed.header.standing is not Standing.UNREPORTED
 
     def step(self, now: float, has_backlog: bool = False) -> AgentOutput:
-        """`has_backlog` says that the driver has more peer messages, which it passes to the next steps."""
+        """With `has_backlog`, old searches only receive, and stay due until a step without it."""
         output, context = AgentOutput(), self._context
         wake_at = inf if self._is_writable else self._probe_store(now)
         if self._updates:

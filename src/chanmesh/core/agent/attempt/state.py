@@ -30,9 +30,6 @@ MIN_TIMER_INTERVAL_S = 0.5
 MAX_VOTE_DELAY_S = 1.0
 MAX_GLOBAL_VOTE_DELAY_S = 10.0
 MAX_PROGRESS_INTERVAL_S = 10.0
-DRAIN_SECONDS_PER_SESSION = 0.000_1
-"""For how long an agent only receives while its driver has more frames. A hub's decision costs its degree, so
-with one for each batch of frames it would fall ever further behind."""
 
 
 def _remove_nogoods_about(owners: frozenset[str], frame: Frame) -> Frame:
@@ -91,7 +88,7 @@ class AttemptState:
             attempt.is_global
         )
         self._progress_at = now + self._progress_interval_s
-        self._timer_at = self._drain_started_at = self._stepped_at = inf
+        self._timer_at = inf
         self._vote_count = 0
         if self._is_initiator:
             self._overlay.open_changed_links()
@@ -235,17 +232,9 @@ class AttemptState:
 
     # Stepping
 
-    def step(self, now: float, output: AgentOutput, has_backlog: bool) -> None:
+    def step(self, now: float, output: AgentOutput) -> None:
         """Add this step's messages to `output`, and set `wake_at`."""
-        if has_backlog:
-            self._drain_started_at = min(self._drain_started_at, now)
-            # A hub whose tick takes a second receives for as long, or its inbox would only grow.
-            tick_s = self._drain_started_at - self._stepped_at if self._run and self._run.is_batching else 0.0
-            drain_s = max(DRAIN_SECONDS_PER_SESSION * len(self._exchange.sessions), tick_s)
-            if now < self._drain_started_at + drain_s:
-                return
-        self._stepped_at = now
-        self._drain_started_at, self.is_vote_postponed = inf, False
+        self.is_vote_postponed = False
         if self.revision.deferred and not self._context.committed.may_defer(self.revision):
             self._request_abort()  # An older revision has bound a deferred member, and this would unbind it.
         if now >= self._timer_at:

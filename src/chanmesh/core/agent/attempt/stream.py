@@ -13,7 +13,7 @@ from msgspec import Struct
 from chanmesh.wire.peer import Frame
 
 WINDOW_FRAMES = 16
-"""Unacknowledged frames after which new entries only coalesce in the queue."""
+"""Unacknowledged frames after which new entries only coalesce in the queue. A timeout closes the window."""
 ACK_AFTER_FRAMES = 12
 PACE_BURST_FRAMES = 2
 """Frames that a paced link may send at once after a pause, beyond the first."""
@@ -115,7 +115,8 @@ class ReliableStream(Struct, eq=False, gc=False):
             if early.sequence > self.received:
                 delivered.append(early)
                 self.received = early.sequence
-        if self.received - self._reported >= ACK_AFTER_FRAMES:
+        is_retransmission = frame.sequence > frame.base + 1
+        if is_retransmission or self.received - self._reported >= ACK_AFTER_FRAMES:
             self.is_frame_due = True
         return delivered
 
@@ -125,6 +126,7 @@ class ReliableStream(Struct, eq=False, gc=False):
         payload: Payload = {}
         if not self._unacknowledged:
             self.silent_since = now
+        is_window_open = base - self._acknowledged < WINDOW_FRAMES and not self.retransmit_count
         if self._is_resending:
             self._is_resending = False
             base = self._acknowledged
@@ -132,7 +134,7 @@ class ReliableStream(Struct, eq=False, gc=False):
                 _merge_payload(payload, earlier)
             _merge_payload(payload, self._queued)
             self._unacknowledged = []
-        elif self._queued and len(self._unacknowledged) < WINDOW_FRAMES and now >= self.paced_until:
+        elif self._queued and is_window_open and now >= self.paced_until:
             payload = self._queued
             if self._pace_s:
                 earliest = now - PACE_BURST_FRAMES * self._pace_s

@@ -187,11 +187,11 @@ class AttemptTable:
             if state.is_searching and now - state.started_at >= YOUNG_AGE_S and not state.is_vote_postponed:
                 old = old or state
             else:
-                state.step(now, output, has_backlog)
+                state.step(now, output)
                 has_young = True
         self._has_skipped_old = old is not None and has_young and not self._has_skipped_old
-        if old is not None and not self._has_skipped_old:
-            old.step(now, output, has_backlog)
+        if old is not None and not (self._has_skipped_old or has_backlog):
+            old.step(now, output)
             self.open[old.id.number] = self.open.pop(old.id.number)
         wake_at = inf
         for number, state in self.open.items():
