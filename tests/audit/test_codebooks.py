@@ -25,7 +25,15 @@ def test_a_proof_fails_if_a_neighbour_misreads_codes(is_misread, is_compared, mo
         monkeypatch.setattr(VariableTable, "receive_values", reverse_channels)
     if not is_compared:
         monkeypatch.setattr(Trace, "_register_codebooks", lambda *arguments: None)
-    options = ScenarioOptions(seed=1, agent_options=AgentOptions(search=EAGER_SPACES), timeout_s=10)
+    options = ScenarioOptions(seed=1, agent_options=AgentOptions(search=EAGER_SPACES))
     run = ScenarioRun(build_mycielski_graph(5), options)
     assert run.start_agents()
-    assert run.solve() == (not (is_misread and is_compared))
+    leader = run.cluster.leader.leader
+    run.cluster.leader.request_solve(is_cold=True)
+
+    def count_audits():
+        return leader.counters["proof_count"], leader.counters["failed_audit_count"]
+
+    assert run.scheduler.run_until(run.scheduler.now + 60, lambda: any(count_audits()))
+    expected = ((0, 1), None) if is_misread and is_compared else ((1, 0), "unsatisfiable")
+    assert (count_audits(), leader.get_status(run.scheduler.now).verdict) == expected
