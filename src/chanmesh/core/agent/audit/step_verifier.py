@@ -226,3 +226,4 @@ class ProofStepVerifier:
             case ("constraint", str(peer), str(name), bool(is_own), str(cell)):
                 used.constraints.add((peer, name, is_own))
                 used.cells.add(cell)
+                used.links.add(peer)

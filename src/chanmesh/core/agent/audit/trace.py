@@ -60,12 +60,9 @@ class Trace:
         self._declarations = {**context.committed.collect_verified_declarations(), **declarations}
         self._verifier: ProofStepVerifier | None = None
         self._nogoods: dict[bytes, Nogood] = {}
-        self._steps: dict[bytes, Derivation] = {}
-        """The own steps that are not checked yet."""
-        self._missing_counts: dict[bytes, int] = {}
-        self._dependents: dict[bytes, list[bytes]] = {}
-        """For each premise that its author has yet to send, the steps that use it."""
-        self._ready: deque[bytes] = deque()
+        self._waiting: dict[bytes, list[Derivation]] = {}
+        """For each premise that its author has yet to send, the own steps that lack no earlier one."""
+        self._ready: deque[Derivation] = deque()
         self._is_checking = self._is_failed = False
         self._digest = self._depth = 0
         self._codebooks: dict[tuple[str, bytes], Codebook] = {}
@@ -101,17 +98,18 @@ class Trace:
         del self._unanswered[reply.token]
         if [nogood.id for nogood in reply.nogoods] != request.nogood_ids:
             return  # The author lacks a step, and reports that failure itself.
-        for nogood in reply.nogoods:
-            self._nogoods[nogood.id] = nogood
-            for dependent in self._dependents.pop(nogood.id):
-                self._missing_counts[dependent] -= 1
-                if not self._missing_counts[dependent]:
-                    self._ready.append(dependent)
+        self._nogoods.update((nogood.id, nogood) for nogood in reply.nogoods)
+        for derivation in [each for nogood in reply.nogoods for each in self._waiting.pop(nogood.id)]:
+            self._queue_step(derivation)
+
+    def _queue_step(self, derivation: Derivation) -> None:
+        missing = next((each.id for each in derivation.premises if each.id in self._waiting), None)
+        (self._ready if missing is None else self._waiting[missing]).append(derivation)
 
     def step(self, now: float, messages: list[tuple[str, PeerMessage]]) -> float:
         """Check some steps, add this step's messages to `messages`, and return when to step again."""
         self._check_steps()
-        if not self._steps or self._is_failed:
+        if not (self._ready or self._waiting) or self._is_failed:
             self._register_used_entries()
             for codebook in self._unsent_codebooks.values():
                 self._send_request(codebook.owner, 0, [], [], codebook)
@@ -141,19 +139,15 @@ class Trace:
             if derivation is None or not self._has_own_id(derivation, nogood_id):
                 self._is_failed = True
                 continue
-            self._nogoods[nogood_id], self._steps[nogood_id] = derivation.nogood, derivation
-            self._depth, self._missing_counts[nogood_id] = max(self._depth, depth), 0
+            self._nogoods[nogood_id], self._depth = derivation.nogood, max(self._depth, depth)
             self._register_codebooks(derivation.codebooks)
             for premise in derivation.premises:
                 if premise.author == context.operator:
                     stack.append(premise.id)
-                elif premise.id not in self._nogoods:
-                    if premise.id not in self._dependents:
-                        requests.setdefault(premise.author, []).append(premise.id)
-                    self._dependents.setdefault(premise.id, []).append(nogood_id)
-                    self._missing_counts[nogood_id] += 1
-            if not self._missing_counts[nogood_id]:
-                self._ready.append(nogood_id)
+                elif premise.id not in self._nogoods and premise.id not in self._waiting:
+                    requests.setdefault(premise.author, []).append(premise.id)
+                    self._waiting[premise.id] = []
+            self._queue_step(derivation)
         for author, premises in requests.items():
             for start in range(0, len(premises), MAX_BATCH_SIZE):
                 self._send_request(author, depth + 1, premises[start : start + MAX_BATCH_SIZE], [])
@@ -194,7 +188,7 @@ class Trace:
         for _ in range(CHECKS_PER_STEP):
             if not self.has_work:
                 return
-            derivation, verifier = self._steps[self._ready[0]], self._get_verifier()
+            derivation, verifier = self._ready[0], self._get_verifier()
             if not self._is_checking:
                 verifier.start_step(
                     derivation, [self._nogoods[premise.id] for premise in derivation.premises]
@@ -205,7 +199,7 @@ class Trace:
                 return
             self._context.counters["audited_step_count"] += 1
             self._is_failed = not is_valid
-            del self._steps[self._ready.popleft()]
+            self._ready.popleft()
 
     def _get_verifier(self) -> "ProofStepVerifier":
         if self._verifier is None:
@@ -228,7 +222,6 @@ class Trace:
         for peer in sorted({peer for peer, _, _ in entries.constraints}):
             usable = list_usable_constraints(index.get_declaration(peer), self._declarations[peer])
             used = [each for each in usable if (peer, each.name, each.is_own) in entries.constraints]
-            core.declarations.setdefault(peer, self._declarations[peer])
             if new := [
                 replace(each, is_own=not each.is_own)
                 for each in used

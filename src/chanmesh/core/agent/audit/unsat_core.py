@@ -21,7 +21,7 @@ class UsedEntries(Struct):
     constraints: set[tuple[str, str, bool]] = set()
     """(neighbour, name, whether this operator declares it)."""
     links: set[str] = set()
-    """The neighbours whose link keys opened a literal."""
+    """The neighbours whose constraints were used, or whose link keys opened a literal."""
 
 
 def list_usable_constraints(own: Declaration, peer: Declaration) -> list[UsedConstraint]:
