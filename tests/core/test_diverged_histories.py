@@ -204,7 +204,7 @@ def test_missed_commit_does_not_revive_the_link_to_a_revoked_member():
 
 
 def test_pruned_revision_in_the_stored_change_of_a_new_leader_is_not_lost():
-    cooperative = Cooperative(create_document("a", [1]), create_document("b", [2], "a"))
+    cooperative = Cooperative(create_document("a", [1]), create_document("b", [2]))
     cooperative.stop_agent("a")
     cooperative.stop_agent("b")
     cooperative.start_agent("a")

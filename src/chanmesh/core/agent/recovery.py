@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.copies import LinkCopier
-from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.core.io import AgentOutput
@@ -26,7 +26,21 @@ from chanmesh.wire.declaration import NamedConstraints
 from chanmesh.wire.peer import CopyReply
 
 
+class Contact(Enum):
+    """What this start of the agent has exchanged with the leader."""
+
+    RESTORED = auto()
+    """Nothing, and the store is from a backup, so the next revision number is unknown."""
+    STARTED = auto()
+    CHECKED = auto()
+    """The saved revisions have been compared with those that the registry names."""
+    REPORTED = auto()
+    """A report has left since the last gap and is unanswered, so an answer can be to this store."""
+
+
 class Event(Enum):
+    UPDATE = auto()
+    REPORT = auto()
     GAP = auto()
     """The store or the registry has missed epochs."""
     STATE_MATCHES = auto()
@@ -41,7 +55,13 @@ TRANSITIONS = {
     _UNREPORTED: {Event.STATE_MATCHES: _CURRENT, Event.STATE_DIFFERS: _LOST},
     _LOST: {Event.GAP: _UNREPORTED, Event.NEW_STATE: _CURRENT},
 }
-"""An event that a standing does not list leaves it unchanged."""
+CONTACT_TRANSITIONS = {
+    Contact.RESTORED: {Event.UPDATE: Contact.CHECKED},
+    Contact.STARTED: {Event.UPDATE: Contact.CHECKED},
+    Contact.CHECKED: {Event.REPORT: Contact.REPORTED},
+    Contact.REPORTED: dict.fromkeys((Event.GAP, Event.STATE_MATCHES, Event.STATE_DIFFERS), Contact.CHECKED),
+}
+"""An event that a state does not list leaves it unchanged."""
 
 
 class StoreRecovery:
@@ -50,21 +70,23 @@ class StoreRecovery:
         self._committed = context.committed
         self._header = context.committed.header
         self._history = context.history
-        self._is_restored = context.transaction.store.get(RESTORED_KEY) is not None
-        self._is_replaced = self._header.has_unchecked_replacement and not self._is_restored
+        is_restored = context.transaction.store.get(RESTORED_KEY) is not None
+        self._contact = Contact.RESTORED if is_restored else Contact.STARTED
+        self._is_replaced = self._header.has_unchecked_replacement and not is_restored
         """The operator has replaced the document since any other disk can have saved a revision."""
-        self._is_checked = False
-        """This start has compared the saved revisions with those that the registry names."""
-        self.has_reported = False
-        """A report has left since the last gap or start, so that an answer can be to this store."""
-        self.copier = LinkCopier(context)
-        self._late_copies: dict[str, NamedConstraints] = {}
-        """The `accepted` entries that neighbours have returned since the replacement came into force."""
+        self._copier = LinkCopier(context)
+        self._returned_consent: dict[str, NamedConstraints | None] = {}
+        """The `accepted` entries in each neighbour's copy, or None if there is nothing more to take."""
 
     def _apply_event(self, event: Event) -> None:
-        header = self._header
-        header.standing = TRANSITIONS[header.standing].get(event, header.standing)
-        self._committed.save_header()
+        self._contact = CONTACT_TRANSITIONS[self._contact].get(event, self._contact)
+        self._header.standing = TRANSITIONS[self._header.standing].get(event, self._header.standing)
+        if event not in (Event.UPDATE, Event.REPORT):
+            self._committed.save_header()
+
+    @property
+    def has_reported(self) -> bool:
+        return self._contact is Contact.REPORTED
 
     # The log
 
@@ -77,7 +99,6 @@ class StoreRecovery:
             header.state_epoch = header.held_epoch = 0
         header.awaits_consent = False
         self._apply_event(Event.GAP)
-        self.has_reported = False
         self._history.append(Entry(epoch))
         self._context.transaction.require_sync(delays_report=True)
         for candidate in committed.candidates.values():  # One of the missed epochs may have committed it.
@@ -88,17 +109,21 @@ class StoreRecovery:
         if update.standing is _CURRENT and update.state_epoch not in (0, header.state_epoch):
             return  # The answer is to a delayed report of another disk.
         self._apply_event(Event.STATE_MATCHES if update.standing is _CURRENT else Event.STATE_DIFFERS)
-        header.state_epoch, self.copier = update.state_epoch, LinkCopier(self._context)
-        self._late_copies = {}
+        header.state_epoch = update.state_epoch
+        self._copier, self._returned_consent = LinkCopier(self._context), {}
         if committed.held_revision.number and not update.state_epoch:
             header.unrecorded_revision = committed.held_revision
-        committed.set_state(update.in_force, header.values)
-        for peer, link in list(committed.links.items()):
-            other = link.peer if committed.is_in_force else UNKNOWN_END
-            unverified = Link(self._build_end(peer), other, LinkState.UNVERIFIED, link.recovery_key)
-            committed.set_link(peer, None if link.is_assumed else unverified)
-        for peer in list(committed.exclusions):
-            committed.remove_exclusion(peer)
+        links = {
+            peer: Link(
+                UNKNOWN_END,
+                link.peer if committed.is_in_force else UNKNOWN_END,
+                LinkState.UNVERIFIED,
+                link.recovery_key,
+            )
+            for peer, link in committed.links.items()
+            if not link.is_assumed
+        }
+        committed.reset_state(update.in_force, links)
 
     def add_links(self, peers: dict[str, bool]) -> None:
         """Add an unverified link to each of `peers` that has none. With False, the own end has no cell."""
@@ -106,13 +131,8 @@ class StoreRecovery:
         for peer, may_share in peers.items():
             if (link := committed.links.get(peer)) is None or link.is_assumed:
                 empty = LinkEnd(committed.get_index(NO_REVISION).get_declaration(peer), ())
-                own = self._build_end(peer) if may_share else empty
+                own = UNKNOWN_END if may_share else empty
                 committed.set_link(peer, Link(own, UNKNOWN_END, LinkState.UNVERIFIED))
-
-    def _build_end(self, peer: str) -> LinkEnd:
-        if not self._committed.is_in_force:
-            return UNKNOWN_END
-        return build_end(self._committed.index.get_declaration(peer), self._header.values)
 
     def on_contradiction(self, peers: set[str]) -> None:
         """A proof on the revisions in force uses the links to `peers`. Suspending one of them ends it."""
@@ -125,6 +145,8 @@ class StoreRecovery:
         header.awaits_consent |= header.standing is _LOST and self._is_consent_lost
         header.state_epoch, header.restored_consent = epoch, None
         header.unrecorded_revision = NO_REVISION
+        if header.standing is _LOST:
+            self._returned_consent = {}
         self._apply_event(Event.NEW_STATE)
 
     def on_update_applied(self, update: Update, first_epoch: int) -> None:
@@ -140,8 +162,8 @@ class StoreRecovery:
     def build_summary(self) -> StateSummary | None:
         """Return the summary for the next sync, if the leader needs one."""
         committed, header = self._committed, self._header
-        if header.standing is _UNREPORTED and self._is_checked:
-            self.has_reported = True
+        if header.standing is _UNREPORTED and self._contact in (Contact.CHECKED, Contact.REPORTED):
+            self._apply_event(Event.REPORT)
         elif not (committed.is_in_force and committed.fingerprint == b""):
             return None
         summary = committed.build_summary(header.in_force, committed.index, header.values, is_whole=True)
@@ -168,11 +190,12 @@ class StoreRecovery:
             self._committed.save_header()
         is_recorded = any(each.number >= header.replacement and revisions.contains(each) for each in named)
         # A registry without an epoch may stand in for one that knows the earlier disks.
-        if self._is_restored or (header.has_unchecked_replacement and is_recorded and update.epoch):
-            self._is_restored = header.has_unchecked_replacement = False
+        is_confirmed = header.has_unchecked_replacement and is_recorded and update.epoch
+        if is_confirmed or self._contact is Contact.RESTORED:
+            header.has_unchecked_replacement = False
             self._context.transaction.delete(RESTORED_KEY)
             self._committed.save_header()
-        self._is_checked = True
+        self._apply_event(Event.UPDATE)
 
     def describe_loss(self) -> str:
         return (
@@ -183,7 +206,7 @@ class StoreRecovery:
     def take_revision_number(self, is_replacement: bool, keeps_consent: bool) -> int:
         """Return the number of a revision that is about to be saved, or raise if none may be."""
         header = self._header
-        if self._is_restored:
+        if self._contact is Contact.RESTORED:
             raise UndecidedError(
                 f"the store of {self._context.operator!r} was restored and has reached no coordinator yet, "
                 "so it may lack revisions and the next revision number is unknown; nothing was saved"
@@ -193,7 +216,7 @@ class StoreRecovery:
         number = max(self._context.revisions.saved.number, header.lost_revision) + 1
         self._is_replaced = self._is_replaced or is_replacement
         if is_replacement and (
-            header.lost_revision or not (self._is_checked and self._committed.is_in_force)
+            header.lost_revision or self._contact is Contact.STARTED or not self._committed.is_in_force
         ):
             header.has_unchecked_replacement = True
             header.restored_consent = () if keeps_consent else None
@@ -218,7 +241,7 @@ class StoreRecovery:
         committed, header = self._committed, self._header
         if committed.is_in_force or not committed.links or header.standing is _UNREPORTED:
             return inf
-        return self.copier.step(now, output)
+        return self._copier.step(now, output)
 
     # Lost consent
 
@@ -228,19 +251,18 @@ class StoreRecovery:
 
     def owes_consent(self, peer: str) -> bool:
         """Return whether `peer` has to return its copy before any attempt may replace that."""
-        if not self._header.awaits_consent or peer in self._late_copies:
+        if not self._header.awaits_consent or peer in self._returned_consent:
             return False
         link = self._committed.links.get(peer)
         return link is not None and link.peer == UNKNOWN_END
 
     def receive_copy(self, peer: str, reply: CopyReply) -> None:
-        if not self.owes_consent(peer):
-            self.copier.receive_copy(peer, reply)
-        elif reply.declaration is None:
-            self._late_copies[peer] = ()
-        else:
-            validate_declaration(reply.declaration, peer)
-            self._late_copies[peer] = reply.declaration.accepted
+        if (declaration := reply.declaration) is not None:
+            validate_declaration(declaration, peer)
+        if self.owes_consent(peer):
+            self._returned_consent[peer] = (declaration and declaration.accepted) or None
+        elif self._copier.receive_copy(peer, reply) and declaration is not None:
+            self._returned_consent[peer] = declaration.accepted
 
     def on_save(self, document: Document, has_own_consent: bool) -> None:
         """Stop regaining consent if `document` states or withdraws any. Call it before the save."""
@@ -254,17 +276,19 @@ class StoreRecovery:
 
         Each neighbour's are taken once, so that a later withdrawal lasts.
         """
-        committed, header = self._committed, self._header
-        held = {peer: entries for peer, entries in self._late_copies.items() if entries}
-        self._late_copies.update(dict.fromkeys(held, ()))
-        if self.copier.copied and header.restored_consent is not None and self._is_consent_lost:
-            peers = self.copier.copied.intersection(committed.links).difference(header.restored_consent)
-            held = {peer: committed.links[peer].own.declaration.accepted for peer in sorted(peers)}
-            if held:
-                header.restored_consent += tuple(held)
-                committed.save_header()
+        header, restored = self._header, self._header.restored_consent
+        if not (header.awaits_consent or self._is_consent_lost):
+            return None
+        held = {
+            peer: entries
+            for peer, entries in sorted(self._returned_consent.items())
+            if entries is not None and peer in self._committed.links and peer not in (restored or ())
+        }
         if not held:
             return None
+        self._returned_consent.update(dict.fromkeys(held))
+        header.restored_consent = None if restored is None else (*restored, *held)
+        self._committed.save_header()
         saved = self._context.revisions.saved_document
         try:
             document = restore_accepted(saved, held)

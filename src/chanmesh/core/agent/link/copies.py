@@ -5,7 +5,6 @@ from math import inf
 from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, hash_declarations
 from chanmesh.core.agent.link.state import UNKNOWN_END, LinkEnd, build_end, map_values
@@ -24,18 +23,18 @@ def build_copy(context: AgentContext, peer: str) -> CopyReply:
 
 
 class LinkCopier:
-    __slots__ = ("_answered", "_asked_at", "_context", "_guessed", "_keys", "_retry_at", "copied")
+    __slots__ = ("_answered", "_asked_at", "_context", "_guessed", "_keys", "_retry_at")
 
     def __init__(self, context: AgentContext) -> None:
         self._context = context
-        self.copied: set[str] = set()
         self._answered: set[str] = set()
         self._asked_at: dict[str, float] = {}
         self._keys: dict[bytes, None] = {}
         self._guessed: object = None
         self._retry_at = -inf
 
-    def receive_copy(self, peer: str, reply: CopyReply) -> None:
+    def receive_copy(self, peer: str, reply: CopyReply) -> bool:
+        """Return whether `reply` is the first current one of `peer`."""
         committed, header = self._context.committed, self._context.committed.header
         link = committed.links.get(peer)
         # A neighbour that has not applied the epoch of the lost state holds an earlier end.
@@ -45,17 +44,16 @@ class LinkCopier:
             or committed.is_in_force
             or reply.epoch < header.state_epoch
         ):
-            return
+            return False
         if reply.declaration is not None:
-            validate_declaration(reply.declaration, peer)
             if len(reply.values) != len(reply.declaration.cells):
                 raise PeerProtocolError(f"the copy from {peer!r} has the wrong number of values")
             own = LinkEnd(reply.declaration, reply.values)
             committed.set_link(peer, replace(link, own=own))
             committed.set_preferred_values(map_values(own))
             self._keys[reply.recovery_key] = None
-            self.copied.add(peer)
         self._answered.add(peer)
+        return True
 
     def step(self, now: float, output: AgentOutput) -> float:
         """Return when to step again while a reachable neighbour owes its copy, and otherwise `inf`."""

@@ -1,10 +1,11 @@
 """The check before every vote. It evaluates the definitions and shares no code with the solver."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.state import LinkEnd
 from chanmesh.model.document import Document
+from chanmesh.search.interface import BoundConstraint
 
 
 def satisfies_document(document: Document, values: Mapping[str, int]) -> bool:
@@ -16,9 +17,12 @@ def satisfies_document(document: Document, values: Mapping[str, int]) -> bool:
 
 
 def satisfies_link(own: LinkEnd, peer: LinkEnd) -> bool:
+    return not any(iterate_violated(own, peer))
+
+
+def iterate_violated(own: LinkEnd, peer: LinkEnd) -> Iterator[BoundConstraint]:
     for bound in bind_constraints(own.declaration, peer.declaration):
         own_value = own.values[own.declaration.cells.index(bound.own_cell)]
         peer_value = peer.values[peer.declaration.cells.index(bound.peer_cell)]
         if not bound.constraint.holds((own_value, peer_value) if bound.is_own else (peer_value, own_value)):
-            return False
-    return True
+            yield bound

@@ -206,9 +206,7 @@ class CommittedState:
         self.header.in_force, self.header.values, self._is_state_changed = revision, values, True
         previous, self.index = self.index, self.get_index(self.held_revision)
         for peer in self.index.find_changed_peers(previous):
-            link = self.links.get(peer)
-            if link is None or link.own.declaration is not self.index.declarations.get(peer):
-                self._index_link(peer)
+            self._index_link(peer)
 
     def apply_restrictions(self, has_new_plan: bool = False) -> None:
         """Have open attempts rebase, which withdraws their votes, if the restrictions have changed."""
@@ -220,22 +218,23 @@ class CommittedState:
             self.set_state(self.header.in_force, self.header.values | values)
             self.save_header()
 
-    def apply_candidate(self, candidate: Candidate, links: dict[str, Link | None]) -> None:
-        """Replace `links`, and the own state if `candidate` has values."""
-        for peer, link in links.items():
-            self._store_link(peer, link)
-        if candidate.values is not None:
-            self.set_state(candidate.revision, candidate.values)
-        for peer in links:
-            self._index_link(peer)
-        # A copy of a lost end, or a possible link, can arrive between a vote and its commit.
-        for peer in list(self.link_digests) if self.is_in_force else ():
-            link, own = self.links[peer], build_end(self.index.get_declaration(peer), self.header.values)
-            if link.own != own and not link.is_assumed:
-                self.set_link(peer, replace(link, own=own))
+    def reset_state(self, revision: Revision, links: Mapping[str, Link]) -> None:
+        """Keep only the values and `links`, after epochs that this store cannot replay."""
+        self.set_state(revision, self.header.values)
+        for peer in list(self.links):
+            self.set_link(peer, links.get(peer))
+        for peer in list(self.exclusions):
+            self.remove_exclusion(peer)
 
     def set_link(self, peer: str, link: Link | None) -> None:
-        self._store_link(peer, link)
+        """The own end of an unverified link is taken from the state in force, if this store holds it."""
+        if link is not None and link.state and self.is_in_force and not link.is_assumed:
+            link = replace(link, own=build_end(self.index.get_declaration(peer), self.header.values))
+        if link is not None and (link.state or not link.is_empty):
+            self.links[peer] = link
+            self._transaction.put(f"link/{peer}", link)
+        elif self.links.pop(peer, None) is not None:
+            self._transaction.delete(f"link/{peer}")
         self._index_link(peer)
 
     def set_exclusion(self, peer: str, declaration: Declaration | None) -> None:
@@ -245,13 +244,6 @@ class CommittedState:
     def remove_exclusion(self, peer: str) -> None:
         self.exclusions.pop(peer, None)
         self._transaction.delete(f"exclusion/{peer}")
-
-    def _store_link(self, peer: str, link: Link | None) -> None:
-        if link is not None and (link.state or not link.is_empty):
-            self.links[peer] = link
-            self._transaction.put(f"link/{peer}", link)
-        elif self.links.pop(peer, None) is not None:
-            self._transaction.delete(f"link/{peer}")
 
     def _index_link(self, peer: str) -> None:
         self._changed_peers[peer] = None

@@ -6,9 +6,9 @@ from functools import partial
 from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.link.guard import iterate_violated
 from chanmesh.core.agent.link.sealing import open_exclusion, open_link_update
-from chanmesh.core.agent.link.state import Link, LinkState, map_values
+from chanmesh.core.agent.link.state import Link, LinkState, build_end
 from chanmesh.core.agent.link.upgrade import add_implied_consent
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.storage.history import Entry
@@ -87,19 +87,12 @@ class LogReplayer:
         committed = self._committed
         self._history.append(Entry(first_epoch))
         self._recovery.on_new_state(0)
-        committed.set_state(NO_REVISION, committed.header.values)
+        committed.reset_state(NO_REVISION, {})
         committed.header.refuted = NO_REVISION
-        for peer in list(committed.links):
-            committed.set_link(peer, None)
-        for peer in list(committed.exclusions):
-            committed.remove_exclusion(peer)
 
     def _apply_entry(self, entry: LogEntry, update: Update) -> None:
         committed, header, recovery = self._committed, self._committed.header, self._recovery
-        is_answered = (
-            entry.answers_report and header.standing is Standing.UNREPORTED and recovery.has_reported
-        )
-        if is_answered and update.standing is not Standing.UNREPORTED:
+        if entry.answers_report and recovery.has_reported and update.standing is not Standing.UNREPORTED:
             recovery.on_report_answered(update)
         elif entry.answers_report or not entry.votes.keys() <= committed.candidates.keys():
             self._counters["rejoin_count"] += header.standing is not Standing.UNREPORTED
@@ -147,10 +140,14 @@ class LogReplayer:
         candidate, previous, previous_index = committed.candidates[vote_id], header.values, committed.index
         committed.remove_candidate(vote_id)
         links = {peer: self._build_link(peer, change, joint) for peer, change in candidate.links.items()}
-        if candidate.values is not None:
+        if header.standing is Standing.LOST:  # A copy or a possible link may have arrived since the vote.
+            links = {**committed.links, **links}
+        if (values := candidate.values) is not None:
             self._recovery.on_new_state(epoch)
-        committed.apply_candidate(candidate, links)
-        if (values := candidate.values) is None:
+            committed.set_state(candidate.revision, values)
+        for peer, link in links.items():
+            committed.set_link(peer, link)
+        if values is None:
             return []
         for cell, channel in previous.items():
             if cell not in values:
@@ -174,15 +171,12 @@ class LogReplayer:
 
     def _iterate_causes(self, cell: str, channel: int) -> Iterator[str]:
         """Yield the bound constraints that `cell` would violate on `channel`."""
-        for peer in self._committed.index.peers_by_cell.get(cell, ()):
-            link = self._committed.links.get(peer)
-            if link is None:
-                continue
-            for bound in bind_constraints(link.own.declaration, link.peer.declaration):
-                if bound.own_cell == cell:
-                    other = map_values(link.peer)[bound.peer_cell]
-                    if not bound.constraint.holds((channel, other) if bound.is_own else (other, channel)):
-                        yield bound.name if bound.is_own else f"{peer}/{bound.name}"
+        committed = self._committed
+        values = committed.header.values | {cell: channel}
+        for peer in committed.index.peers_by_cell.get(cell, ()):
+            if (link := committed.links.get(peer)) is not None:
+                for bound in iterate_violated(build_end(link.own.declaration, values), link.peer):
+                    yield bound.name if bound.is_own else f"{peer}/{bound.name}"
 
     def _record_result(self, epoch: int, moves: tuple[Move, ...]) -> None:
         committed, header = self._committed, self._committed.header
