@@ -252,3 +252,20 @@ def test_log_from_epoch_0_does_not_continue_a_delayed_update_of_a_lost_history()
     second_updates.release()
     cooperative.read_latest("a")
     assert cooperative.agents["a"].agent.applied_epoch == cooperative.history.epochs[-1].number
+
+
+def test_member_that_enrols_again_copies_no_link_from_before_its_revocation():
+    cooperative = Cooperative(create_document("a", [1], "b"), create_document("b", [2], (), "a"))
+    cooperative.replace_registry(RESTORED)
+    cooperative.run_for(15)
+    updates = cooperative.hold_messages(LEADER, "b")
+    cooperative.stop_agent("a", {})
+    cooperative.cluster.leader.remove_member("a")
+    cooperative.start_agent("a")
+    updates.release()
+    cooperative.set_channels("b", [1])
+    assert cooperative.wait_for_commit("b", 5)
+    cooperative.stop_agent("b")
+    cooperative.clients.save_document(cooperative.documents["a"])
+    assert cooperative.wait_for_commit("a", 10)
+    assert cooperative.history.epochs[-1].in_force["a"].deferred == ("b",)

@@ -123,7 +123,8 @@ class StoreRecovery:
             for peer, link in committed.links.items()
             if not link.is_assumed
         }
-        committed.reset_state(update.in_force, links)
+        is_absent = header.standing is _CURRENT and not header.state_epoch
+        committed.reset_state(update.in_force, {} if is_absent else links)
 
     def add_links(self, peers: dict[str, bool]) -> None:
         """Add an unverified link to each of `peers` that has none. With False, the own end has no cell."""

@@ -136,6 +136,8 @@ class RegistryRecovery:
         registry.update_record(operator, report_epoch=entry.epoch, held_epoch=summary.held_epoch * is_held)
         registry.resend_exclusions(operator)
         entry.answers_report, named = True, registry.find_neighbours(operator)
+        if not (is_held or is_lost):
+            return  # It is known to have no state, so a neighbour's copy of a link is from before a reset.
         if not (is_held and was_unreported):
             # Only a store with a gap of its own can lack the link of a neighbour that it does not name.
             may_share = named is None and registry.is_in_force(operator)
