@@ -1,7 +1,14 @@
 """A store that was replaced, or whose member was revoked, blocks no change and needs its document once."""
 
 from chanmesh.wire.control import Sync
-from tests.core.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_pair
+from tests.core.cooperative import (
+    CONTRADICTION,
+    LEADER,
+    Cooperative,
+    create_document,
+    create_pair,
+    create_separation,
+)
 
 
 def create_unsolved_pair():
@@ -85,4 +92,38 @@ def test_revocation_outlasts_an_enrolment_before_the_registry_is_known_to_be_los
     cooperative.start_agent("a")
     cooperative.set_channels("a", [2])
     assert cooperative.wait_for_commit("a", 60)
+    cooperative.check_promises()
+
+
+def test_registry_from_before_the_first_solve_answers_with_no_earlier_epoch():
+    cooperative = create_unsolved_pair()
+    unsolved = dict(cooperative.cluster.registry)
+    run_first_solve(cooperative)
+    epoch = cooperative.read_latest("a").epoch
+    for operator in "ab":
+        cooperative.stop_agent(operator)
+    cooperative.replace_registry(unsolved)
+    cooperative.add_member(create_document("c", [1]))
+    assert cooperative.read_latest("c").epoch > epoch
+
+
+def test_changes_whose_joint_attempt_needs_a_lost_member_name_it():
+    """a and b swap their channels, which moves a/y, then d, and would have to move c."""
+    a = create_document("a", [1], differs_from="b")
+    a["cells"]["y"] = {"channels": [5, 6]}
+    a["rules"] = {"pairs": {"type": "allowed", "cells": ["x", "y"], "tuples": [[1, 5], [2, 6]]}}
+    a["constraints"]["d"] = create_separation("y", "d/x")
+    cooperative = Cooperative(
+        a,
+        create_document("b", [2], "a"),
+        create_document("c", [5, 6], "d"),
+        create_document("d", [5, 6], "a", differs_from="c"),
+    )
+    cooperative.stop_agent("c", rows={})
+    cooperative.start_agent("c")
+    cooperative.patch_document("c", CONTRADICTION)
+    cooperative.set_channels_together({"a": [2], "b": [1]})
+    cooperative.run_for(60)
+    for operator in "ab":
+        assert "c" in cooperative.agents[operator].agent.get_status().waiting_for
     cooperative.check_promises()

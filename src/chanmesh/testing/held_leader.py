@@ -84,7 +84,7 @@ class HeldLeader(Leader):
             syncs = {name: self._sessions.find_sync(name) for name in self._sessions.sessions}
             saved = {name: sync.saved for name, sync in syncs.items() if sync and sync.saved.number}
             return registry.refuted | saved | owners
-        if self.epoch and not registry.header.is_cold_due:
+        if registry.refuted and not registry.header.is_cold_due:
             super().request_solve(is_cold=True)
         # The end of the refutation takes no epoch of its own, which would have nothing in force.
         return {} if registry.has_open_epoch else dict(registry.refuted)

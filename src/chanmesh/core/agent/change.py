@@ -61,6 +61,7 @@ class ChangeScheduler:
         self._attempts = attempts
         self._revision = NO_REVISION
         self._is_proved = False
+        self._joint_blockers: tuple[str, ...] = ()
         self._abort_count = self._retry_count = self._block_count = self._repair_count = 0
         self._retry_at = self._repair_at = -inf
         self._repair: AttemptState | None = None
@@ -86,20 +87,22 @@ class ChangeScheduler:
             self._apply_event(Event.COMMIT)
             return
         if saved != self._revision or self.state is _COMMITTED:
-            self._revision, self._retry_at = saved, -inf
+            self._revision, self._retry_at, self._joint_blockers = saved, -inf, ()
             self._abort_count = self._retry_count = self._block_count = 0
             self._apply_event(Event.SAVE)
         if committed.header.refuted == saved:
             self._apply_event(Event.REFUTE)
         elif owned:
-            blockers = {name for notice in owned for name in notice.waiting_for} - {context.operator}
-            self._block_change(tuple(sorted(blockers)), inf)
+            blockers = set(self._joint_blockers).union(*(notice.waiting_for for notice in owned))
+            self._block_change(tuple(sorted(blockers - {context.operator})), inf)
         elif self._is_proved:
             self._retry_at = -inf
             self._apply_event(Event.RETRY)
         self._is_proved = bool(owned) or committed.header.refuted == saved
 
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
+        if len(attempt.id.initiators) > 1 and self._context.operator in attempt.id.initiators:
+            self._joint_blockers = closure.waiting_for
         if attempt is self._repair and closure.outcome is Outcome.SOLVED:
             self._repair_count, self._repair_at = 0, -inf
         if attempt is self._repair and closure.outcome is Outcome.REFUTED:

@@ -150,7 +150,8 @@ class RegistryState:
         is_unknown = self.header.base_epoch and all(
             r.standing is Standing.UNREPORTED for r in self.records.values()
         )
-        return None if is_unknown or not self.header.epoch else self._derive_verdict()
+        is_unsolved = not self.header.epoch or (self.header.is_held and not self.refuted)
+        return None if is_unknown or is_unsolved else self._derive_verdict()
 
     def _derive_verdict(self) -> Verdict:
         if not self.refuted:
@@ -160,7 +161,7 @@ class RegistryState:
     @property
     def is_below_minimum(self) -> bool:
         """Whether a lost history may have a later epoch than this one's latest."""
-        return not self._is_new and not self.header.is_held and self.header.epoch < self._minimum_epoch
+        return not self._is_new and self.header.epoch < self._minimum_epoch
 
     # Deciding an epoch
 

@@ -249,7 +249,8 @@ class Recorder(Observer):
         if header.epoch != self._last_epoch:
             self._record_epoch(header, rows)
         self._last_epoch = header.epoch
-        self.is_awaiting_first_solve = header.is_held and not (header.is_cold_due or header.epoch)
+        is_refuted = header.is_held and any(key.startswith("proof/") for key in rows)
+        self.is_awaiting_first_solve = header.is_held and not (header.is_cold_due or is_refuted)
 
     def _find_in_force(self, revision: Revision) -> SavedRevision:
         whole, deferred = self._revisions[Revision(revision.number, revision.identifier)], revision.deferred
