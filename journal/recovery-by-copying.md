@@ -38,7 +38,7 @@ differing digests start a repair.
 
 1. **Both ends can be lost.** Each would wait for the other's copy. An own end is therefore free beside a neighbour that is connected and `LOST`.
 2. **Copied states can contradict each other**, if one comes from an old disk. No repair exists then, and both would stay unverified for ever.
-   An audited proof on revisions in force now takes one end out of force. This is the only reset that recovery causes.
+   An audited proof on revisions in force now takes one end out of force. [Suspending the link](suspension-instead-of-eviction.md) has since replaced that.
 3. **A lost member cannot copy from neighbours whose names it lost.** The registry has to store them.
 4. **The fingerprint covered only the declarations.** It could confirm a guess with the wrong channels, so it now covers the shared values.
 5. **A verification can overtake a report.** Spin found a store that applies an old verification after it became `UNREPORTED`, and then calls a stale
