@@ -22,11 +22,11 @@ from chanmesh.core.agent.storage.replay import LogReplayer
 from chanmesh.core.leader import Leader, commit, decisions, verdicts
 from chanmesh.core.leader.commit import CommitRule
 from chanmesh.core.leader.decisions import AttemptDecider
+from chanmesh.core.leader.joint import JointScheduler
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.reservations import ReservationTable
-from chanmesh.core.leader.solves import SolveScheduler
 from chanmesh.wire.control import UNSEALED_WITHOUT_CONSTRAINTS, LinkVote, Presence, Sync, Vote
 from chanmesh.wire.peer import Frame
 from tests.core.cooperative import (
@@ -438,7 +438,7 @@ def search_derives_an_unsound_empty_nogood(monkeypatch):
 
 
 @register_race("wait for a pending relaxation", replace_result(verdicts, "list_relaxations", []), "P3")
-@register_race("joint attempt", replace_result(SolveScheduler, "open_joint_attempts", None), "pending")
+@register_race("joint attempt", replace_result(JointScheduler, "open_joint_attempts", None), "pending")
 def three_pinned_channels_rotate(_):
     ring = ("abc", "bca", "cab")
     cooperative = Cooperative(

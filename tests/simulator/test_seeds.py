@@ -46,6 +46,7 @@ def test_promises_hold_under_faults_and_rare_paths_are_reached():
         "fault.refused_save_count",
         "leader.blocked_count",
         "leader.joint_attempt_count",
+        "leader.merge_count",
         "leader.new_history_count",
         "leader.outdated_proof_count",
         "leader.reservation_count",

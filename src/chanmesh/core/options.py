@@ -6,6 +6,9 @@ from chanmesh.search.options import SearchOptions
 
 MAX_RETRY_COUNT = 4
 """An attempt's timeouts double with each retry, this many times."""
+MERGE_TIMEOUT_S = 480.0
+"""The initiators of an older merged attempt also search alone again, because one change may be undecidable.
+A change is merged only within the first half of that time."""
 
 
 def scale_offline_timeout(timeout_s: float, age_s: float) -> float:
@@ -68,6 +71,10 @@ class LeaderOptions:
     reservation_s: float = 0.4
     """How long an attempt that keeps losing races first holds back the younger ones that conflict with it."""
     max_reservation_s: float = 4.0
+    merge_delay_s: float = 8.0
+    """The least total time for which attempts repeat the search of an older one, before all are merged."""
+    min_merge_overlap: int = 8
+    """The least number of operators that search in both of two merged attempts. Fewer may all be hubs."""
     nightly_quiet_s: float = 3.0
     """A nightly run ends once no further member has answered for this long."""
     follower_interval_s: float = 0.1

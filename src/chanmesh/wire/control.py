@@ -240,6 +240,7 @@ class Outcome(IntEnum):
     REFUTED = 1
     ABORTED = 2
     CANCELLED = 3
+    MERGED = 4
 
 
 class Closure(Struct, frozen=True, array_like=True, gc=False):

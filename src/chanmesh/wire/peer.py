@@ -36,6 +36,8 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     """Empty if the attempt covers the whole cooperative."""
     retry_count: Annotated[int, Meta(ge=0, le=16)] = 0
     """How many earlier attempts at the same revisions timed out. Timeouts double with it."""
+    is_merged: bool = False
+    """It replaces the initiators' own attempts."""
 
     @property
     def is_global(self) -> bool:

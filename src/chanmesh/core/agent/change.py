@@ -7,7 +7,7 @@ from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.options import MAX_RETRY_COUNT
+from chanmesh.core.options import MAX_RETRY_COUNT, MERGE_TIMEOUT_S
 from chanmesh.wire.control import (
     MAX_WAITING_FOR_COUNT,
     NO_REVISION,
@@ -101,7 +101,8 @@ class ChangeScheduler:
         self._is_proved = bool(owned) or committed.header.refuted == saved
 
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
-        if len(attempt.id.initiators) > 1 and self._context.operator in attempt.id.initiators:
+        is_cycle = len(attempt.id.initiators) > 1 and not attempt.id.is_merged
+        if is_cycle and self._context.operator in attempt.id.initiators:
             self._joint_blockers = closure.waiting_for
         if attempt is self._repair and closure.outcome is Outcome.SOLVED:
             self._repair_count, self._repair_at = 0, -inf
@@ -112,11 +113,11 @@ class ChangeScheduler:
         if closure.outcome is Outcome.CANCELLED:
             self._apply_event(Event.CANCEL)
             self._retry_at = inf
-        elif closure.waiting_for:
+        elif closure.waiting_for and not attempt.id.is_merged:
             self._block_count += 1
             self._block_change(closure.waiting_for, now + _BLOCKED_BACKOFF.get_delay_s(self._block_count))
             self._context.peers.watch_peers(self.waiting_for)
-        elif closure.outcome is not Outcome.SOLVED:
+        elif closure.outcome in (Outcome.ABORTED, Outcome.REFUTED):
             self._retry_at = now + _RETRY_BACKOFF.get_delay_s(self._abort_count)
             self._abort_count += closure.outcome is Outcome.ABORTED
             # The second try asks the initiator for its links. Only a timeout lengthens the timeouts further.
@@ -140,10 +141,17 @@ class ChangeScheduler:
         self._repair_at = now + _REPAIR_DELAY_S
 
     def _is_own(self, attempt: AttemptState) -> bool:
-        return attempt.id.kind is AttemptKind.CHANGE and attempt.id.initiators == (self._context.operator,)
+        is_change = attempt.id.kind is AttemptKind.CHANGE and self._context.operator in attempt.id.initiators
+        return is_change and (attempt.id.is_merged or len(attempt.id.initiators) == 1)
 
     def _is_latest(self, attempt: AttemptState) -> bool:
         return attempt.revision.number == self._revision.number
+
+    def _get_search_deadline(self, attempt: AttemptState) -> float:
+        """Return until when the saved revision needs no attempt besides `attempt`."""
+        if not self._is_latest(attempt):
+            return -inf
+        return attempt.started_at + MERGE_TIMEOUT_S if attempt.id.is_merged else inf
 
     def schedule_attempts(self, now: float) -> float:
         """Start and withdraw the own attempts. Return when to call again."""
@@ -153,7 +161,10 @@ class ChangeScheduler:
         options, own = self._context.options, self._withdraw_outdated(now)
         if self.state in (_BLOCKED, _CANCELLED) and now >= self._retry_at:
             self._apply_event(Event.RETRY)
-        self._apply_event(Event.START if any(map(self._is_latest, own)) else Event.ABORT)
+        searched_until = max(map(self._get_search_deadline, own), default=-inf)
+        self._apply_event(Event.START if now < searched_until else Event.ABORT)
+        if self.state is _SEARCHING:
+            return searched_until
         if self.state is not _QUEUED:
             return self._retry_at if self.state in (_BLOCKED, _CANCELLED) else inf
         start_at = max(self._retry_at, own[-1].started_at + options.overtake_delay_s if own else -inf)
@@ -182,10 +193,11 @@ class ChangeScheduler:
             # The presence of a new neighbour arrives only after the attempt has started.
             is_young = now < attempt.started_at + self._context.options.peer_timeout_s
             defers_too_few = is_young and attempt.revision.is_newer_than(self._attempts.select_saved())
-            if not attempt.revision.is_newer_than(in_force) or defers_too_few or self.state is _REFUTED:
-                self._attempts.leave_attempt(attempt.id.number)
-            else:
+            is_pending = attempt.revision.is_newer_than(in_force)
+            if is_pending and not defers_too_few and self.state is not _REFUTED:
                 remaining.append(attempt)
+            elif is_pending or not attempt.id.is_merged:  # It goes on at the revision in force.
+                self._attempts.leave_attempt(attempt.id.number)
         return sorted(remaining, key=lambda attempt: attempt.started_at)
 
     def _schedule_repair(self, now: float) -> float:

@@ -1,6 +1,6 @@
 """The open attempts and their votes. None of it is durable: agents tell a new leader again."""
 
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Literal
@@ -32,6 +32,8 @@ class OpenAttempt:
     opened_at: float
     active_at: float
     orphaned_at: float
+    first_opened_at: float
+    """The earliest `opened_at` of itself and the attempts that were merged into it."""
     missing: dict[str, None]
     """The initiators that have no vote."""
     voters: set[str] = field(default_factory=set)
@@ -48,8 +50,6 @@ class OpenAttempt:
     """The sync that preceded each vote."""
     digest_sum: int = 0
     audit: Audit = field(default_factory=Audit)
-    waiting_for: tuple[str, ...] = ()
-    """Once it is closed: the operators that blocked it."""
     progress: dict[str, float] = field(default_factory=dict)
     detached: dict[str, None] = field(default_factory=dict)
     """The members without which a global attempt goes on (`roster`)."""
@@ -104,13 +104,17 @@ class OpenAttempt:
 
 
 class AttemptTable:
-    def __init__(self, options: LeaderOptions) -> None:
+    def __init__(self, options: LeaderOptions, random_bytes: Callable[[int], bytes]) -> None:
+        self._random_bytes = random_bytes
         self._options = options
         self.open: dict[int, OpenAttempt] = {}
         self._closures: tuple[dict[int, Closure], dict[int, Closure]] = ({}, {})
         """The recent ones, and those before them."""
         self._voted: dict[str, dict[OpenAttempt, Vote]] = {}
         self._initiated: dict[str, dict[OpenAttempt, None]] = {}
+
+    def draw_number(self) -> int:
+        return int.from_bytes(self._random_bytes(7))
 
     def find_closure(self, number: int) -> Closure | None:
         return self._closures[0].get(number) or self._closures[1].get(number)
@@ -124,7 +128,7 @@ class AttemptTable:
     def open_attempt(self, attempt_id: AttemptId, now: float) -> OpenAttempt:
         attempt = self.open.get(attempt_id.number)
         if attempt is None:
-            attempt = OpenAttempt(attempt_id, now, now, now, dict.fromkeys(attempt_id.initiators))
+            attempt = OpenAttempt(attempt_id, now, now, now, now, dict.fromkeys(attempt_id.initiators))
             self.open[attempt_id.number] = attempt
             attempt.listeners.update(attempt.missing)
             for operator in attempt_id.initiators:
@@ -139,7 +143,6 @@ class AttemptTable:
 
     def close_attempt(self, attempt: OpenAttempt, closure: Closure) -> None:
         del self.open[attempt.id.number]
-        attempt.waiting_for = closure.waiting_for
         for operator in attempt.votes:
             del self._voted[operator][attempt]
         for operator in set(attempt.id.initiators):

@@ -1,7 +1,7 @@
 """Takes the agents' messages about attempts, and commits, refutes or aborts each attempt."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from math import inf
 
 from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER, OpenAttempt, is_withdrawn
@@ -26,7 +26,7 @@ class AttemptDecider:
         self._reservations = ReservationTable(tables.attempts, options)
         self._undecided: dict[OpenAttempt, None] = {}
         """The attempts that may be ready to commit."""
-        self._closed: list[tuple[OpenAttempt, Outcome]] = []
+        self._closed: list[tuple[OpenAttempt, Closure]] = []
         self.ownerless_proofs: list[ProofRecord] = []
         """Audited proofs against no saved revision, until the leader has looked at them."""
 
@@ -75,6 +75,18 @@ class AttemptDecider:
         else:
             self._counters["blocked_count" if message.waiting_for else "retry_count"] += 1
             self.close_attempt(attempt, Outcome.ABORTED, message.waiting_for)
+
+    def start_attempt(
+        self, kind: AttemptKind, members: Sequence[str], retry_count: int, now: float, is_merged: bool = False
+    ) -> OpenAttempt:
+        """Open an attempt that no single agent can start, and tell `members` to join it."""
+        is_global = kind is AttemptKind.COLD
+        number, initiators = self._attempts.draw_number(), () if is_global else tuple(members)
+        attempt_id = AttemptId(
+            self._registry.header.cluster_id, number, kind, initiators, retry_count, is_merged
+        )
+        (self._updates.add_broadcast if is_global else self._updates.add_recipients)(members)
+        return self._attempts.announce_attempt(attempt_id, members, now)
 
     def excuse_voter(self, attempt: OpenAttempt, operator: str) -> None:
         """Let a global attempt commit without the vote of `operator`."""
@@ -131,11 +143,11 @@ class AttemptDecider:
         self._attempts.close_attempt(attempt, closure)
         self._reservations.remove_attempt(attempt)
         self._undecided.pop(attempt, None)
-        self._closed.append((attempt, outcome))
+        self._closed.append((attempt, closure))
         for operator in attempt.listeners:
             self._updates.add_closure(operator, closure)
 
-    def take_closed(self) -> list[tuple[OpenAttempt, Outcome]]:
+    def take_closed(self) -> list[tuple[OpenAttempt, Closure]]:
         closed, self._closed = self._closed, []
         return closed
 

@@ -16,6 +16,7 @@ from chanmesh.core.leader.attempts import MAX_LISTED_NAME_COUNT, AttemptTable, O
 from chanmesh.core.leader.audits import RepeatedAudit
 from chanmesh.core.leader.changes import ChangeTable
 from chanmesh.core.leader.decisions import AttemptDecider
+from chanmesh.core.leader.joint import JointScheduler
 from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.recovery import RegistryRecovery
@@ -66,15 +67,14 @@ class Leader:
         self._options = options
         self._registry = registry = RegistryState(stored, random_bytes, options, minimum_epoch)
         self._sessions = SessionTable(registry, options.reconnect_timeout_s, now)
-        self._attempts = AttemptTable(options)
+        self._attempts = AttemptTable(options, random_bytes)
         self._proofs = ProofTable(stored, registry, self._sessions)
         self._changes = ChangeTable(stored, registry, wall_clock)
         tables = LeaderTables(registry, self._sessions, self._attempts, self._proofs, self._changes)
         self._updates = UpdateQueue(tables, options.max_step_update_count)
         self._decider = AttemptDecider(tables, self._updates, options, self.counters)
-        self._solves = SolveScheduler(
-            *tables, self._updates, self._decider, options, self.counters, random_bytes, now
-        )
+        self._solves = SolveScheduler(tables, self._updates, self._decider, options, self.counters, now)
+        self._joint = JointScheduler(tables, self._decider, options, self.counters)
         self._recovery = RegistryRecovery(registry, self._sessions, self._changes)
         self._nightly: NightlyRun | None = None
         self._audit: RepeatedAudit | None = None
@@ -192,8 +192,9 @@ class Leader:
             self._run_maintenance(now)
         sessions.expire_unseen(now)
         wake_at = min(self._recovery.step(now), self._decider.commit_attempts(now))
-        for attempt, outcome in self._decider.take_closed():
-            self._on_attempt_closed(attempt, outcome, now)
+        for attempt, closure in self._decider.take_closed():
+            self._joint.on_attempt_closed(attempt, closure, now)
+            self._on_attempt_closed(attempt, closure.outcome, now)
         self._decide_refutations(now)
         self._solves.open_global_attempt(now)
         wake_at = min(wake_at, self._advance_nightly(now))
@@ -302,7 +303,7 @@ class Leader:
         if not self._proofs.is_changed:
             return
         self._updates.add_recipients(self._proofs.publish_refuted(self._find_refuted()))
-        self._solves.open_joint_attempts(now)
+        self._joint.open_joint_attempts(now)
 
     def _advance_nightly(self, now: float) -> float:
         """Start or finish the nightly run. Return when it times out."""
@@ -317,12 +318,13 @@ class Leader:
         return inf if self._nightly is None else self._nightly.deadline
 
     def _needs_maintenance(self) -> bool:
-        return bool(self._attempts.open) or self._solves.has_cycles or self._changes.has_unstored
+        return bool(self._attempts.open) or self._joint.has_cycles or self._changes.has_unstored
 
     def _run_maintenance(self, now: float) -> None:
         self._maintenance_at = inf
         self._solves.maintain_global_attempt(now)
         self._decider.expire_attempts(now)
         if not self._registry.header.is_held:
-            self._solves.open_joint_attempts(now)
+            self._joint.merge_attempts(now)
+            self._joint.open_joint_attempts(now)
             self._changes.store_changes()

@@ -46,7 +46,13 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "overtake_delay_s": [0.0],
         "max_frame_rate": [8],
     },
-    SimulatedLeaderOptions: {"max_step_update_count": [2], "reconnect_timeout_s": [0.1], "is_held": [True]},
+    SimulatedLeaderOptions: {
+        "max_step_update_count": [2],
+        "reconnect_timeout_s": [0.1],
+        "is_held": [True],
+        "merge_delay_s": [0.1],
+        "min_merge_overlap": [0],
+    },
     Timing: {"max_step_message_count": [1, 3], "vote_grant_s": [0.05, 1.0]},
 }
 

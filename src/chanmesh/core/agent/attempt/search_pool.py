@@ -13,6 +13,7 @@ from chanmesh.search.interface import BoundConstraint, Search
 from chanmesh.wire.declaration import Declaration
 
 MAX_IDLE_COUNT = 2
+"""And as many for each busy engine, because a hub takes 0.1 to 0.4 s to build one."""
 _PLACEHOLDER_CELL = "(unknown)"
 
 
@@ -98,9 +99,9 @@ class SearchPool:
 
     def release_adapter(self, adapter: SearchAdapter, changed_peers: Iterable[str]) -> None:
         self._busy_count -= 1
-        if len(self._idle) < MAX_IDLE_COUNT:
-            adapter.outdated = dict.fromkeys(changed_peers)
-            self._idle.append(adapter)
+        adapter.outdated = dict.fromkeys(changed_peers)
+        self._idle.append(adapter)
+        del self._idle[: -MAX_IDLE_COUNT * (1 + self._busy_count)]
 
     def retire_idle_engines(self) -> None:
         self._idle.clear()

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 from math import inf
+from zlib import crc32
 
 from msgspec.msgpack import encode
 
@@ -147,7 +148,10 @@ class SearchRun:
         if self._unwritten and now >= self._write_at:
             self.write_rows(revision)
             self._context.transaction.require_sync()
-            self._write_at = now + SYNC_INTERVAL_S * self._factor
+            # An agent cannot step during a sync, so all its searches share one. Co-hosted agents do not.
+            offset_s = crc32(self._context.operator.encode()) / 1000
+            interval_s = SYNC_INTERVAL_S * self._factor
+            self._write_at = (round((now + offset_s) / interval_s) + 1) * interval_s - offset_s
         return self._write_at if self._unwritten else inf
 
     def write_rows(self, revision: Revision) -> None:

@@ -179,20 +179,25 @@ class AttemptTable:
             self._context.counters["bad_message_count"] += 1
 
     def step(self, now: float, output: AgentOutput, has_backlog: bool) -> float:
-        """Step every young attempt that is due, and the old searches in turn. Return when to step again."""
-        old, has_young = None, False
+        """Step the attempts that are due, the young ones first. Return when to step again.
+
+        With `has_backlog`, old searches wait. So do retries, or the timeouts that it causes would prolong it.
+        """
+        old, has_young = [], False
         for state in self.open.values():
             if now < state.wake_at and not state.is_vote_postponed:
                 continue
             if state.is_searching and now - state.started_at >= YOUNG_AGE_S and not state.is_vote_postponed:
-                old = old or state
-            else:
+                old.append(state)
+            elif not (has_backlog and state.id.retry_count):
                 state.step(now, output)
                 has_young = True
-        self._has_skipped_old = old is not None and has_young and not self._has_skipped_old
-        if old is not None and not (self._has_skipped_old or has_backlog):
-            old.step(now, output)
-            self.open[old.id.number] = self.open.pop(old.id.number)
+        self._has_skipped_old = bool(old) and has_young and not self._has_skipped_old
+        for state in () if self._has_skipped_old or has_backlog else old:
+            state.step(now, output)
+            self.open[state.id.number] = self.open.pop(state.id.number)
+            if state.wake_at <= now:
+                break  # It has used a whole slice of local solving, and such searches take turns.
         wake_at = inf
         for number, state in self.open.items():
             wake_at = min(wake_at, state.wake_at)
