@@ -1,5 +1,6 @@
 """The open attempts and their votes. None of it is durable: agents tell a new leader again."""
 
+from collections import OrderedDict
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
@@ -15,7 +16,7 @@ from chanmesh.wire.peer import DIGEST_MODULUS, AttemptId, AttemptKind
 
 KEPT_VOTE_NUMBER = 0
 """The number of a vote that has outlived its session. A newer vote or revision replaces it."""
-MAX_CLOSURE_COUNT = 200_000
+MAX_CLOSURE_COUNT = 100_000
 MAX_STALL_TIMEOUT_S = 180.0
 MAX_LISTED_NAME_COUNT = 100
 _SEARCHING_INTERVAL_S = 12.0
@@ -108,16 +109,12 @@ class AttemptTable:
         self._random_bytes = random_bytes
         self._options = options
         self.open: dict[int, OpenAttempt] = {}
-        self._closures: tuple[dict[int, Closure], dict[int, Closure]] = ({}, {})
-        """The recent ones, and those before them."""
+        self.closures: OrderedDict[int, Closure] = OrderedDict()
         self._voted: dict[str, dict[OpenAttempt, Vote]] = {}
         self._initiated: dict[str, dict[OpenAttempt, None]] = {}
 
     def draw_number(self) -> int:
         return int.from_bytes(self._random_bytes(7))
-
-    def find_closure(self, number: int) -> Closure | None:
-        return self._closures[0].get(number) or self._closures[1].get(number)
 
     def get_votes(self, operator: str) -> Mapping[OpenAttempt, Vote]:
         return self._voted.get(operator, {})
@@ -149,9 +146,9 @@ class AttemptTable:
             del self._initiated[operator][attempt]
             if not self._initiated[operator]:
                 del self._initiated[operator]
-        if len(self._closures[0]) >= MAX_CLOSURE_COUNT // 2:
-            self._closures = ({}, self._closures[0])
-        self._closures[0][closure.attempt] = closure
+        self.closures[closure.attempt] = closure
+        if len(self.closures) > MAX_CLOSURE_COUNT:
+            self.closures.popitem(last=False)
 
     def add_vote(self, attempt: OpenAttempt, operator: str, vote: Vote, sync: Sync, now: float) -> None:
         """Keep `vote`, unless the operator's current vote is at least as new."""

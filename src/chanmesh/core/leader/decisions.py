@@ -98,7 +98,7 @@ class AttemptDecider:
         """Return the attempt that `operator` takes part in, or tell `operator` that it is over."""
         attempt, header = self._attempts.open.get(attempt_id.number), self._registry.header
         if attempt is None:
-            closure = self._attempts.find_closure(attempt_id.number)
+            closure = self._attempts.closures.get(attempt_id.number)
             if (
                 closure
                 or header.is_held

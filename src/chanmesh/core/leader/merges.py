@@ -16,12 +16,12 @@ merged with a hub's that covers many towns."""
 
 
 def _is_overlapping(first: OpenAttempt, second: OpenAttempt, min_count: int) -> bool:
-    counts = [
-        (len(each.progress.keys() & other.listeners.keys()), len(each.progress))
-        for each, other in ((first, second), (second, first))
-    ]
-    return max(counts)[0] >= min_count and all(
-        count >= MIN_OVERLAP_FRACTION * total for count, total in counts
+    first_count = len(first.progress.keys() & second.listeners.keys())
+    second_count = len(second.progress.keys() & first.listeners.keys())
+    return (
+        max(first_count, second_count) >= min_count
+        and first_count >= MIN_OVERLAP_FRACTION * len(first.progress)
+        and second_count >= MIN_OVERLAP_FRACTION * len(second.progress)
     )
 
 

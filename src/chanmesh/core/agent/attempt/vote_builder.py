@@ -28,7 +28,6 @@ class VoteBuilder:
         self._changes: dict[str, LinkChange] = {}
         self._link_votes: dict[str, LinkVote] = {}
         """Those that were built for the present `_changes`."""
-        self._joint_peers: dict[str, None] = {}
         self._skipped: dict[str, SkipReason] = {}
         self._checked_values: Mapping[str, int] | None = None
         self.is_revised = True
@@ -46,7 +45,7 @@ class VoteBuilder:
     @property
     def has_joint_link(self) -> bool:
         """Whether another agent's vote may need this agent's."""
-        return bool(self._joint_peers)
+        return any(change.peer is not None for change in self._changes.values())
 
     def has_work(self, values: Mapping[str, int]) -> bool:
         """Return whether anything may have changed since the last vote."""
@@ -87,29 +86,22 @@ class VoteBuilder:
         if end is not None and not satisfies_link(own, end):
             return False
         self._skipped.pop(peer, None)
-        self._joint_peers.pop(peer, None)
-        change = None
-        if link.is_full:
-            change = (
-                None
-                if end is None
-                else LinkChange(own, end, needs_peer=True, recovery_key=link.handshake.recovery_key)
-            )
-        elif base is None or not link.is_verified:
+        change: LinkChange | None
+        if not (link.is_full or link.is_verified):
             change = self._skip_link(peer, own, base)
-        elif end is not None and own != base.own:
-            change = (
-                LinkChange(own)
-                if end == base.peer
-                else LinkChange(own, end, not satisfies_link(own, base.peer))
-            )
+        elif end is not None and link.is_full:
+            change = LinkChange(own, end, needs_peer=True, recovery_key=link.handshake.recovery_key)
+        elif end is None or base is None or own == base.own:
+            change = None
+        elif end == base.peer:
+            change = LinkChange(own)
+        else:
+            change = LinkChange(own, end, not satisfies_link(own, base.peer))
         if change != self._changes.pop(peer, None):
             self._link_votes.pop(peer, None)
             self.is_revised = True
         if change is not None:
             self._changes[peer] = change
-            if change.peer is not None:
-                self._joint_peers[peer] = None
         return True
 
     def _skip_link(self, peer: str, own: LinkEnd, base: Link | None) -> LinkChange | None:
