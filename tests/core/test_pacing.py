@@ -3,7 +3,7 @@ from chanmesh.core.agent.attempt.stream import PACE_BURST_FRAMES, ReliableStream
 from chanmesh.core.options import AgentOptions
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
-from tests.core.cooperative import Cooperative, create_document
+from tests.core.cooperative import Cooperative, create_document, create_pair
 
 
 def receive_pace(stream, pace_ms, now):
@@ -25,6 +25,30 @@ def test_pace_shares_the_rate_among_active_peers_and_ends_with_the_load():
     for index in range(3000):
         meter.record_frame(f"n{index}", 11 + index / 1000)
     assert meter.pace_ms == 0
+
+
+def test_agent_that_lacks_cpu_time_paces_by_the_delay_of_its_inbox():
+    meter = LoadMeter(max_frame_rate=4000)
+    for now, delay_s, expected_pace_ms in ((10, 3.5, 3000), (12, 60, 10_000), (14, 0.5, 0)):
+        meter.inbox_delay_s = delay_s
+        meter.record_frame("a", now)
+        assert meter.pace_ms == expected_pace_ms
+
+
+def test_delay_of_the_own_inbox_only_postpones_retransmissions_and_peer_timeouts():
+    cooperative = create_pair()
+    agents = [cooperative.agents[name].agent for name in "ab"]
+    cooperative.hold_messages("a", "b")
+    cooperative.hold_messages("b", "a")
+    for agent in agents:
+        agent.set_inbox_delay(40)
+    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.run_for(38)
+    for agent in agents:
+        assert agent.is_in_attempt
+        assert not agent.counters.get("retransmit_count") and not agent.counters.get("peer_timeout_count")
+        agent.step(cooperative.agents[agent.operator].read_clock() + 40)
+        assert agent.counters["retransmit_count"] == agent.counters["peer_timeout_count"] == 1
 
 
 def test_paced_stream_sends_a_burst_and_then_only_the_newest_value():

@@ -79,7 +79,8 @@ class AgentRunner:
         self.operator = operator
         self.core: Agent | None = None
         """None before the first step, between a failure and the restart, and after `close`."""
-        self.inbox: deque[tuple[str, bytes]] = deque()
+        self.inbox: deque[tuple[str, bytes, float]] = deque()
+        """(sender, payload, time of arrival)."""
         self._inbox_bytes = 0
         self._batched_attempts: list[int] = []
         self._store = store
@@ -134,7 +135,7 @@ class AgentRunner:
             self._runtime.metrics["inbox_dropped_message_count"] += 1
             return
         self._runtime.metrics["received_message_count"] += 1
-        self.inbox.append((sender, payload))
+        self.inbox.append((sender, payload, time.monotonic()))
         self._inbox_bytes += len(payload)
         if self._inbox_bytes >= MAX_STEP_BYTES or len(self.inbox) >= URGENT_MESSAGE_COUNT:
             self._runtime.scheduler.enqueue(self._receive_job, is_urgent=True)
@@ -260,6 +261,7 @@ class AgentRunner:
                 runtime.scheduler.set_timer(self._step_job, self._resume_at)
                 return
             self._drain_inbox(core)
+            core.set_inbox_delay(now - self.inbox[0][2] if self.inbox else 0.0)
             has_backlog = not may_search or (bool(self.inbox) and now < self._drain_deadline)
             output = core.step(now, has_backlog)
             self._apply_output(output, now)
@@ -298,7 +300,7 @@ class AgentRunner:
         for _ in range(min(len(inbox), MAX_STEP_MESSAGE_COUNT)):
             if self._inbox_bytes <= remaining_bytes:
                 break
-            sender, payload = inbox.popleft()
+            sender, payload, _ = inbox.popleft()
             self._inbox_bytes -= len(payload)
             try:
                 message = _peer_decoder.decode(payload)

@@ -134,6 +134,9 @@ class Agent:
         elif sender != self.operator and len(self._messages) < MAX_WAITING_MESSAGE_COUNT:
             self._messages.append((sender, message))
 
+    def set_inbox_delay(self, delay_s: float) -> None:
+        self._context.load.inbox_delay_s = delay_s
+
     def set_presence(self, peer: str, presence: Presence) -> None:
         self._presence_changes[peer] = presence
 

@@ -3,7 +3,7 @@
 from collections.abc import Container, Hashable, Iterable, Mapping
 from math import inf
 
-from msgspec import Struct, field
+from msgspec import field
 
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.overlay import NO_HANDSHAKE, LinkOverlay, TentativeLink
@@ -15,15 +15,13 @@ from chanmesh.wire.search import SearchItem
 
 # Stream keys of the link state. They cannot equal a key that the search chooses.
 _HANDSHAKE, _VALUES = _LINK_KEYS = object(), object()
-_NO_VALUES: dict[str, int] = {}
 _LONG_TIMER_AGE_S = 15.0
 
 
-class PeerSession(Struct, eq=False, gc=False):
-    stream: ReliableStream = field(default_factory=ReliableStream)
+class PeerSession(ReliableStream, eq=False, gc=False):
     sent_handshake: LinkHandshake | None = NO_HANDSHAKE
     """What the peer has, or will have once the stream drains. None if that is unknown."""
-    sent_values: dict[str, int] | None = field(default_factory=lambda: _NO_VALUES)
+    sent_values: dict[str, int] | None = field(default_factory=dict)
     has_items: bool = False
     has_replied: bool = False
     is_paced: bool = False
@@ -84,7 +82,7 @@ class Exchange:
     def retransmit_frames(self, peer: str) -> None:
         """Resend what `peer` may have lost. A restarted peer answers with its new incarnation."""
         if (session := self.sessions.get(peer)) is not None:
-            session.stream.retransmit()
+            session.retransmit()
             self._outgoing[peer] = None
 
     def send_item(self, peer: str, key: Hashable, item: SearchItem) -> None:
@@ -92,7 +90,7 @@ class Exchange:
         if session is None:
             self._overlay.open_link(peer)
             session = self.open_session(peer)
-        session.stream.enqueue(key, item)
+        session.enqueue(key, item)
         session.has_items = True
         self._outgoing[peer] = None
 
@@ -100,14 +98,13 @@ class Exchange:
         """Apply `frame`. Return whether the peer restarted, and the frames that it made deliverable."""
         overlay, load = self._overlay, self._context.load
         link, session = overlay.open_link(peer), self.open_session(peer)
-        stream = session.stream
         load.record_frame(peer, now)
-        has_restarted = stream.observe_incarnation(frame.incarnation)
+        has_restarted = session.observe_incarnation(frame.incarnation)
         if has_restarted:
             self._context.counters["peer_restart_count"] += 1
             overlay.receive_end(peer, NO_HANDSHAKE, None)
             self.resend_ends((peer,))
-        frames = stream.accept(frame, self._incarnation, now)
+        frames = session.accept(frame, self._incarnation, now)
         for delivered in frames:
             overlay.receive_end(peer, delivered.handshake, delivered.values)
             if (
@@ -120,8 +117,8 @@ class Exchange:
         if self._is_announcement_deferred and not link.is_full:
             self.announce_changes()
         if frames and session.is_paced != (load.pace_ms > 0):
-            stream.is_frame_due = True
-        if stream.is_frame_due or stream.has_queued:
+            session.is_frame_due = True
+        if session.is_frame_due or session.has_queued:
             self._outgoing[peer] = None
         return has_restarted, frames
 
@@ -130,20 +127,21 @@ class Exchange:
         deadline, options, ack_delay_s = inf, self._context.options, self.get_ack_delay_s(now)
         # A peer may have joined later, and may still delay its acknowledgements.
         timeout_s = options.retransmit_timeout_s * self._get_timer_factor(now, 2 * _LONG_TIMER_AGE_S)
-        backoff = Backoff(timeout_s, options.max_retry_interval_s)
+        backoff, max_load_s = Backoff(timeout_s, options.max_retry_interval_s), (now - self._started_at) / 8
         for peer, session in self.sessions.items():
-            stream = session.stream
-            if stream.awaits_ack:
-                due_at = stream.sent_at + backoff.get_delay_s(stream.retransmit_count + 1)
+            if session.awaits_ack:
+                # A loss inflates `ack_delay_s` too, so it is bounded well below the peer timeout.
+                load_s = min(session.ack_delay_s, max_load_s) + self._context.load.inbox_delay_s
+                due_at = session.sent_at + load_s + backoff.get_delay_s(session.retransmit_count + 1)
                 deadline = min(deadline, due_at)
                 if now >= due_at:
                     self._context.counters["retransmit_count"] += 1
-                    stream.retransmit_count += 1
+                    session.retransmit_count += 1
                     self.retransmit_frames(peer)
-            if stream.owes_ack:
-                due_at = stream.received_at + ack_delay_s
+            if session.owes_ack:
+                due_at = session.received_at + ack_delay_s
                 if now >= due_at:
-                    stream.is_frame_due = True
+                    session.is_frame_due = True
                     self._outgoing[peer] = None
                 else:
                     deadline = min(deadline, due_at)
@@ -161,11 +159,10 @@ class Exchange:
             if peer in fixed or (session is None and not self._needs_session(peer, link)):
                 continue
             session = session or self.open_session(peer)
-            stream = session.stream
             self._enqueue_end(peer, link, session)
-            taken = stream.take_frame(now)
-            if stream.paced_until > now and stream.has_queued:
-                paced[peer] = stream.paced_until
+            taken = session.take_frame(now)
+            if session.paced_until > now and session.has_queued:
+                paced[peer] = session.paced_until
                 self._context.counters["paced_frame_count"] += 1
             if taken is None:
                 continue
@@ -173,7 +170,7 @@ class Exchange:
             handshake, values = payload.get(_HANDSHAKE), payload.get(_VALUES)
             has_items = len(payload) > (handshake is not None) + (values is not None)
             items = [item for key, item in payload.items() if key not in _LINK_KEYS] if has_items else []
-            numbers = (self._incarnation, stream.peer_incarnation, base, sequence, stream.received)
+            numbers = (self._incarnation, session.peer_incarnation, base, sequence, session.received)
             frames.append((peer, Frame(self._attempt, *numbers, priority, handshake, values, items, pace_ms)))
             session.is_paced = pace_ms > 0
         self._outgoing = dict.fromkeys(paced)
@@ -193,13 +190,13 @@ class Exchange:
         previous = session.sent_values
         if handshake != session.sent_handshake:
             session.sent_handshake, session.sent_values = handshake, None
-            session.stream.enqueue(_HANDSHAKE, handshake)
-            session.stream.enqueue(_VALUES, None)
+            session.enqueue(_HANDSHAKE, handshake)
+            session.enqueue(_VALUES, None)
         if values is not None and values != session.sent_values:
             session.sent_values = values
-            session.stream.enqueue(_VALUES, values)
+            session.enqueue(_VALUES, values)
         if previous and previous is not session.sent_values:
-            self._record_shown(peer, previous, session.sent_values or _NO_VALUES)
+            self._record_shown(peer, previous, session.sent_values or {})
 
     def record_last_values(self) -> None:
         """At the end of the attempt: note the values that were sent last and are not committed."""

@@ -13,7 +13,8 @@ def find_silent_peers(
 ) -> tuple[list[str], float]:
     """Return the peers that are offline or acknowledge nothing for their timeout, and the next such deadline.
 
-    The longer the attempt had run, the more a retry loses, and the longer a peer gets to return.
+    The longer the attempt had run, the more a retry loses, and the longer a peer gets to return. The own
+    inbox's delay does not count, because the acknowledgement may be waiting there.
     """
     options, peers = context.options, context.peers
     least_s = (
@@ -21,10 +22,10 @@ def find_silent_peers(
     )
     silent, deadline = [], inf
     for peer, session in exchange.sessions.items():
-        since = session.stream.silent_since if session.stream.awaits_ack else inf
-        expires_at = since + max(least_s, since - started_at)
+        since = session.silent_since if session.awaits_ack else inf
+        expires_at = since + max(least_s, since - started_at) + context.load.inbox_delay_s
         if not peers.is_reachable(peer, attempt):
-            offline_at = max(peers.unreachable.get(peer, started_at), session.stream.received_at, started_at)
+            offline_at = max(peers.unreachable.get(peer, started_at), session.received_at, started_at)
             age_s = offline_at - started_at
             timeout_s = (
                 scale_offline_timeout(options.peer_timeout_s, age_s)

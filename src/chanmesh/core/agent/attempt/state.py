@@ -407,7 +407,7 @@ class AttemptState:
         session = self._exchange.sessions[peer]
         if run.search.is_consistent:
             has_moved = peer in self._departed and self._departed[peer] != self._overlay.build_values(link)
-            return may_have_voted and (has_moved or (session.has_items and session.stream.awaits_ack))
+            return may_have_voted and (has_moved or (session.has_items and session.awaits_ack))
         is_violated = (
             values is not None and link.end and not satisfies_link(build_end(link.own, values), link.end)
         )

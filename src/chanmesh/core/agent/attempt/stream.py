@@ -21,12 +21,6 @@ PACE_BURST_FRAMES = 2
 Payload = dict[Hashable, Any]
 
 
-def _merge_payload(target: Payload, source: Payload) -> None:
-    for key, entry in source.items():
-        target.pop(key, None)
-        target[key] = entry
-
-
 class ReliableStream(Struct, eq=False, gc=False):
     peer_incarnation: int = 0
     received: int = 0
@@ -37,6 +31,8 @@ class ReliableStream(Struct, eq=False, gc=False):
     """When the retransmission timer last started."""
     silent_since: float = 0.0
     """While `awaits_ack`: since when the peer has acknowledged nothing."""
+    ack_delay_s: float = 0.0
+    """For how long the last acknowledgement was awaited."""
     retransmit_count: int = 0
     paced_until: float = 0.0
     """Queued entries wait until this time, because the peer is overloaded."""
@@ -89,7 +85,7 @@ class ReliableStream(Struct, eq=False, gc=False):
             self.paced_until = 0.0
         if frame.peer_incarnation == own_incarnation:
             if self._acknowledged < frame.ack <= self._sequence:
-                self._acknowledged = frame.ack
+                self._acknowledged, self.ack_delay_s = frame.ack, now - self.silent_since
                 while self._unacknowledged and self._unacknowledged[0][0] <= frame.ack:
                     del self._unacknowledged[0]
                 self.sent_at, self.silent_since, self.retransmit_count = now, now, 0
@@ -130,9 +126,10 @@ class ReliableStream(Struct, eq=False, gc=False):
         if self._is_resending:
             self._is_resending = False
             base = self._acknowledged
-            for _, earlier in self._unacknowledged:
-                _merge_payload(payload, earlier)
-            _merge_payload(payload, self._queued)
+            unsent, self._queued = self._queued, payload
+            for _, entries in (*self._unacknowledged, (0, unsent)):
+                for key, entry in entries.items():
+                    self.enqueue(key, entry)
             self._unacknowledged = []
         elif self._queued and is_window_open and now >= self.paced_until:
             payload = self._queued
