@@ -145,7 +145,6 @@ class Snapshot(NamedTuple):
     withdrawn: frozenset[int]
     """The channels that the band plan lacks."""
     is_registry_lost: bool
-    is_first_solve: bool
 
     def has_lost_end(self, *ends: str) -> bool:
         """Return whether one of `ends` may have lost its channels, and so cannot verify a link.

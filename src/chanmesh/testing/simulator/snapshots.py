@@ -13,9 +13,7 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
     history, leader = recorder.history, cluster.leader
     running = {name: driver for name, driver in cluster.agents.items() if driver.is_running}
     audit = leader.leader.get_status(leader.read_clock()).audit
-    # After a lost registry, a member that missed its first commit looks like an old disk from before it.
-    doubtful = cluster.agents if history.registry_losses else history.lost_disks
-    erased = {name for name in doubtful if not (name in results and results[name].channels)}
+    erased = {name for name in history.lost_disks if not (name in results and results[name].channels)}
     states = {name: state for name in cluster.agents if (state := _find_state(history, name, name in erased))}
     lost = [
         name
@@ -39,7 +37,6 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         ],
         history.band_plans[-1][1],
         bool(history.registry_losses),
-        any(epoch.is_first_solve for epoch in history.epochs[-1:]),
     )
 
 

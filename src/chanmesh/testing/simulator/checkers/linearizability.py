@@ -4,7 +4,6 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from chanmesh.checkers.problem import build_problem
-from chanmesh.model.result import Result
 from chanmesh.testing.simulator.checkers.refutation import has_contradiction_in_force
 from chanmesh.testing.simulator.history import Epoch, History
 
@@ -89,15 +88,6 @@ def _is_suspension(history: History, operator: str, earlier: Epoch, later: Epoch
     )
 
 
-def _is_of_hidden_commit(history: History, answer: Result, epoch: Epoch) -> bool:
-    """A delayed update from before a silent rollback can commit channels of which `epoch` knows nothing."""
-    return any(
-        lost.committed.get(answer.operator) == answer.assignment and history.is_hidden_from(lost, epoch)
-        for lost in history.epochs
-        if answer.operator in lost.committed
-    )
-
-
 def _check_answers(history: History) -> Iterator[str]:
     epochs = {epoch.number: epoch for epoch in history.epochs}
     for (operator, number), answers in history.results.items():
@@ -105,8 +95,7 @@ def _check_answers(history: History) -> Iterator[str]:
         if len(answers) > 1:
             yield f"epoch {number} changed from {answer} to {answers[1]}"
         elif epoch is None or operator not in (covered := epoch.in_force | epoch.refuted):
-            if epoch is None or not _is_of_hidden_commit(history, answer, epoch):
-                yield f"no decided epoch covers {answer}"
+            yield f"no decided epoch covers {answer}"
         elif answer.revision != covered[operator].number:
             yield f"{answer} is of an epoch that covers revision {covered[operator].number}"
         elif (answer.status == "unsatisfiable", answer.refuted_count) != (

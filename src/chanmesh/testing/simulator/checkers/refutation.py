@@ -19,11 +19,7 @@ def check_refutations(history: History) -> Iterator[str]:
     for epoch in history.epochs:
         if not is_satisfiable(history.list_documents(epoch).values()):
             yield f"the revisions in force in epoch {epoch.number} are unsatisfiable"
-        # A test cluster that silently goes back to its first solve repeats that verdict for whoever is left.
-        is_repeated = epoch.is_first_solve and any(
-            each.time < epoch.time <= each.revealed_at for each in history.rollbacks
-        )
-        if epoch.refuted and not is_repeated:
+        if epoch.refuted:
             yield from _check_epoch(history, epoch)
 
 
@@ -53,12 +49,7 @@ def _check_epoch(history: History, epoch: Epoch) -> Iterator[str]:
 
 
 def _restrict_in_force(history: History, epoch: Epoch, operator: str, withdrawn: set[int]) -> JsonObject:
-    known = (
-        each
-        for each in history.iterate_states(operator, epoch)
-        if not history.is_hidden_from(each.epoch, epoch)
-    )
-    revision, state = epoch.in_force[operator], next(known, None)
+    revision, state = epoch.in_force[operator], next(history.iterate_states(operator, epoch), None)
     later = [
         each.document
         for time, each in history.saves[operator]
