@@ -1,6 +1,5 @@
 """What the operators and the cooperative do in one seed: saves, reads, what-ifs, solves and cancellations."""
 
-from collections.abc import Iterable
 from random import Random
 
 from chanmesh.checkers.neighbours import list_named_neighbours
@@ -93,29 +92,21 @@ class EventPlan:
             self._cluster.scheduler.call_later(0.0, self._read_any_agent)
 
     def perform_manual_steps(self) -> None:
-        """Supply lost documents, repeat a lost request for the first solve, and retry cancelled changes.
-
-        A member that lost its state together with the registry cannot rule out a link to an unknown name, so
-        the cooperative removes the names that it waits for.
-        """
+        """Supply lost documents, repeat a lost request for the first solve, and retry cancelled changes."""
         for operator, driver in self._cluster.agents.items():
             self._clients.supply_lost_document(operator)
             if operator in self._cancelled:
                 status = driver.agent.get_status()
                 if driver.is_running and status.state == "cancelled":
                     self.request_solve(is_cold=False)
-            if self._recorder.history.registry_losses and driver.is_running and driver.agent.in_force is None:
-                self._remove_names(driver.agent.get_status().waiting_for)
         if self._recorder.is_awaiting_first_solve:
             self.request_solve(is_cold=True)
 
     def remove_unknown_names(self) -> None:
         """After a lost registry, an unknown name counts as offline until the cooperative removes it."""
         documents = (each for documents in self._recorder.history.submitted.values() for each in documents)
-        self._remove_names({self._generator.future_operator}.union(*map(list_named_neighbours, documents)))
-
-    def _remove_names(self, names: Iterable[str]) -> None:
-        for name in sorted(set(names).difference(self._cluster.agents, self._cluster.removed_operators)):
+        names = {self._generator.future_operator}.union(*map(list_named_neighbours, documents))
+        for name in sorted(names.difference(self._cluster.agents, self._cluster.removed_operators)):
             self._recorder.log(f"REMOVE {name}")
             self._cluster.revoke_member(name)
 

@@ -124,19 +124,11 @@ def _check_uncovered_reads(history: History) -> Iterator[str]:
 
 
 def _check_reads(history: History) -> Iterator[str]:
-    held = {0, *(epoch.number for epoch in history.epochs if epoch.is_first_solve)}
     for read in history.reads:
         result = read.result
         earlier = [epoch.number for epoch in history.epochs if epoch.time < read.started_at]
         earlier += [other.result.epoch for other in history.reads if other.ended_at < read.started_at]
-        is_before_first_epoch = any(
-            each.epoch == result.epoch
-            and each.epoch in held
-            and each.time < read.ended_at
-            and read.started_at < each.revealed_at
-            for each in history.rollbacks
-        )
-        if result.epoch < max(earlier, default=0) and not is_before_first_epoch:
+        if result.epoch < max(earlier, default=0):
             yield f"a read from {read.started_at} s returned {result} after epoch {max(earlier)}"
         if result.status != "pending" and result.revision < read.acknowledged_revision:
             yield f"a read returned {result} after revision {read.acknowledged_revision} was acknowledged"
