@@ -49,7 +49,9 @@ def _check_epoch(history: History, epoch: Epoch) -> Iterator[str]:
 
 
 def _restrict_in_force(history: History, epoch: Epoch, operator: str, withdrawn: set[int]) -> JsonObject:
-    revision, state = epoch.in_force[operator], next(history.iterate_states(operator, epoch), None)
+    """The channels of a lost epoch belong to its revisions, and not to those that `epoch` judges."""
+    revision, states = epoch.in_force[operator], history.iterate_states(operator, epoch)
+    state = next((each for each in states if not history.is_hidden_from(each.epoch, epoch)), None)
     later = [
         each.document
         for time, each in history.saves[operator]
