@@ -62,7 +62,7 @@ def _restrict_in_force(history: History, epoch: Epoch, operator: str, withdrawn:
 
 def _are_saves_satisfiable(history: History, epoch: Epoch, withdrawn: set[int]) -> bool:
     """Return whether each combination of saves that the leader may take for the latest is satisfiable."""
-    covered = epoch.in_force | epoch.refuted
+    covered = {name: each.whole or each for name, each in (epoch.in_force | epoch.refuted).items()}
     options = [sorted(_list_latest(history, epoch, name), key=covered[name].__ne__) for name in covered]
     return all(
         is_satisfiable(restrict_document(each.document, withdrawn) for each in revisions)
