@@ -152,19 +152,26 @@ def _iterate_premises(
     """Yield the channels that `nogood` may assume for its offline operators, as variables that are true.
 
     If such an operator took part after all, a sealed literal can name a channel that it sent instead. A
-    participant with an unverified link to one assumes that its own end keeps its channels.
+    participant with an unverified link to one assumes that its own end keeps its channels. The pins of
+    all such links hold together, although a lost member's copies of them can differ.
     """
-    options: dict[Cell, list[int]] = {}
+    options: dict[tuple[Cell, str], list[int]] = {}
     for channels in (attempt.linked_channels, attempt.sent_channels):
         for cell in variables:
             if cell[0] in nogood.offline and cell in channels:
-                options.setdefault(cell, []).extend(sorted(channels[cell]))
+                options.setdefault((cell, cell[0]), []).extend(sorted(channels[cell]))
     for operator in nogood.offline:
         for cell, pinned in attempt.pinned_channels.get(operator, {}).items():
             if cell in variables:
-                options.setdefault(cell, []).extend(sorted(pinned))
-    if any(len(attempt.linked_channels.get(cell, ())) > 1 for cell in options if cell[0] in nogood.offline):
+                source = cell[0] if cell[0] in nogood.offline else operator
+                options.setdefault((cell, source), []).extend(sorted(pinned))
+    if any(
+        len(attempt.linked_channels.get(cell, ())) > 1 for cell, _ in options if cell[0] in nogood.offline
+    ):
         yield _CONTRADICTION  # An epoch moved the cell meanwhile, and steps may assume either channel.
-    literals = ([variables[cell].get(each, 0) for each in dict.fromkeys(options[cell])] for cell in options)
+    literals = (
+        [variables[cell].get(each, 0) for each in dict.fromkeys(values)]
+        for (cell, _), values in options.items()
+    )
     for premise in product(*literals):
         yield list(premise) if all(premise) else _CONTRADICTION
