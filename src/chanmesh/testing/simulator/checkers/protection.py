@@ -59,6 +59,12 @@ def _check_unverified_moves(history: History) -> Iterator[str]:
 
 def _check_locks(history: History) -> Iterator[str]:
     for time, operator, revision, cell, channel in history.locks:
+        commits = [each for each in history.epochs if operator in each.committed and each.time < time]
+        if any(
+            each.committed[operator].get(cell) != channel and history.was_disk_lost(operator, each.time, time)
+            for each in commits[-1:]
+        ):
+            continue  # The locked channel is that of an old disk, and is not in force.
         lifted_at = min(
             (
                 saved_at
