@@ -138,12 +138,19 @@ class FaultInjector:
         """A member is revoked, and joins again under its name with its old store or an empty one."""
         cluster, operator = self._cluster, driver.operator
         downtime_s = self._draw_duration()
-        self._call_later(downtime_s, cluster.removed_operators.remove, operator)
+        self._call_later(downtime_s, self._enrol_member, operator)
         if self._random.random() < 0.5:
             self._replace_disk(driver, {}, downtime_s)
         else:
             self._stop_agent(driver, downtime_s)
         cluster.revoke_member(operator)
+
+    def _enrol_member(self, operator: str) -> None:
+        """Only a leader enrols a member, so it has heard of the revocation before."""
+        if self._cluster.leader.is_serving:
+            self._cluster.removed_operators.remove(operator)
+        else:
+            self._call_later(0.0009, self._enrol_member, operator)
 
     def _replace_disk(self, driver: AgentDriver, rows: dict[str, bytes], downtime_s: float) -> None:
         self._stop_agent(driver, downtime_s)
