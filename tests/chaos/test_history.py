@@ -349,6 +349,8 @@ def test_reported_epoch_must_stay_readable(history):
     history["refusal"] = AssignmentRead(**build_request("a", 11, "refused"), epoch=2)
     assert_violation(history, "P2", "epoch 2 was reported")
     history["full_disk"] = Fault(4, "full-disk", ("process",), full_disks=("a",))
+    assert_violation(history, "P2", "epoch 2 was reported")
+    history["registry_loss"] = Fault(10.5, "registry_loss", is_registry_lost=True)
     assert check_history(history.values()).violations == []
 
 

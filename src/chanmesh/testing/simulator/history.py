@@ -82,6 +82,8 @@ class Read(NamedTuple):
     result: Result
     acknowledged_revision: int
     """The operator's last acknowledged revision when the read started, or 0 if its disk lost that."""
+    has_failed_write: bool = False
+    """The agent's disk was full, so only the registry may hold the epoch."""
 
 
 class Refusal(NamedTuple):
@@ -141,10 +143,12 @@ class Snapshot(NamedTuple):
     lost_documents: frozenset[str]
     """The members whose disk was replaced by one that lacks the revision of that state."""
     earlier_states: list[tuple[str, OperatorState]]
-    """Those of the same members, if a neighbour's link to one is unverified and so may hold any of them."""
+    """Those of the same members that a neighbour's unverified link still holds after a second loss."""
     withdrawn: frozenset[int]
     """The channels that the band plan lacks."""
     is_registry_lost: bool
+    removed: frozenset[str] = frozenset()
+    """The names that the cooperative has revoked."""
 
     def has_lost_end(self, *ends: str) -> bool:
         """Return whether one of `ends` may have lost its channels, and so cannot verify a link.

@@ -100,14 +100,14 @@ class Recorder(Observer):
                 self._last_channels[result.operator] = result.channels
                 self.on_new_channels(result.operator)
 
-    def record_read(self, read: Read, can_write: bool) -> None:
-        """An agent whose disk is full still answers, but cannot keep the epoch."""
+    def record_read(self, read: Read) -> None:
         self.log(f"read from {read.started_at}: {read.result}")
         self.history.reads.append(read)
         if read.result.status != "pending":
             self.record_result(read.result)
-            if can_write:
-                self._reported[read.result.operator, read.result.epoch] = read
+            key = (read.result.operator, read.result.epoch)
+            if not (read.has_failed_write and key in self._reported):
+                self._reported[key] = read
 
     def read_past_epochs(self, driver: AgentDriver, unapplied_keys: Iterable[str] = ()) -> None:
         keys = {key for key in (*driver.store.rows, *unapplied_keys) if key.startswith("history/")}

@@ -95,9 +95,6 @@ class SeedRun:
             driver.fails_next_write = False
         self.cluster.leader.fails_next_write = False
         snapshot = self._wait_for_quiescence()
-        if snapshot is not None and self.history.registry_losses:
-            self._events.remove_unknown_names()
-            snapshot = self._wait_for_quiescence()
         if snapshot is not None and self.history.epochs[-1].refuted:
             snapshot = self._repeat_audit()
         if snapshot is not None:
@@ -114,6 +111,9 @@ class SeedRun:
             self._probe_offline_operator(snapshot)
             if (snapshot := self._wait_for_quiescence()) is not None:
                 self._probe_what_if(snapshot, may_time_out=bool(is_lossy))
+        if snapshot is not None and self.history.registry_losses:
+            self._events.remove_unknown_names()
+            self._wait_for_quiescence()
         for driver in self.cluster.agents.values():
             self.recorder.read_past_epochs(driver)
         counters = collect_counters(self.cluster, self.history)

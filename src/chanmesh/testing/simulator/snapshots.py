@@ -2,7 +2,9 @@
 
 from math import inf
 
+from chanmesh.core.agent.link.state import map_values
 from chanmesh.model.result import Result
+from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.clients import get_saved_revision
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.history import History, OperatorState, Snapshot
@@ -31,12 +33,26 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         [
             (name, state)
             for name in lost
-            if any(name in result.unverified for result in results.values())
             for state in history.iterate_states(name, states[name].epoch)
             if name in state.epoch.committed
+            and any(
+                name in result.unverified and _is_last_known_state(history, cluster.agents[peer], name, state)
+                for peer, result in results.items()
+            )
         ],
         history.band_plans[-1][1],
         bool(history.registry_losses),
+        frozenset(cluster.removed_operators),
+    )
+
+
+def _is_last_known_state(history: History, driver: AgentDriver, operator: str, state: OperatorState) -> bool:
+    """Return whether the link of `driver` holds `state` of `operator`, and later updates can be lost."""
+    link, since = driver.agent.links.get(operator), state.epoch.time
+    return (
+        link is not None
+        and map_values(link.peer).items() <= state.channels.items()
+        and (history.was_registry_lost(since, inf) or history.was_disk_lost(driver.operator, since, inf))
     )
 
 

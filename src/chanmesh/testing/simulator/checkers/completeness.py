@@ -30,8 +30,12 @@ def _check_documents(snapshot: Snapshot, history: History) -> Iterator[str]:
         revision = covered.get(result.epoch, {}).get(operator)
         if revision is None or (revision.whole or revision) != snapshot.saved[operator]:
             yield f"epoch {result.epoch} does not cover the saved document of {operator}"
-        elif not history.registry_losses and (unknown := set(revision.deferred) - snapshot.saved.keys()):
-            yield f"{operator} still defers {sorted(unknown)}, which the registry knows not to be members"
+        elif absent := sorted(
+            name
+            for name in {*revision.deferred, *result.unverified} - snapshot.saved.keys()
+            if name in snapshot.removed or not snapshot.is_registry_lost
+        ):
+            yield f"{operator} still waits for {absent}, which the registry knows not to be members"
 
 
 def check_coverage(snapshot: Snapshot) -> Iterator[str]:

@@ -15,7 +15,8 @@ def check_linearizability(history: History) -> Iterator[str]:
     yield from _check_uncovered_reads(history)
     yield from _check_reported_revisions(history)
     for time, read in history.refusals:
-        if not history.was_disk_lost(read.result.operator, read.ended_at, time):
+        has_no_copy = read.has_failed_write and history.was_registry_lost(read.started_at, time)
+        if not (has_no_copy or history.was_disk_lost(read.result.operator, read.ended_at, time)):
             yield f"{read.result} was reported at {read.ended_at} s, and was unknown at {time} s"
 
 
@@ -84,7 +85,7 @@ def _is_suspension(history: History, operator: str, earlier: Epoch, later: Epoch
     ]
     results = [result for each in epochs for result in history.results.get((operator, each.number), ())]
     return any(set(new.deferred) <= set(result.unverified) for result in results[-1:]) and any(
-        has_contradiction_in_force(history, each, operator) for each in reversed(epochs)
+        has_contradiction_in_force(history, each, operator) for each in reversed(epochs) if each.in_force[operator] == old
     )
 
 
