@@ -79,6 +79,7 @@ class Recorder(Observer):
         self._applied_epochs: dict[str, int] = {}
         self._attempts: dict[int, Attempt] = {}
         self._attempt_documents: dict[tuple[int, str], Document] = {}
+        self._derivations: set[tuple[int, bytes]] = set()
         self._secrets: dict[bytes, DeclarationIndex] = {}
         self._vote_channels: dict[bytes, dict[str, int]] = {}
         self._reported: dict[tuple[str, int], Read] = {}
@@ -160,6 +161,7 @@ class Recorder(Observer):
 
     def on_agent_step(self, driver: AgentDriver, output: AgentOutput) -> None:
         self._record_attempts(driver, output)
+        self._record_unwritten_derivations(driver)
         for key, data in output.writes.items():
             table, _, name = key.partition("/")
             if (
@@ -171,11 +173,7 @@ class Recorder(Observer):
                 saved = self._revisions[revision] = SavedRevision(int(name), msgpack.decode(document))
                 self.history.saves.setdefault(driver.operator, []).append((self._scheduler.now, saved))
             elif table == "attempt" and data and name.partition("/")[2].startswith(LOG_PREFIX):
-                attempt, derivation = self._attempts[int(name.partition("/")[0])], decode_derivation(data)
-                attempt.nogoods[derivation.nogood] = None
-                attempt.claim_slots[derivation.nogood.id] = derivation.claim_slots
-                for codebook in derivation.codebooks:
-                    _add_codebook(attempt, codebook)
+                self._record_derivation(int(name.partition("/")[0]), data)
             elif table == "vote" and data:
                 if (values := msgpack.decode(data, type=agent_rows.Candidate).values) is not None:
                     self._vote_channels[bytes.fromhex(name)] = values
@@ -184,6 +182,23 @@ class Recorder(Observer):
         if self._applied_epochs.get(driver.operator) != driver.agent.applied_epoch:
             self._applied_epochs[driver.operator] = driver.agent.applied_epoch
             self.read_past_epochs(driver, output.writes)
+
+    def _record_unwritten_derivations(self, driver: AgentDriver) -> None:
+        """A short search never stores its rows, which alone may hold the codebook of a nogood that it sent."""
+        for state in driver.agent._attempts.open.values():
+            for key, data in state._run._unwritten.items() if state._run else ():
+                if data and key.startswith(LOG_PREFIX):
+                    self._record_derivation(state.id.number, data)
+
+    def _record_derivation(self, attempt_number: int, data: bytes) -> None:
+        if (attempt_number, data) in self._derivations:
+            return
+        self._derivations.add((attempt_number, data))
+        attempt, derivation = self._attempts[attempt_number], decode_derivation(data)
+        attempt.nogoods[derivation.nogood] = None
+        attempt.claim_slots[derivation.nogood.id] = derivation.claim_slots
+        for codebook in derivation.codebooks:
+            _add_codebook(attempt, codebook)
 
     def _record_attempts(self, driver: AgentDriver, output: AgentOutput) -> None:
         operator, epoch = driver.operator, driver.agent.applied_epoch
