@@ -184,7 +184,7 @@ class Recorder(Observer):
             self.read_past_epochs(driver, output.writes)
 
     def _record_unwritten_derivations(self, driver: AgentDriver) -> None:
-        """A short search never stores its rows, which alone may hold the codebook of a nogood that it sent."""
+        """A short search never stores its rows, which alone may hold the codebook of a sent nogood."""
         for state in driver.agent._attempts.open.values():
             for key, data in state._run._unwritten.items() if state._run else ():
                 if data and key.startswith(LOG_PREFIX):

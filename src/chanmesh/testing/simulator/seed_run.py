@@ -37,6 +37,10 @@ class LivelockError(Exception):
     """A run exceeded `MAX_EVENT_COUNT`."""
 
 
+def _is_solved(snapshot: Snapshot) -> bool:
+    return all(result.assignment is not None for result in snapshot.results.values())
+
+
 class SeedRun:
     def __init__(
         self,
@@ -105,15 +109,14 @@ class SeedRun:
         is_lossy = self.network.loss_probability or self.network.late_probability
         if not (self._faults or is_lossy or self.cluster.removed_operators):
             self.history.unexplained_stall_count = self.cluster.leader.leader.counters["stall_count"]
-        if snapshot is not None and all(
-            result.assignment is not None for result in snapshot.results.values()
-        ):
+        if snapshot is not None and _is_solved(snapshot):
             self._probe_offline_operator(snapshot)
-            if (snapshot := self._wait_for_quiescence()) is not None:
-                self._probe_what_if(snapshot, may_time_out=bool(is_lossy))
+            snapshot = self._wait_for_quiescence()
         if snapshot is not None and self.history.registry_losses:
             self._events.remove_unknown_names()
-            self._wait_for_quiescence()
+            snapshot = self._wait_for_quiescence()
+        if snapshot is not None and _is_solved(snapshot):
+            self._probe_what_if(snapshot, may_time_out=bool(is_lossy))
         for driver in self.cluster.agents.values():
             self.recorder.read_past_epochs(driver)
         counters = collect_counters(self.cluster, self.history)

@@ -85,7 +85,9 @@ def _is_suspension(history: History, operator: str, earlier: Epoch, later: Epoch
     ]
     results = [result for each in epochs for result in history.results.get((operator, each.number), ())]
     return any(set(new.deferred) <= set(result.unverified) for result in results[-1:]) and any(
-        has_contradiction_in_force(history, each, operator) for each in reversed(epochs) if each.in_force[operator] == old
+        has_contradiction_in_force(history, each, operator)
+        for each in reversed(epochs)
+        if each.in_force[operator] == old
     )
 
 
