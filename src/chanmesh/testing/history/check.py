@@ -10,6 +10,7 @@ from functools import cache, partial
 
 from msgspec import Struct
 
+from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import build_problem
 from chanmesh.checkers.refuted import check_refuted_counts, get_in_force, is_global_refutation
 from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S
@@ -128,7 +129,13 @@ def check_listings(history: HistoryIndex) -> Iterator[Violation]:
         reports = history.by_epoch[listings[0].epoch]
         in_force = {name: document for name, each in reports.items() if (document := each.document)}
         refuted = {name: each.refuted.document for name, each in reports.items() if each.refuted}
-        yield from check_consent_listings(listings, in_force, refuted)
+        blocked = {event.operator for event in history.events if isinstance(event, Blocked)}
+        saved = {
+            name: remove_neighbours(history.logs[name].versions[-1].document, each.deferred)
+            for name, each in reports.items()
+            if each.refuted or name in blocked
+        }
+        yield from check_consent_listings(listings, in_force, saved)
         # After a loss, a link that no read has shown looks like a deferred one.
         entries = in_force | {
             name: each.in_force.document

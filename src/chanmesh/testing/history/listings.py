@@ -1,29 +1,37 @@
 """Checks explanations (P10) and consent listings (P11), which are read once every change has a verdict."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 from chanmesh.checkers.problem import JsonObject, build_problem, get_neighbour, get_terms
 from chanmesh.testing.history.format import Listing, Violation
 from chanmesh.testing.history.refutations import find_contradictory_region
 
 
-def check_consent_listings(
-    listings: Sequence[Listing], in_force: Mapping[str, JsonObject], owners: Collection[str]
-) -> Iterator[Violation]:
-    """An operator lists exactly the neighbours' constraints that bind it.
-
-    The `owners` of refuted revisions list the consent of those revisions, so they are skipped.
-    """
+def _index_binding_constraints(documents: Iterable[JsonObject]) -> dict[str, dict[str, JsonObject]]:
     binding: dict[str, dict[str, JsonObject]] = defaultdict(dict)
-    for operator, entry, _, definition in build_problem(in_force.values()).relations:
+    for operator, entry, _, definition in build_problem(documents).relations:
         section, _, name = entry.partition(".")
         if section == "constraints":
             binding[get_neighbour(definition)][f"{operator}/{name}"] = definition
+    return binding
+
+
+def check_consent_listings(
+    listings: Sequence[Listing], in_force: Mapping[str, JsonObject], saved: Mapping[str, JsonObject]
+) -> Iterator[Violation]:
+    """An operator lists exactly the neighbours' constraints in force to which its saved revision consents.
+
+    `saved` holds the saved revisions that are refuted or blocked.
+    """
+    binding = _index_binding_constraints(in_force.values())
     for listing in listings:
-        if listing.operator in owners or listing.operator not in in_force:
+        if (operator := listing.operator) not in in_force:
             continue
-        expected = {name: get_terms(definition) for name, definition in binding[listing.operator].items()}
+        if operator in saved:
+            documents = {**in_force, operator: saved[operator]}
+            binding[operator] = _index_binding_constraints(documents.values())[operator]
+        expected = {name: get_terms(definition) for name, definition in binding[operator].items()}
         listed = {
             f"{item['operator']}/{item['name']}": get_terms(item["bound"])
             for item in listing.neighbour_constraints
