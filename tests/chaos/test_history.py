@@ -19,6 +19,7 @@ from chanmesh.testing.history.format import (
     Initial,
     Listing,
     QuietNightly,
+    StoredVote,
     WhatIf,
     Withdrawal,
     Write,
@@ -307,6 +308,24 @@ def test_change_is_blocked_only_if_it_needs_a_lost_member_to_move(lost_history, 
     report = check_history(events)
     assert [text in each.message for each in report.violations] == [True] * bool(text)
     assert report.counts.get("confirmed_blocked_count", 0) == (not text)
+
+
+@pytest.mark.parametrize(
+    ("channel", "voted_channel", "outcome"),
+    [(1, 1, "confirmed"), (1, 2, "undecided"), (2, 2, "undecided"), (2, 1, None)],
+)
+def test_blocked_change_is_checked_against_each_lost_vote(lost_history, channel, voted_channel, outcome):
+    typo = {"cells": {"y": {"channels": [1]}}, "rules": DOCUMENT_A["rules"]}
+    lost_history["replacement"].body = merge_patch(merge_patch(DOCUMENT_B, ONLY_ONE), typo)
+    lost_history["restriction"].body = {"cells": {"x": {"channels": [channel]}}}
+    lost_history["b2"] = build_read("b", 5, 2, 2, refuted_count=1)
+    loss = next(event for event in lost_history.values() if isinstance(event, Fault) and event.lost_disks)
+    loss.last_epochs, loss.votes = {}, {"b": [StoredVote(1, (), {"x": voted_channel})]}
+    report = check_history([*lost_history.values(), Healed(4, 10), Blocked(12, "a", 2, 2, ("b",))])
+    assert ["fits the channels" in each.message for each in report.violations] == [True] * (not outcome)
+    assert [name for name in report.counts if "blocked" in name] == [f"{outcome}_blocked_count"] * bool(
+        outcome
+    )
 
 
 def test_channel_of_an_offline_member_is_protected_after_a_lost_registry(history):

@@ -5,10 +5,14 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec import msgpack
+
 from chanmesh.agent.store import Store
 from chanmesh.core.agent import Agent
+from chanmesh.core.agent.storage.rows import Candidate
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.model.result import Result
+from chanmesh.testing.history.format import StoredVote
 
 MAX_GAP = 100
 """Clients read nearly every epoch, so the others lie shortly before one that they have read."""
@@ -18,6 +22,7 @@ class StoredResults(NamedTuple):
     results: list[Result]
     last_epoch: int | None
     """None if the store has a vote, which a later epoch may have committed."""
+    votes: list[StoredVote]
 
 
 def read_stored_results(path: Path, operator: str, epochs: Iterable[int]) -> StoredResults:
@@ -29,4 +34,10 @@ def read_stored_results(path: Path, operator: str, epochs: Iterable[int]) -> Sto
         ):
             with contextlib.suppress(EpochUnavailableError):
                 results.append(agent.get_result(epoch))
-        return StoredResults(results, None if store.scan("vote/") else agent.applied_epoch)
+        candidates = [msgpack.decode(data, type=Candidate) for data in dict(store.scan("vote/")).values()]
+        votes = [
+            StoredVote(each.revision.number, each.revision.deferred, each.values)
+            for each in candidates
+            if each.values is not None
+        ]
+        return StoredResults(results, None if votes else agent.applied_epoch, votes)

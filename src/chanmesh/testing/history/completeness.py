@@ -2,10 +2,13 @@
 
 import math
 from collections.abc import Iterator, Mapping
-from functools import cache
+from functools import cache, partial
+from itertools import product
 
+from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import JsonObject, merge_patch
-from chanmesh.testing.history.format import Blocked, Healed, Violation
+from chanmesh.testing.history.epochs import Report
+from chanmesh.testing.history.format import Blocked, Fault, Healed, Violation
 from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.protection import get_channels
 from chanmesh.testing.history.refutations import RefutationChecker
@@ -61,31 +64,49 @@ def _check_blocked_change(
         yield Violation("P6", f"{prefix}, but it waits for no member that has lost its rules")
         return
 
-    @cache
-    def list_fixed_documents(operator: str) -> list[JsonObject]:
-        channels = get_channels(lost.get(operator))
-        documents = list_restricted_documents(history, operator, event.epoch, event.at)
-        return [
-            merge_patch(
-                document,
-                {
-                    "cells": {
-                        cell: {"locked": channels[cell]}
-                        for cell in channels.keys() & document["cells"].keys()
-                    }
-                },
-            )
-            for document in documents
-        ]
-
+    list_in_force = cache(partial(list_restricted_documents, history, epoch=event.epoch, decided_by=event.at))
     saved = {
         operator: remove_withdrawn(history, history.logs[operator].versions[-1].document, event.at)
         for operator in blocked
     }
-    groups = [{event.operator: saved[event.operator]}, saved]
-    statuses = {refutations.solve_revisions(group, list_fixed_documents) for group in groups[: len(saved)]}
-    is_certain = all(report and history.is_last_before_loss(name, report) for name, report in lost.items())
-    if "solved" in statuses and is_certain:
+
+    def solve_beside(fixed: Mapping[str, list[JsonObject]]) -> str:
+        statuses = {
+            refutations.solve_revisions(group, lambda name: fixed.get(name) or list_in_force(name))
+            for group in [{event.operator: saved[event.operator]}, saved][: len(saved)]
+        }
+        return next(status for status in ("solved", "undecided", "unsatisfiable") if status in statuses)
+
+    states = {name: _list_lost_states(history, name, report) for name, report in lost.items()}
+    statuses = {solve_beside(dict(zip(states, each, strict=True))) for each in product(*states.values())}
+    is_exhaustive = all(
+        report and (len(states[name]) > 1 or history.is_last_before_loss(name, report))
+        for name, report in lost.items()
+    )
+    if statuses == {"solved"} and is_exhaustive:
         yield Violation("P6", f"{prefix}, but it fits the channels of {sorted(lost)}, which are fixed")
     else:
         history.counts[f"{'confirmed' if statuses == {'unsatisfiable'} else 'undecided'}_blocked_count"] += 1
+
+
+def _list_lost_states(history: HistoryIndex, operator: str, report: Report | None) -> list[list[JsonObject]]:
+    """Return the state of `report`, which is the last with channels, and those of the votes lost after it.
+
+    Each state is the list of its possible documents, with every cell locked on its channel.
+    """
+    documents = [report.document or {}, report.in_force.document] if report and report.in_force else []
+    states = [(documents if report and report.deferred else documents[:1], get_channels(report))]
+    states += [
+        ([remove_neighbours(version.document, vote.deferred)], vote.channels)
+        for event in history.events
+        if isinstance(event, Fault) and (report is None or event.at >= report.invoked_at)
+        for vote in event.votes.get(operator, ())
+        if (version := history.logs[operator].find_version(vote.revision, event.at))
+    ]
+    return [[_lock_cells(document, channels) for document in each] for each, channels in states]
+
+
+def _lock_cells(document: JsonObject, channels: Mapping[str, int]) -> JsonObject:
+    locks = {cell: {"locked": channels[cell]} for cell in channels.keys() & document["cells"].keys()}
+    locked: JsonObject = merge_patch(document, {"cells": locks})
+    return locked

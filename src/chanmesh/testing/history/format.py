@@ -78,6 +78,12 @@ class Audit(Struct, tag="audit", gc=False):
     state: str
 
 
+class StoredVote(Struct, gc=False):
+    revision: int
+    deferred: tuple[str, ...]
+    channels: dict[str, int]
+
+
 class Fault(Struct, tag="fault", omit_defaults=True, gc=False):
     """A fault or its repair. Only the losses affect the check."""
 
@@ -91,6 +97,8 @@ class Fault(Struct, tag="fault", omit_defaults=True, gc=False):
     is_registry_lost: bool = False
     last_epochs: dict[str, int] = {}
     """The last epoch of each lost store that held no vote, so that no later one can have moved its cells."""
+    votes: dict[str, list[StoredVote]] = {}
+    """For each other lost store, the states that a later epoch may have committed."""
 
 
 class Withdrawal(Struct, tag="withdrawal", gc=False):

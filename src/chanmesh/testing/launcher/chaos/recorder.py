@@ -87,8 +87,11 @@ class Recorder:
                     AssignmentRead(**request, epoch=result.epoch, result=msgspec.to_builtins(result))
                 )
         last_epochs = {operator: store.last_epoch for operator, store in stores.items() if store.last_epoch}
+        votes = {operator: store.votes for operator, store in stores.items() if store.votes}
         self._append_event(
-            Fault(self.get_time(), "disk_loss", lost_disks=tuple(stores), last_epochs=last_epochs)
+            Fault(
+                self.get_time(), "disk_loss", lost_disks=tuple(stores), last_epochs=last_epochs, votes=votes
+            )
         )
 
     def record_registry_loss(self) -> None:
