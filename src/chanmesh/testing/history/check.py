@@ -147,6 +147,16 @@ def check_listings(history: HistoryIndex) -> Iterator[Violation]:
         )
 
 
+def _is_suspended(history: HistoryIndex, epoch: int, *ends: str) -> bool:
+    """After a loss, both ends list the link as unverified, and the revision in force of one is refuted."""
+    reports = [history.by_epoch[epoch].get(name) for name in ends]
+    return (
+        history.has_lost_link(ends, math.inf)
+        and all(each and set(ends) & set(each.result.get("unverified", ())) for each in reports)
+        and any(each and each.refuted and each.refuted == each.in_force for each in reports)
+    )
+
+
 def check_quiet_nightly(history: HistoryIndex) -> Iterator[Violation]:
     for nightly in (event for event in history.events if isinstance(event, QuietNightly)):
         later_epochs = [epoch for epoch in history.by_epoch if epoch > nightly.epoch]
@@ -173,5 +183,7 @@ def check_quiet_nightly(history: HistoryIndex) -> Iterator[Violation]:
                 for name in set(report.result.get("unverified", ())) - (
                     report.deferred if is_left_out else set()
                 ):
-                    if lost.isdisjoint((operator, name)):
+                    if lost.isdisjoint((operator, name)) and not _is_suspended(
+                        history, epoch, operator, name
+                    ):
                         yield Violation("P6", f"{operator}: epoch {epoch} still has {name!r} unverified")
