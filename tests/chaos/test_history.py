@@ -409,7 +409,8 @@ def listings(history):
     history["listing_a"] = Listing(
         "a", 3, [], explanation | {"constraints": {"k": constraint}, "neighbours": ["b"]}
     )
-    history["listing_b"] = Listing("b", 3, [], explanation | {"neighbours": ["a"]})
+    incoming = {"operator": "a", "name": "k", "bound": constraint}
+    history["listing_b"] = Listing("b", 3, [incoming], explanation | {"neighbours": ["a"]})
     history["audit"] = Audit(19, "verified")
     assert check_history(history.values()).violations == []
     return history
@@ -434,6 +435,11 @@ def test_binding_constraint_must_be_listed_on_its_terms(history, bound):
 def test_wrong_explanation_is_reported(listings, name, fields, text):
     listings[name].explanation.update(fields)
     assert_violation(listings, "P10", text)
+
+
+def test_listing_of_a_refuted_revision_is_checked(listings):
+    listings["listing_b"].neighbour_constraints.clear()
+    assert_violation(listings, "P11", "'a/k' is listed")
 
 
 def test_failed_audit_is_reported(listings):

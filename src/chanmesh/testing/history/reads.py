@@ -103,7 +103,9 @@ def check_retained_results(history: HistoryIndex) -> Iterator[Violation]:
             and not any(
                 read.operator in fault.full_disks
                 and fault.at <= report.completed_at <= repaired_at + WRITE_RETRY_S
-                and history.has_lost_registry(history.get_earliest_decision(read.epoch), read.completed_at)
+                and history.has_lost_registry(
+                    history.get_earliest_decision(report.result["epoch"]), read.completed_at
+                )
                 for fault, repaired_at in full_disks
             )
         ):
