@@ -7,7 +7,8 @@
  * commit.pml assumes that an agent applies each log entry once, in order, and still has the candidate of every
  * vote that commits. This model checks that assumption for the hub, which votes in concurrent attempts while
  * its neighbours bypass it. Votes and syncs stay in the network for ever, and updates are lost or delayed. The
- * hub crashes and gets an old disk back, and its session breaks, as it does with a change of leader.
+ * hub crashes and gets an old disk back, and its session breaks, as it does with a change of leader. Its
+ * first vote is in a global attempt, so the leader keeps that one beyond the session (core/leader/attempts.py).
  *
  * `spin -DNO_X -a` removes safeguard X, and the search then finds a lost vote or a lost entry.
  */
@@ -32,6 +33,7 @@
 #define HAS(mask, n) (((mask) >> (n)) & 1)
 #define UP_TO(n) ((2 << (n)) - 2)
 #define LINK_UPDATE 0
+#define GLOBAL_VOTES (1 << 1)
 
 typedef Store {
     unsigned applied_epoch : 2;
@@ -52,6 +54,7 @@ typedef Update {
     unsigned previous_epoch : 2;
     unsigned epoch : 2;
     unsigned truncated_epoch : 2;
+    unsigned kept_votes : 2;
 };
 
 /* The hub. Sequences and vote numbers continue across restarts, and `boot_id` tells the starts apart. */
@@ -63,7 +66,7 @@ Sync syncs[MAX_SYNCS + 1];
 Update update;
 byte vote_sessions[MAX_VOTES + 1];
 /* The leader and the registry. */
-byte session_sequence, session_id, sent_epoch, held_votes, closed_votes;
+byte session_sequence, session_id, sent_epoch, held_votes, kept_votes, closed_votes;
 byte epoch, truncated_epoch, entries[MAX_EPOCH + 1];
 byte choice;
 hidden byte i, dropped;
@@ -109,7 +112,13 @@ inline send_update() {
     update.previous_epoch = sent_epoch;
     update.epoch = epoch;
     update.truncated_epoch = truncated_epoch;
+    update.kept_votes = kept_votes;
     sent_epoch = epoch
+}
+
+inline end_session() {
+    held_votes = held_votes & GLOBAL_VOTES;
+    kept_votes = held_votes
 }
 
 #define IS_NEW_SESSION (session_sequence == 0 || syncs[session_sequence].boot_id != syncs[choice].boot_id)
@@ -122,14 +131,15 @@ inline send_update() {
 inline receive_sync() {
     if
     :: (IS_NEW_SESSION -> session_id < MAX_SESSIONS : IS_IN_ORDER) ->
-        dropped = 0;
 #ifndef NO_SESSION_WITHDRAWAL
-        dropped = (IS_NEW_SESSION -> held_votes : 0);
+        if
+        :: IS_NEW_SESSION -> end_session()
+        :: else
+        fi;
 #endif
 #ifndef NO_WITHDRAWAL
-        dropped = dropped | syncs[choice].withdrawn;
+        held_votes = held_votes & (kept_votes | ~syncs[choice].withdrawn);
 #endif
-        held_votes = held_votes & ~dropped;
         session_id = session_id + IS_NEW_SESSION;
         session_sequence = choice;
         sent_epoch = syncs[choice].applied_epoch;
@@ -147,7 +157,8 @@ inline receive_vote() {
 #ifndef NO_LATE_VOTE_CHECK
     dropped = dropped || HAS(syncs[session_sequence].withdrawn, choice);
 #endif
-    held_votes = held_votes | (dropped -> 0 : 1 << choice)
+    held_votes = held_votes | (dropped -> 0 : 1 << choice);
+    kept_votes = kept_votes & ~(dropped -> 0 : 1 << choice)
 }
 
 inline commit_entry() {
@@ -157,6 +168,7 @@ inline commit_entry() {
         entries[epoch] = choice;
         closed_votes = closed_votes | (held_votes & (1 << choice));
         held_votes = held_votes & ~closed_votes;
+        kept_votes = kept_votes & held_votes;
         if
         :: session_sequence != 0 -> send_update()
         :: else
@@ -191,7 +203,11 @@ inline apply_update() {
     for (i : 1 .. vote_count) {
         vote_sessions[i] = (HAS(live_votes, i) -> known_session_id : vote_sessions[i])
     }
-    store.candidates = store.candidates & ~syncs[update.sequence].withdrawn & ~earlier_votes
+    dropped = syncs[update.sequence].withdrawn | earlier_votes;
+#ifndef NO_KEPT_VOTE_NOTICE
+    dropped = dropped & ~update.kept_votes;
+#endif
+    store.candidates = store.candidates & ~dropped
 }
 
 #ifdef NO_BOOT_CHECK
@@ -228,7 +244,7 @@ init {
             update.sequence != 0 && update.sequence >= answered_sequence && IS_OWN_BOOT && HAS_NO_GAP ->
             apply_update()
         }
-        :: d_step { session_sequence != 0 && session_id < MAX_SESSIONS -> session_sequence = 0; held_votes = 0 }
+        :: d_step { session_sequence != 0 && session_id < MAX_SESSIONS -> session_sequence = 0; end_session() }
         :: d_step { copy_store(disk, store) }
         :: d_step { boot_id < MAX_CRASHES -> copy_store(backup, disk) }
         :: d_step { boot_id < MAX_CRASHES -> restart_hub() }
