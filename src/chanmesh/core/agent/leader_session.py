@@ -49,22 +49,18 @@ class LeaderSession:
         self._is_sync_requested = self._is_sync_requested or is_following != self.is_following
         self.is_following = is_following
 
-    def is_newest(self, update: Update) -> bool:
-        return update.boot_id == self.boot_id and (update.sequence, update.version) > (
-            self.answered_sequence,
-            self._version,
-        )
-
-    def is_continuation(self, update: Update, applied_epoch: int) -> bool:
-        """A new session must begin at `applied_epoch`, or its leader has not checked that it decided that."""
-        if update.session_id == self.id:
-            return update.previous_epoch <= applied_epoch
-        return update.previous_epoch == applied_epoch
-
-    def reject_update(self, update: Update) -> None:
-        """A delayed sync, of this start or an earlier one, may have replaced this session at the leader."""
-        if update.session_id > self.id:
-            self.request_catch_up()
+    def check_update(self, update: Update, applied_epoch: int) -> bool:
+        """Return whether `update` is the newest and continues `applied_epoch`. If need be, sync again."""
+        is_overtaken = (update.sequence, update.version) <= (self.answered_sequence, self._version)
+        if update.boot_id != self.boot_id or is_overtaken:
+            if update.session_id <= self.id:
+                return False  # Otherwise a delayed sync has replaced this session at the leader.
+        elif update.previous_epoch == applied_epoch:
+            return True
+        elif update.previous_epoch < applied_epoch and update.session_id == self.id:
+            return True  # The leader of a new session has not checked that it decided `applied_epoch`.
+        self.request_catch_up()
+        return False
 
     def accept_update(self, update: Update) -> list[bytes]:
         """Return the ids of the votes that can no longer commit."""
@@ -78,8 +74,6 @@ class LeaderSession:
             is_lost = sequence < update.sequence and number not in update.held_votes
             if is_lost or (number in update.stale_votes and epoch < update.epoch):
                 del self._sent_votes[number]
-        if not self._withdrawn:
-            return []
         final = [
             vote_id
             for vote_id, sequence in self._withdrawn.items()

@@ -340,11 +340,7 @@ class Agent:
             applied_epoch = (
                 self.applied_epoch if update.cluster_id == self._committed.header.cluster_id else 0
             )
-            if not session.is_newest(update):
-                session.reject_update(update)
-            elif not session.is_continuation(update, applied_epoch):
-                session.request_catch_up()
-            else:
+            if session.check_update(update, applied_epoch):
                 self._apply_update(update, now, output)
 
     def _apply_update(self, update: Update, now: float, output: AgentOutput) -> None:

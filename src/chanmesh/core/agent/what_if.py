@@ -33,8 +33,8 @@ class WhatIfTable:
         self._context = context
         self._attempts = attempts
         self.finished_count = 0
-        self._fitted: tuple[Document, int, Mapping[str, int]] | None = None
-        """The document of the last answer `fits`, the state epoch then, and the answer's channels."""
+        self._fitted: dict[int, tuple[Document, Mapping[str, int]]] = {}
+        """The document and channels of the last answer, if it is `fits`, by the state epoch then."""
         self._what_ifs: list[WhatIf] = []
 
     def add_what_if(self, document: Document) -> WhatIf:
@@ -59,12 +59,9 @@ class WhatIfTable:
 
     def reuse_answer(self) -> None:
         """Start a save from the channels with which its document `fits`. Another search may miss them."""
-        if self._fitted is None:
+        if (fitted := self._fitted.get(self._context.committed.header.state_epoch)) is None:
             return
-        document, state_epoch, values = self._fitted
-        if state_epoch != self._context.committed.header.state_epoch:
-            self._fitted = None
-            return
+        document, values = fitted
         for attempt in self._attempts.open.values():
             is_own = attempt.id.kind is AttemptKind.CHANGE and self._context.operator in attempt.id.initiators
             if is_own and not attempt.is_searching and attempt.index.document == document:
@@ -83,8 +80,8 @@ class WhatIfTable:
         """Return None if the attempt has to be repeated."""
         context = self._context
         if closure.outcome is Outcome.SOLVED and attempt.voted_values is not None:
-            fitted = (attempt.index.document, context.committed.header.state_epoch, attempt.voted_values)
-            self._fitted = None if closure.retuned_count else fitted
+            fitted = {context.committed.header.state_epoch: (attempt.index.document, attempt.voted_values)}
+            self._fitted = {} if closure.retuned_count else fitted
             return WhatIfResult(
                 "retunes_neighbours" if closure.retuned_count else "fits",
                 dict(attempt.voted_values),

@@ -26,7 +26,6 @@ class SessionTable:
         """No vote commits before its sender has reported this version."""
         self._unseen = dict.fromkeys(registry.records)
         """Members that this leader has not heard from. They count as online until `reconnect_deadline`."""
-        self._disconnected = set(self._unseen)
         self._unavailable: dict[str, None] = {}
         self._unpublished = dict(self._unseen)
         self._published: dict[str, Presence] = {}
@@ -43,7 +42,6 @@ class SessionTable:
         if session is None or session.sync.boot_id != sync.boot_id:
             self.sessions[operator] = MemberSession(sync, self.take_number())
             self._unseen.pop(operator, None)
-            self._disconnected.discard(operator)
         elif sync.sequence < session.sync.sequence:
             return False
         else:
@@ -62,7 +60,6 @@ class SessionTable:
     def remove_session(self, operator: str) -> None:
         for table in (self.sessions, self.followers, self._unseen, self._unavailable):
             table.pop(operator, None)
-        self._disconnected.add(operator)
         self._unpublished[operator] = None
 
     def find_sync(self, operator: str) -> Sync | None:
@@ -86,7 +83,7 @@ class SessionTable:
             self._unseen = {}
 
     def list_offline(self) -> list[str]:
-        return sorted(name for name in self._disconnected if name in self._registry.records)
+        return sorted(self._registry.records.keys() - self.sessions.keys())
 
     def list_unavailable(self) -> list[str]:
         return sorted(name for name in self._unavailable if not self.get_presence(name).is_connected)
