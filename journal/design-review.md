@@ -236,3 +236,65 @@ The summary of fault seeds 1 to 100, with all its counters, was equal before and
 | Three leader classes take the same five tables, and `HeldLeader` overrides the leader's private methods | Both need a redesign of the leader's parts |
 | `StoreRecovery` has three states, but ten further variables in itself and the header, mostly for lost revisions and consent | It is the hardest part of `core` to change, and its table and model do not cover those variables. Split it into three classes first |
 | `search/options.py` claims every tuning value, but `stall.py`, `ticker.py` and `regions/planner.py` have their own | They were still being tuned |
+
+## Fifth review: the size of `core`, and the layers of `search`
+
+A model that had written none of the code read all of `core`, and of `search` the problem, scope, scheduler, counting and local solver.
+The goal was a `core` below the 7,836 lines of 0.3.0, from 8,717, with the same behaviour. **It was missed:** this review removed about
+140 lines, and fixes to recovery added about as many in the same time.
+
+### Where the lines are not
+
+| Method | Result in `core` |
+| --- | --- |
+| Coverage of seeds 1 to 400, with `--faults` and with `--losses` | 5,970 of 6,134 statements and 1,845 of 1,948 branches. The rest is refusals, bounds, users' queries, format 1, lost consent, counting certificates and a few rare races. None of it was found dead |
+| Repeated runs of four lines | 50 pairs. The seven identical ones are constructor arguments and one call of `Result` |
+| vulture | Only `attempt_documents`, as before |
+
+### Changed
+
+| Finding | Change |
+| --- | --- |
+| The auditor had six tables by attempt number, and a size rule for one of them | One `Proof` record. Its cache has weak keys, so it no longer keeps old documents alive |
+| The leader tracked audits by number, and had to be told of each closed attempt and removed proof | An `Audit` belongs to its attempt. A repeated audit derives whether it is running, with a new test |
+| `OpenEpoch` repeated the fields of `EpochSummary` | The open epoch is its summary |
+| Three paths truncated a member's log | `truncate_log` |
+| `Transaction` had three kinds of `put`, in two tables | One. Every row is encoded when the step ends |
+| The pool summed the counters of busy, idle and retired engines | Engines count into the agent's counters |
+| What-ifs had tickets, and `History` was passed beside the context to four classes | The caller holds the what-if; the context has the history |
+| A trace counted each step's missing premises, in three tables | A step waits under its first missing premise |
+| The leader's parts took the same five tables one by one | `LeaderTables`. This only shortens constructors |
+| A workbook of prose was refused by parsing its last sheet again, through leaked loop variables | An explicit error, with a test |
+
+The traces of seeds 1 to 60 in both modes were compared before and after each step. Two of 169,159 lines differed in one step, where an agent
+reported two finished audits in the other order. Seeds 1001 to 1400 then passed in both modes. A simulation of 1,500 operators and 1,500 additions
+took 14.1, 12.8 and 9.0 s of CPU before the main step and 13.0, 11.1 and 10.4 s after it, alternately on a busy machine, which shows no difference.
+
+### Rejected
+
+The sizes are estimates.
+
+| Option | Lines | Why not |
+| --- | --- | --- |
+| Build a test cluster's first solve from joins | 15 | Its refutation rules are in `testing/held_leader.py` already, and `core` keeps a flag and two hooks. Joins refute single revisions, but `chanmesh run` promises that every line of a contradictory scenario is `unsatisfiable` |
+| Drop format 1 from the running protocol, and let its unreadable link updates start a repair | 75 | A constraint in such an update was bound by implied consent, and would silently become unbound |
+| Store whole documents, without deltas | 90 | Each save of a hub would cost its size |
+| Check an audit's steps in the order of their arrival | 10 | One lost reply would stop all checking for 1.5 s |
+| Merge the session's three tests of an update | 7 | Tried. It undid a simultaneous fix to one of them. The 120 traces were equal, and only that fix's own test failed: equal traces do not cover rare races |
+| Move `leader/status.py`, `io.is_batched` or the pure parts of `link/` | 350 | It lowers the count and simplifies nothing |
+
+Even together these stay far from 881 lines. The next candidates are in recovery, and change behaviour: it regains consent in two ways, and
+has four variables for a replaced document.
+
+### The search
+
+`scope` imported `counting`, which imports `scope`, and `problem` imported `local_solver`, which imports `problem`. Half of `counting` needs no
+attempt, and became `cliques/` and `local_solver/lemmas.py`. The solver now finds its own lemmas, without a callback through the scope, and lies
+below it. `BitIndex` became two methods of `LocalProblem`, which defines the wide masks. `SEARCH_LAYERS` in `tests/test_architecture.py` enforces the order.
+
+`LocalProblem` is still mutable. Values, views and ranks are read or written on 137 lines in 23 files, among them the innermost loops, and they outlive an
+attempt on purpose: a hub that joins the next one pays only for what changed. A separate assignment needs a lookup on each of those lines, or a
+copy of the hub's arcs for each attempt. Neither was built or measured. `LocalProblem.end_attempt` now resets what an attempt leaves in it.
+
+Of the eleven constants of counting and the local solver, one went: the 24 calls that minimize a core are now the step's budget divided by a call's,
+which is 20. The other ten are independent budgets, costs and timers, and writing one as a multiple of another would only hide it.

@@ -108,6 +108,25 @@ def test_audit_completes_while_participants_restart():
     assert [list(explanation.cells) for explanation in get_explanations(run)] == [["x"], ["x"], ["x"], []]
 
 
+def test_audit_does_not_wait_for_a_proof_that_ends_meanwhile():
+    rules = {"r": {"type": "separation", "cells": ["x", "y"], "distance": 1}}
+    cells = {"x": {"channels": [1]}, "y": {"channels": [1]}}
+    documents = [parse_document({"operator": name, "cells": cells}) for name in "ab"]
+    run = start_run(documents)
+    leader = run.cluster.leader.leader
+    for document in documents:
+        run.cluster.agents[document.operator].save_document(apply_patch(document, {"rules": rules}))
+    assert run.scheduler.run_until(run.scheduler.now + 60, lambda: leader.get_status(0).refuted == ("a", "b"))
+    run.cluster.agents["b"].crash(Random(1))
+    request_audit(run)
+    run.scheduler.run_until(run.scheduler.now + 10)
+    assert get_audit(run).state == "running"
+    leader.remove_member("b")
+    run.cluster.leader.request_step()
+    audit = wait_for_audit(run)
+    assert audit.state == "verified" and audit.round > 1
+
+
 @pytest.mark.parametrize("operator", "abc")
 def test_audit_fails_at_a_step_that_does_not_follow(operator):
     run = start_run(build_triangle())
