@@ -240,8 +240,8 @@ The summary of fault seeds 1 to 100, with all its counters, was equal before and
 ## Fifth review: the size of `core`, and the layers of `search`
 
 A model that had written none of the code read all of `core`, and of `search` the problem, scope, scheduler, counting and local solver.
-The goal was a `core` below the 7,836 lines of 0.3.0, from 8,717, with the same behaviour. **It was missed:** this review removed about
-140 lines, and fixes to recovery added about as many in the same time.
+The goal was a `core` below the 7,836 lines of 0.3.0, from 8,717, with the same behaviour. **It was missed:** this review removed
+130 lines while other fixes added 84, which left 8,671.
 
 ### Where the lines are not
 
@@ -269,6 +269,9 @@ The goal was a `core` below the 7,836 lines of 0.3.0, from 8,717, with the same 
 The traces of seeds 1 to 60 in both modes were compared before and after each step. Two of 169,159 lines differed in one step, where an agent
 reported two finished audits in the other order. Seeds 1001 to 1400 then passed in both modes. A simulation of 1,500 operators and 1,500 additions
 took 14.1, 12.8 and 9.0 s of CPU before the main step and 13.0, 11.1 and 10.4 s after it, alternately on a busy machine, which shows no difference.
+
+`test_codebooks` asked whether a search and its audit end in 10 simulated seconds, and they took 9.9 s. After an unrelated change, one case failed and
+another passed before any audit had ended. It now waits up to 60 s for the first audit, and asserts its outcome. The checkers' owner reviewed that.
 
 ### Rejected
 
