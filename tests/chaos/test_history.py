@@ -19,6 +19,7 @@ from chanmesh.testing.history.format import (
     Initial,
     Listing,
     QuietNightly,
+    StoredVote,
     WhatIf,
     Withdrawal,
     Write,
@@ -309,6 +310,24 @@ def test_change_is_blocked_only_if_it_needs_a_lost_member_to_move(lost_history, 
     assert report.counts.get("confirmed_blocked_count", 0) == (not text)
 
 
+@pytest.mark.parametrize(
+    ("channel", "voted_channel", "outcome"),
+    [(1, 1, "confirmed"), (1, 2, "undecided"), (2, 2, "undecided"), (2, 1, None)],
+)
+def test_blocked_change_is_checked_against_each_lost_vote(lost_history, channel, voted_channel, outcome):
+    typo = {"cells": {"y": {"channels": [1]}}, "rules": DOCUMENT_A["rules"]}
+    lost_history["replacement"].body = merge_patch(merge_patch(DOCUMENT_B, ONLY_ONE), typo)
+    lost_history["restriction"].body = {"cells": {"x": {"channels": [channel]}}}
+    lost_history["b2"] = build_read("b", 5, 2, 2, refuted_count=1)
+    loss = next(event for event in lost_history.values() if isinstance(event, Fault) and event.lost_disks)
+    loss.last_epochs, loss.votes = {}, {"b": [StoredVote(1, (), {"x": voted_channel})]}
+    report = check_history([*lost_history.values(), Healed(4, 10), Blocked(12, "a", 2, 2, ("b",))])
+    assert ["fits the channels" in each.message for each in report.violations] == [True] * (not outcome)
+    assert [name for name in report.counts if "blocked" in name] == [f"{outcome}_blocked_count"] * bool(
+        outcome
+    )
+
+
 def test_channel_of_an_offline_member_is_protected_after_a_lost_registry(history):
     events = [history[name] for name in ("initial_a", "initial_b", "a1", "b1", "retry", "a2")]
     events += [build_read("b", 9, 3, 1, {"x": 1}), Fault(2, "registry_loss", is_registry_lost=True)]
@@ -349,6 +368,8 @@ def test_reported_epoch_must_stay_readable(history):
     history["refusal"] = AssignmentRead(**build_request("a", 11, "refused"), epoch=2)
     assert_violation(history, "P2", "epoch 2 was reported")
     history["full_disk"] = Fault(4, "full-disk", ("process",), full_disks=("a",))
+    assert_violation(history, "P2", "epoch 2 was reported")
+    history["registry_loss"] = Fault(10.5, "registry_loss", is_registry_lost=True)
     assert check_history(history.values()).violations == []
 
 
@@ -388,7 +409,8 @@ def listings(history):
     history["listing_a"] = Listing(
         "a", 3, [], explanation | {"constraints": {"k": constraint}, "neighbours": ["b"]}
     )
-    history["listing_b"] = Listing("b", 3, [], explanation | {"neighbours": ["a"]})
+    incoming = {"operator": "a", "name": "k", "bound": constraint}
+    history["listing_b"] = Listing("b", 3, [incoming], explanation | {"neighbours": ["a"]})
     history["audit"] = Audit(19, "verified")
     assert check_history(history.values()).violations == []
     return history
@@ -413,6 +435,11 @@ def test_binding_constraint_must_be_listed_on_its_terms(history, bound):
 def test_wrong_explanation_is_reported(listings, name, fields, text):
     listings[name].explanation.update(fields)
     assert_violation(listings, "P10", text)
+
+
+def test_listing_of_a_refuted_revision_is_checked(listings):
+    listings["listing_b"].neighbour_constraints.clear()
+    assert_violation(listings, "P11", "'a/k' is listed")
 
 
 def test_failed_audit_is_reported(listings):

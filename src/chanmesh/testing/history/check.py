@@ -10,6 +10,7 @@ from functools import cache, partial
 
 from msgspec import Struct
 
+from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import build_problem
 from chanmesh.checkers.refuted import check_refuted_counts, get_in_force, is_global_refutation
 from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S
@@ -128,7 +129,13 @@ def check_listings(history: HistoryIndex) -> Iterator[Violation]:
         reports = history.by_epoch[listings[0].epoch]
         in_force = {name: document for name, each in reports.items() if (document := each.document)}
         refuted = {name: each.refuted.document for name, each in reports.items() if each.refuted}
-        yield from check_consent_listings(listings, in_force, refuted)
+        blocked = {event.operator for event in history.events if isinstance(event, Blocked)}
+        saved = {
+            name: remove_neighbours(history.logs[name].versions[-1].document, each.deferred)
+            for name, each in reports.items()
+            if each.refuted or name in blocked
+        }
+        yield from check_consent_listings(listings, in_force, saved)
         # After a loss, a link that no read has shown looks like a deferred one.
         entries = in_force | {
             name: each.in_force.document
@@ -138,6 +145,16 @@ def check_listings(history: HistoryIndex) -> Iterator[Violation]:
         yield from check_explanations(
             listings, entries, refuted, {each.channel for each in history.withdrawals}
         )
+
+
+def _is_suspended(history: HistoryIndex, epoch: int, *ends: str) -> bool:
+    """After a loss, both ends list the link as unverified, and the revision in force of one is refuted."""
+    reports = [history.by_epoch[epoch].get(name) for name in ends]
+    return (
+        history.has_lost_link(ends, math.inf)
+        and all(each and set(ends) & set(each.result.get("unverified", ())) for each in reports)
+        and any(each and each.refuted and each.refuted == each.in_force for each in reports)
+    )
 
 
 def check_quiet_nightly(history: HistoryIndex) -> Iterator[Violation]:
@@ -166,5 +183,7 @@ def check_quiet_nightly(history: HistoryIndex) -> Iterator[Violation]:
                 for name in set(report.result.get("unverified", ())) - (
                     report.deferred if is_left_out else set()
                 ):
-                    if lost.isdisjoint((operator, name)):
+                    if lost.isdisjoint((operator, name)) and not _is_suspended(
+                        history, epoch, operator, name
+                    ):
                         yield Violation("P6", f"{operator}: epoch {epoch} still has {name!r} unverified")

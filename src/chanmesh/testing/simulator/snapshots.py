@@ -2,7 +2,9 @@
 
 from math import inf
 
+from chanmesh.core.agent.link.state import map_values
 from chanmesh.model.result import Result
+from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.clients import get_saved_revision
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.history import History, OperatorState, Snapshot
@@ -13,9 +15,7 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
     history, leader = recorder.history, cluster.leader
     running = {name: driver for name, driver in cluster.agents.items() if driver.is_running}
     audit = leader.leader.get_status(leader.read_clock()).audit
-    # After a lost registry, a member that missed its first commit looks like an old disk from before it.
-    doubtful = cluster.agents if history.registry_losses else history.lost_disks
-    erased = {name for name in doubtful if not (name in results and results[name].channels)}
+    erased = {name for name in history.lost_disks if not (name in results and results[name].channels)}
     states = {name: state for name in cluster.agents if (state := _find_state(history, name, name in erased))}
     lost = [
         name
@@ -33,13 +33,26 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         [
             (name, state)
             for name in lost
-            if any(name in result.unverified for result in results.values())
             for state in history.iterate_states(name, states[name].epoch)
             if name in state.epoch.committed
+            and any(
+                name in result.unverified and _is_last_known_state(history, cluster.agents[peer], name, state)
+                for peer, result in results.items()
+            )
         ],
         history.band_plans[-1][1],
         bool(history.registry_losses),
-        any(epoch.is_first_solve for epoch in history.epochs[-1:]),
+        frozenset(cluster.removed_operators),
+    )
+
+
+def _is_last_known_state(history: History, driver: AgentDriver, operator: str, state: OperatorState) -> bool:
+    """Return whether the link of `driver` holds `state` of `operator`, and later updates can be lost."""
+    link, since = driver.agent.links.get(operator), state.epoch.time
+    return (
+        link is not None
+        and map_values(link.peer).items() <= state.channels.items()
+        and (history.was_registry_lost(since, inf) or history.was_disk_lost(driver.operator, since, inf))
     )
 
 

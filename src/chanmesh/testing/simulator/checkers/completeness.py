@@ -30,8 +30,13 @@ def _check_documents(snapshot: Snapshot, history: History) -> Iterator[str]:
         revision = covered.get(result.epoch, {}).get(operator)
         if revision is None or (revision.whole or revision) != snapshot.saved[operator]:
             yield f"epoch {result.epoch} does not cover the saved document of {operator}"
-        elif not history.registry_losses and (unknown := set(revision.deferred) - snapshot.saved.keys()):
-            yield f"{operator} still defers {sorted(unknown)}, which the registry knows not to be members"
+        elif absent := sorted(
+            name
+            for name in {*revision.deferred, *(result.unverified if result.assignment else ())}
+            - snapshot.saved.keys()
+            if name in snapshot.removed or not snapshot.is_registry_lost
+        ):
+            yield f"{operator} still waits for {absent}, which the registry knows not to be members"
 
 
 def check_coverage(snapshot: Snapshot) -> Iterator[str]:
@@ -127,7 +132,7 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
         yield f"{left_out} are refuted or blocked, but a central solver disagrees about the saved revisions"
     in_force = _list_documents_in_force(snapshot)
     for operator, result in snapshot.results.items():
-        is_refuted = result.status == "unsatisfiable" and not snapshot.is_first_solve
+        is_refuted = result.status == "unsatisfiable" and bool(in_force)
         if is_refuted and is_satisfiable(
             (in_force | {operator: _restrict_saved(snapshot, operator)}).values()
         ):

@@ -4,7 +4,6 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from chanmesh.checkers.problem import build_problem
-from chanmesh.model.result import Result
 from chanmesh.testing.simulator.checkers.refutation import has_contradiction_in_force
 from chanmesh.testing.simulator.history import Epoch, History
 
@@ -16,7 +15,8 @@ def check_linearizability(history: History) -> Iterator[str]:
     yield from _check_uncovered_reads(history)
     yield from _check_reported_revisions(history)
     for time, read in history.refusals:
-        if not history.was_disk_lost(read.result.operator, read.ended_at, time):
+        has_no_copy = read.has_failed_write and history.was_registry_lost(read.started_at, time)
+        if not (has_no_copy or history.was_disk_lost(read.result.operator, read.ended_at, time)):
             yield f"{read.result} was reported at {read.ended_at} s, and was unknown at {time} s"
 
 
@@ -85,16 +85,9 @@ def _is_suspension(history: History, operator: str, earlier: Epoch, later: Epoch
     ]
     results = [result for each in epochs for result in history.results.get((operator, each.number), ())]
     return any(set(new.deferred) <= set(result.unverified) for result in results[-1:]) and any(
-        has_contradiction_in_force(history, each, operator) for each in reversed(epochs)
-    )
-
-
-def _is_of_hidden_commit(history: History, answer: Result, epoch: Epoch) -> bool:
-    """A delayed update from before a silent rollback can commit channels of which `epoch` knows nothing."""
-    return any(
-        lost.committed.get(answer.operator) == answer.assignment and history.is_hidden_from(lost, epoch)
-        for lost in history.epochs
-        if answer.operator in lost.committed
+        has_contradiction_in_force(history, each, operator)
+        for each in reversed(epochs)
+        if each.in_force[operator] == old
     )
 
 
@@ -105,8 +98,7 @@ def _check_answers(history: History) -> Iterator[str]:
         if len(answers) > 1:
             yield f"epoch {number} changed from {answer} to {answers[1]}"
         elif epoch is None or operator not in (covered := epoch.in_force | epoch.refuted):
-            if epoch is None or not _is_of_hidden_commit(history, answer, epoch):
-                yield f"no decided epoch covers {answer}"
+            yield f"no decided epoch covers {answer}"
         elif answer.revision != covered[operator].number:
             yield f"{answer} is of an epoch that covers revision {covered[operator].number}"
         elif (answer.status == "unsatisfiable", answer.refuted_count) != (
@@ -135,19 +127,11 @@ def _check_uncovered_reads(history: History) -> Iterator[str]:
 
 
 def _check_reads(history: History) -> Iterator[str]:
-    held = {0, *(epoch.number for epoch in history.epochs if epoch.is_first_solve)}
     for read in history.reads:
         result = read.result
         earlier = [epoch.number for epoch in history.epochs if epoch.time < read.started_at]
         earlier += [other.result.epoch for other in history.reads if other.ended_at < read.started_at]
-        is_before_first_epoch = any(
-            each.epoch == result.epoch
-            and each.epoch in held
-            and each.time < read.ended_at
-            and read.started_at < each.revealed_at
-            for each in history.rollbacks
-        )
-        if result.epoch < max(earlier, default=0) and not is_before_first_epoch:
+        if result.epoch < max(earlier, default=0):
             yield f"a read from {read.started_at} s returned {result} after epoch {max(earlier)}"
         if result.status != "pending" and result.revision < read.acknowledged_revision:
             yield f"a read returned {result} after revision {read.acknowledged_revision} was acknowledged"

@@ -19,11 +19,7 @@ def check_refutations(history: History) -> Iterator[str]:
     for epoch in history.epochs:
         if not is_satisfiable(history.list_documents(epoch).values()):
             yield f"the revisions in force in epoch {epoch.number} are unsatisfiable"
-        # A test cluster that silently goes back to its first solve repeats that verdict for whoever is left.
-        is_repeated = epoch.is_first_solve and any(
-            each.time < epoch.time <= each.revealed_at for each in history.rollbacks
-        )
-        if epoch.refuted and not is_repeated:
+        if epoch.refuted:
             yield from _check_epoch(history, epoch)
 
 
@@ -53,12 +49,9 @@ def _check_epoch(history: History, epoch: Epoch) -> Iterator[str]:
 
 
 def _restrict_in_force(history: History, epoch: Epoch, operator: str, withdrawn: set[int]) -> JsonObject:
-    known = (
-        each
-        for each in history.iterate_states(operator, epoch)
-        if not history.is_hidden_from(each.epoch, epoch)
-    )
-    revision, state = epoch.in_force[operator], next(known, None)
+    """The channels of a lost epoch belong to its revisions, and not to those that `epoch` judges."""
+    revision, states = epoch.in_force[operator], history.iterate_states(operator, epoch)
+    state = next((each for each in states if not history.is_hidden_from(each.epoch, epoch)), None)
     later = [
         each.document
         for time, each in history.saves[operator]
@@ -69,7 +62,7 @@ def _restrict_in_force(history: History, epoch: Epoch, operator: str, withdrawn:
 
 def _are_saves_satisfiable(history: History, epoch: Epoch, withdrawn: set[int]) -> bool:
     """Return whether each combination of saves that the leader may take for the latest is satisfiable."""
-    covered = epoch.in_force | epoch.refuted
+    covered = {name: each.whole or each for name, each in (epoch.in_force | epoch.refuted).items()}
     options = [sorted(_list_latest(history, epoch, name), key=covered[name].__ne__) for name in covered]
     return all(
         is_satisfiable(restrict_document(each.document, withdrawn) for each in revisions)
