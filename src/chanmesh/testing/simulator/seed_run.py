@@ -180,7 +180,15 @@ class SeedRun:
         registry = dict(self.cluster.registry)
         self._run_for(QUIET_PERIOD_S / 4)
         leader = self.cluster.leader
-        if leader.leader.get_status(leader.read_clock()).attempts or registry != self.cluster.registry:
+
+        def list_initiators() -> list[tuple[str, ...]]:
+            return [each.initiators for each in leader.leader.get_status(leader.read_clock()).attempts]
+
+        blocked = {name for name, result in snapshot.results.items() if result.status == "pending"}
+        if any(map(blocked.intersection, list_initiators())) and not any(check_snapshot(snapshot)):
+            # A rightly blocked change retries periodically, and each retry has to end.
+            self._run_for(QUIET_PERIOD_S / 4, lambda: not list_initiators())
+        if list_initiators() or registry != self.cluster.registry:
             yield "the registry is not quiet"
         if any(result.epoch != leader.leader.epoch for result in snapshot.results.values()):
             yield "an epoch has followed the snapshot"
