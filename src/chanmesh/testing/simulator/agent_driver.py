@@ -105,9 +105,9 @@ class AgentDriver(Process):
         self.start(has_failed_write=True)
 
     @property
-    def has_failed_write(self) -> bool:
-        """Whether the last write failed."""
-        return self._failed_write_count > 0
+    def epoch_on_full_disk(self) -> int | None:
+        """The last durable epoch, or None unless the last write failed."""
+        return self._durable_epoch if self._failed_write_count else None
 
     def get_counters(self) -> Counter[str]:
         """Return the sum of `Agent.counters` over all starts."""

@@ -83,7 +83,7 @@ class Clients:
                 return
             revision = acknowledged.number if acknowledged else 0
             self._recorder.record_read(
-                Read(started_at, scheduler.now, result, revision, driver.has_failed_write)
+                Read(started_at, scheduler.now, result, revision, driver.epoch_on_full_disk)
             )
             if on_result is not None:
                 on_result(result)

@@ -107,7 +107,7 @@ class Recorder(Observer):
         if read.result.status != "pending":
             self.record_result(read.result)
             key = (read.result.operator, read.result.epoch)
-            if not (read.has_failed_write and key in self._reported):
+            if read.durable_epoch is None or key not in self._reported:
                 self._reported[key] = read
 
     def read_past_epochs(self, driver: AgentDriver, unapplied_keys: Iterable[str] = ()) -> None:
