@@ -119,10 +119,23 @@ def _check_told_channels(history: History) -> Iterator[str]:
             told.setdefault(operator, []).append(read)
         elif operator in told and not _may_have_lost_channels(history, told[operator][-1], read, epochs):
             yield f"{read.result} has no channels, but its disk holds those of {told[operator][-1].result}"
+    yield from iterate_unprotected(history, is_hidden=False)
+
+
+def iterate_unprotected(history: History, is_hidden: bool) -> Iterator[str]:
+    """`is_hidden` selects the channels that a silent rollback hides, which the product fails to protect.
+
+    Those violate P12 too. They are counted instead of failing the seed: see journal/checker-exemptions.md.
+    """
+    told: dict[str, set[int]] = {}
+    for read in history.reads:
+        if read.result.channels is not None:
+            told.setdefault(read.result.operator, set()).add(read.result.epoch)
     for epoch in history.epochs:
-        for operator, reads in told.items():
-            numbers = [read.result.epoch for read in reads if read.result.epoch <= epoch.number]
-            if numbers and (states := _list_uncovered_states(history, operator, max(numbers), epoch)):
+        for operator, told_epochs in told.items():
+            numbers = [number for number in told_epochs if number <= epoch.number]
+            states = _list_uncovered_states(history, operator, max(numbers), epoch) if numbers else []
+            if states and history.is_hidden_from(states[-1].epoch, epoch) == is_hidden:
                 yield from _check_neighbours(history, epoch, operator, states)
 
 
@@ -146,7 +159,7 @@ def _list_uncovered_states(
     if not states or history.was_revoked(operator, states[0].epoch.time, epoch.time):
         return []
     is_covered = states[0].epoch.history_id == epoch.history_id and operator in epoch.in_force
-    return [] if is_covered or history.is_hidden_from(states[-1].epoch, epoch) else states
+    return [] if is_covered else states
 
 
 def _check_neighbours(
