@@ -9,6 +9,7 @@ import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import pairwise
 from random import Random
 from typing import TypeVar
 
@@ -71,6 +72,8 @@ class ClientLoad:
         self._refuted_epochs: dict[tuple[str, int], int] = {}
         """For each refuted (operator, revision), the first epoch in which it was read."""
         self._last_epochs: dict[str, int] = {}
+        self._revisions: dict[str, dict[int, int]] = {}
+        """For each operator, the revision in force in each epoch that it was read at."""
         self._endangered: list[tuple[str, int]] = []
         """Each operator with the last epoch that it had reported when a registry was lost."""
         self._recorder = recorder
@@ -238,6 +241,8 @@ class ClientLoad:
 
     async def _read_assignment(self, operator: str, **query: int) -> Result | None:
         result = await self._recorder.read_assignment(operator, **query)
+        if result is not None and result.channels is not None:
+            self._revisions.setdefault(operator, {})[result.epoch] = (result.in_force or result).revision
         if result is not None and result.status != "pending":
             self._epochs[result.epoch] = None
             self._last_epochs[operator] = max(result.epoch, self._last_epochs.get(operator, 0))
@@ -340,6 +345,21 @@ class ClientLoad:
             count = min(len(epochs), math.ceil(FINAL_READ_BUDGET / max(len(operators), 1)))
             for epoch in self._random.sample(epochs, count):
                 await self._read_epoch(epoch, operators)
+        await _map_concurrently(self._locate_commits, self._writers)
+
+    async def _locate_commits(self, operator: str) -> None:
+        """Bisect the epochs between two reads of different revisions, so that each epoch's one is known."""
+        revisions = self._revisions.get(operator, {})
+        epochs = sorted(self._epochs.keys() | revisions.keys())
+        indexes = [index for index, epoch in enumerate(epochs) if epoch in revisions]
+        gaps = [epochs[first : last + 1] for first, last in pairwise(indexes)]
+        while gaps:
+            gap = gaps.pop()
+            if len(gap) > 2 and revisions[gap[0]] != revisions[gap[-1]]:
+                middle = len(gap) // 2
+                await self._read_assignment(operator, epoch=gap[middle])
+                is_known = gap[middle] in revisions
+                gaps += [gap[: middle + 1], gap[middle:]] if is_known else [gap[:middle] + gap[middle + 1 :]]
 
     async def _run_quiet_nightly(self, request_nightly: Callable[[], Awaitable[object]]) -> Result:
         epoch = (await self._wait_for_coverage(self._operators[0])).epoch
