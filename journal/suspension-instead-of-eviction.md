@@ -33,7 +33,8 @@ The cost: both members stay on conflicting channels, each told so, until one edi
 
 ## Other faults
 
-Each has a test in `tests/core/test_diverged_histories.py` that fails without its fix.
+Each row has a test in `tests/core/test_diverged_histories.py` that fails without its fix. In seed 715010754, which has none, an agent took a revision
+for lost that only an outdated record named. It now applies the rule of the leader for which side is newer.
 
 | Seed | Cause | Rule |
 | --- | --- | --- |
@@ -48,7 +49,8 @@ Each has a test in `tests/core/test_diverged_histories.py` that fails without it
 | 712001547 | A new leader named a stored change older than the revision in force. | A revision below the one in force is never lost. |
 | 713000930 | A log from epoch 0 continued a delayed update of a lost history. | A new session begins exactly at the applied epoch. |
 | 713002632 | A member that enrolled again copied a link from before its revocation. | A member that is known to have no state has no links. |
-| | A member whose first commit was lost with the registry blocked its neighbours, although its disk had the rules. | It keeps the last revision that it voted for, and repairs at that. |
+| 800012758, 801007275 | A member whose first commit was lost with the registry blocked its neighbours, although its disk had the rules. | It reports the vote that the copies match. Repairing at that vote's revision was tried first, and left six seeds: a band plan or a neighbour had made it unsatisfiable. Keeping only the last vote left two. |
+| 801015228 | A change that waited for a deferred name was not retried after a suspension. | A committed repair retries it. |
 
 ## Not fixed
 

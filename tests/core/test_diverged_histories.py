@@ -5,12 +5,19 @@ import pytest
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.wire.control import Presence, Vote
 from chanmesh.wire.peer import CopyReply, NonceMessage
-from tests.core.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_pair
+from tests.core.cooperative import (
+    CONTRADICTION,
+    LEADER,
+    Cooperative,
+    create_document,
+    create_pair,
+    create_separation,
+)
 
 RESTORED = {RESTORED_KEY: b""}
 
 
-def create_contradiction(stale, intact):
+def restore_contradicting_disk(stale, intact):
     """The old disk of `stale` holds the only channel of `intact`. c has to avoid that channel too."""
     channels = {stale: [1], intact: [2]}
     cooperative = Cooperative(
@@ -25,6 +32,11 @@ def create_contradiction(stale, intact):
     cooperative.run_for(1)
     cooperative.stop_agent(stale, backup)
     cooperative.replace_registry(RESTORED)
+    return cooperative
+
+
+def create_contradiction(stale, intact):
+    cooperative = restore_contradicting_disk(stale, intact)
     cooperative.start_agent(stale)
     cooperative.run_for(30)
     return cooperative
@@ -54,6 +66,18 @@ def test_suspended_link_binds_again_once_either_end_ends_the_contradiction(opera
     cooperative.run_for(10)
     assert cooperative.read_statuses() == {"solved"}
     cooperative.check_promises()
+
+
+def test_suspension_gets_a_verdict_while_the_revision_also_defers_an_offline_name():
+    cooperative = restore_contradicting_disk("a", "b")
+    cooperative.stop_agent("b")
+    cooperative.start_agent("a")
+    cooperative.patch_document("a", {"cells": {"x": {"channels": [1], "shared_with": ["c", "unknown"]}}})
+    assert cooperative.wait_for_commit("a", 10)
+    cooperative.run_for(5)
+    cooperative.start_agent("b")
+    cooperative.run_for(30)
+    assert cooperative.list_refuted() == "a"
 
 
 def test_suspended_link_is_still_listed_after_another_lost_registry():
@@ -163,13 +187,13 @@ def test_refuted_revision_without_a_constraint_excludes_nothing_at_a_neighbour_t
     assert cooperative.agents["a"].agent.get_result().excluded == ()
 
 
-def miss_first_commit(*others):
+def miss_first_commit(*others, shared_with=()):
     """b has applied the epoch that put a in force on channel 1. a has not, and has saved a typo since."""
     cooperative = Cooperative(create_document("b", [2], "a"), *others)
     cooperative.cluster.add_agent("a")
     cooperative.run_for(2)
     updates = cooperative.hold_messages(LEADER, "a")
-    cooperative.documents["a"] = create_document("a", [1, 2], (), "b")
+    cooperative.documents["a"] = create_document("a", [1, 2], shared_with, "b")
     cooperative.patch_document("a", {})
     cooperative.read_latest("b")
     assert "a" in cooperative.history.epochs[-1].in_force
@@ -188,6 +212,22 @@ def test_member_whose_first_commit_was_lost_with_the_registry_blocks_nobody():
     cooperative.set_channels("b", [1])
     assert cooperative.wait_for_commit("b", 10)
     assert cooperative.read_latest("a").channels == {"x": 2}
+    cooperative.check_promises()
+
+
+def test_lost_first_commit_is_regained_although_another_member_has_contradicted_it_since():
+    cooperative = miss_first_commit(shared_with="c")
+    cooperative.replace_registry(RESTORED)
+    copies = cooperative.hold_messages("b", "a")
+    cooperative.start_agent("a")
+    contradicting = create_document("c", [1]) | {"constraints": {"k": create_separation("x", "a/x", 5)}}
+    cooperative.add_member(contradicting)
+    cooperative.run_for(20)
+    copies.release()
+    cooperative.run_for(60)
+    assert cooperative.read_latest("a").channels == {"x": 1}
+    cooperative.set_channels("b", [1])
+    assert cooperative.wait_for_commit("b", 10)
     cooperative.check_promises()
 
 

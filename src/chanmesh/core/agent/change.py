@@ -105,6 +105,7 @@ class ChangeScheduler:
             self._joint_blockers = closure.waiting_for
         if attempt is self._repair and closure.outcome is Outcome.SOLVED:
             self._repair_count, self._repair_at = 0, -inf
+            self.request_retry(now)  # It may have suspended a link that the saved revision has.
         if attempt is self._repair and closure.outcome is Outcome.REFUTED:
             self._repair_proof = attempt.id.number
         if attempt is self._repair or not self._is_own(attempt) or not self._is_latest(attempt):

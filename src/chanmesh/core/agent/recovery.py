@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.copies import LinkCopier
-from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.core.io import AgentOutput
@@ -112,7 +112,7 @@ class StoreRecovery:
         header.state_epoch = update.state_epoch
         self._copier, self._returned_consent = LinkCopier(self._context), {}
         if committed.held_revision.number and not update.state_epoch:
-            header.unrecorded_revision = committed.held_revision
+            header.unrecorded_states += ((committed.held_revision, None),)
         links = {
             peer: Link(
                 UNKNOWN_END,
@@ -145,7 +145,7 @@ class StoreRecovery:
         header = self._header
         header.awaits_consent |= header.standing is _LOST and self._is_consent_lost
         header.state_epoch, header.restored_consent = epoch, None
-        header.unrecorded_revision = NO_REVISION
+        header.unrecorded_states = ()
         if header.standing is _LOST:
             self._returned_consent = {}
         self._apply_event(Event.NEW_STATE)
@@ -174,10 +174,9 @@ class StoreRecovery:
 
     def _check_revisions(self, update: Update) -> None:
         header, revisions = self._header, self._context.revisions
-        is_outdated = update.standing is _UNREPORTED and update.state_epoch < header.state_epoch
+        is_later = header.state_epoch != update.state_epoch < max(header.state_epoch, header.held_epoch)
+        is_outdated = update.standing is _UNREPORTED and is_later  # The report will replace that record.
         named = [] if is_outdated else [update.in_force, update.refuted, update.saved]
-        if update.state_epoch < header.held_epoch and update.in_force.number < revisions.saved.number:
-            named = named[1:]  # An old registry has revived a revision that this store may have pruned.
         lost = max([each.number for each in named if not revisions.contains(each)], default=0)
         if lost > header.lost_revision and lost >= max(header.replacement, header.in_force.number):
             self._context.counters["lost_revision_count"] += 1
@@ -242,7 +241,23 @@ class StoreRecovery:
         committed, header = self._committed, self._header
         if committed.is_in_force or not committed.links or header.standing is _UNREPORTED:
             return inf
-        return self._copier.step(now, output)
+        if (wake_at := self._copier.step(now, output)) == inf and not header.state_epoch:
+            self._apply_unrecorded_vote()
+        return wake_at
+
+    def _apply_unrecorded_vote(self) -> None:
+        """Report a vote as the state, if the copies show that a lost epoch committed it."""
+        committed, header = self._committed, self._header
+        copies = {peer: link.own for peer, link in committed.links.items() if link.own.values}
+        for revision, values in reversed(header.unrecorded_states) if copies else ():
+            index = committed.get_index(revision)
+            if values and all(
+                end == build_end(index.get_declaration(peer), values) for peer, end in copies.items()
+            ):
+                self.on_gap(header.applied_epoch + 1)
+                self.on_new_state(header.held_epoch + 1)
+                committed.set_state(revision, values)
+                return
 
     # Lost consent
 

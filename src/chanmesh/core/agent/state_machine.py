@@ -461,7 +461,10 @@ class Agent:
                     output.peer_messages.append((sender, build_copy(self._context, sender)))
             except PeerProtocolError:
                 self._context.counters["bad_message_count"] += 1
-        wake_at = self._recovery.step(now, output)
+        was_reported, wake_at = self._is_reported, self._recovery.step(now, output)
+        if was_reported and not self._is_reported:
+            self._attempts.leave_all_attempts()
+            self._auditor.apply_notices(())
         if wake_at == inf and self._is_available and (document := self._recovery.find_restored_document()):
             self._attempts.leave_all_attempts()  # Their votes would unbind the constraints.
             self.save_document(document, is_replacement=False)

@@ -117,7 +117,7 @@ class RegistryRecovery:
     def _answer_report(self, operator: str, sync: Sync, summary: StateSummary) -> None:
         registry, record, state_epoch = self._registry, self._registry.get_record(operator), sync.state_epoch
         standing = registry.get_standing(operator)
-        was_unreported = standing is _UNREPORTED
+        was_unreported = standing is _UNREPORTED or (standing is _LOST and not record.state_epoch)
         # A restored record can hold a state that a later history revoked, or undid before it was applied.
         is_later = max(state_epoch, summary.held_epoch) > record.state_epoch
         is_newer = was_unreported and is_later and state_epoch != record.state_epoch

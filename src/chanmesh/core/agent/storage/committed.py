@@ -23,6 +23,9 @@ from chanmesh.model.terms import get_terms
 from chanmesh.wire.control import NO_REVISION, Revision, Standing, StateSummary
 from chanmesh.wire.declaration import Declaration
 
+MAX_UNRECORDED_STATE_COUNT = 8
+"""An agent that has not heard of its commit goes on voting, in up to three attempts."""
+
 
 class CommittedState:
     def __init__(
@@ -75,8 +78,9 @@ class CommittedState:
     def select_repair_revision(self) -> Revision:
         """Return the revision at which an attempt verifies links or regains a lost state."""
         header, held = self.header, self.held_revision
-        if not header.state_epoch and any(link.own.values for link in self.links.values()):
-            return header.unrecorded_revision  # A neighbour's copy shows that a state was in force.
+        is_unrecorded = header.unrecorded_states and not header.state_epoch
+        if is_unrecorded and any(link.own.values for link in self.links.values()):
+            return header.unrecorded_states[-1][0]  # A neighbour's copy shows that a state was in force.
         peers = self.contradicting.intersection(self.index.declarations) if self.is_in_force else set()
         deferred, suspended = (tuple(sorted(peers.union(each))) for each in (held.deferred, held.suspended))
         return replace(held, deferred=deferred, suspended=suspended)
@@ -130,7 +134,8 @@ class CommittedState:
     def prune_revisions(self, retained: set[int]) -> None:
         """Delete the older documents, except those that a candidate or a number in `retained` refers to."""
         numbers = retained.union(candidate.revision.number for candidate in self.candidates.values())
-        self._revisions.prune(self.header.in_force.number, numbers | {self.header.unrecorded_revision.number})
+        numbers.update(revision.number for revision, _ in self.header.unrecorded_states)
+        self._revisions.prune(self.header.in_force.number, numbers)
         self._indexes = {key: row for key, row in self._indexes.items() if self._revisions.find_document(key)}
         self.restrictions.retain_revisions(self._indexes)
 
@@ -193,7 +198,8 @@ class CommittedState:
     def add_candidate(self, vote_id: bytes, candidate: Candidate) -> None:
         self.candidates[vote_id] = candidate
         if not self.header.state_epoch:
-            self.header.unrecorded_revision = candidate.revision
+            states = (*self.header.unrecorded_states, (candidate.revision, candidate.values))
+            self.header.unrecorded_states = states[-MAX_UNRECORDED_STATE_COUNT:]
             self.save_header()
         self._transaction.put(f"vote/{vote_id.hex()}", candidate)
         self._transaction.require_sync()

@@ -28,8 +28,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     standing: Standing = Standing.CURRENT
     held_epoch: int = 0
     """As in `StateSummary`."""
-    unrecorded_revision: Revision = NO_REVISION
-    """Without a state in force: the last revision that a lost registry may have put in force."""
+    unrecorded_states: tuple[tuple[Revision, dict[str, int] | None], ...] = ()
+    """Without a state in force: those that a lost registry may have had. Only a vote's values are known."""
     lost_revision: int = 0
     """The highest revision that the registry names and this store lacks, until it is replaced."""
     replacement: int = 0
