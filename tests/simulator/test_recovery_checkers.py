@@ -154,9 +154,9 @@ def test_loss_mix_catches_a_seeded_bug(seed_bug, expected_violation, monkeypatch
 
 
 def test_client_does_not_hide_a_forgotten_replacement(monkeypatch):
-    def forget_replacement(initialize, self, context, history):
+    def forget_replacement(initialize, self, context):
         context.committed.header.has_unchecked_replacement = False
-        initialize(self, context, history)
+        initialize(self, context)
 
     wrap_method(StoreRecovery, "__init__", forget_replacement)(monkeypatch)
     cooperative = create_pair()
