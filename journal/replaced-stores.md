@@ -17,6 +17,7 @@ traced at 377fcab, or at 6cfa41e if it no longer failed there. Seeds are of `--l
 | 645302241, 645403017: blocked | An old registry revived the record of a member that had applied its own revocation, and made it `LOST`. | Recovery copies a known absence too (f7d2a97). |
 | 130043: blocked | A `LOST` member waited for a name that no agent had. | It passes since the changes to recovery. No single commit was identified. |
 | 770001348: blocked without the name | A joint attempt needed a lost member's channels, but its owners named only each other. | They name its blockers too. |
+| 801205280: a nightly run seemed to retune | A lost member's repair had no link to its blocker, so it missed that member's return and waited out a backoff of 60 s. | A member without a state retries when any peer returns. It has no script. |
 | Found while tracing 644702147 | A member was revoked at an empty registry, and enrolled again before the recovery began. Its `Sync` erased the pending reset. | The reset stays unless the member is in force again. |
 | `--faults` 543101192: `fits`, but the save retuned three neighbours | The asker accepted a constraint, so the declarer moved first. One random search came back to the asker, and the next did not. | The save starts from the answer's channels. |
 
@@ -45,6 +46,11 @@ traced at 377fcab, or at 6cfa41e if it no longer failed there. Seeds are of `--l
 - The answer `fits` is kept in memory, so a restart before the save loses it.
 - After `retunes_neighbours`, the save's search may still find channels that retune nobody.
 - A replica that has never run has no marker. In a cooperative younger than a day, it takes an empty registry for a new one.
+
+## Open
+
+In 801007285, a test cluster's registry goes back to its hold, and the disks that knew a later epoch are lost. Its repeated first solve refutes
+every member, as a first solve does, and the checker no longer excuses that. Production has no held leader.
 
 ## Wrong guesses
 

@@ -129,7 +129,7 @@ class ChangeScheduler:
         if peer not in peers.unreachable or peers.is_absent(peer) or peers.is_stateless(peer):
             if peer in self.waiting_for or peer in self._context.committed.header.in_force.deferred:
                 self.request_retry(now + _PRESENCE_DELAY_S)
-            if peer in self._context.committed.unverified:
+            if peer in self._context.committed.unverified or not self._context.committed.is_in_force:
                 self.delay_repair(now)
 
     def request_retry(self, retry_at: float) -> None:
