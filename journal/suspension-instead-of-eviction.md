@@ -52,6 +52,19 @@ for lost that only an outdated record named. It now applies the rule of the lead
 | 800012758, 801007275 | A member whose first commit was lost with the registry blocked its neighbours, although its disk had the rules. | It reports the vote that the copies match. Repairing at that vote's revision was tried first, and left six seeds: a band plan or a neighbour had made it unsatisfiable. Keeping only the last vote left two. |
 | 801015228 | A change that waited for a deferred name was not retried after a suspension. | A committed repair retries it. |
 
+## Sweeps
+
+Each used new seeds of `--losses`. The checkers lost exemptions in between, so the rows do not measure the product alone.
+
+| Code | Checkers | Failed |
+| --- | --- | --- |
+| Before | With the exemptions for evictions | 3 of about 6,000 |
+| With suspension | Without them | 1 of 8,000 |
+| With all rules above | Also without the exemptions for silent rollbacks of reads and lost first commits | 9 of 19,000 |
+
+Open in the last sweep: a deferred link stays deferred while its change waits for a lost member (719005056, 719008022), a change gets no verdict (719009414),
+a link that holds an earlier state of a lost member blocks a change (719003235), and a rolled-back test cluster stays refuted (719001549).
+
 ## Not fixed
 
 After a snapshot of the coordinator's file system, and until any member that applied a later epoch connects, a result can be `solved` on an offline
