@@ -10,7 +10,6 @@ from functools import cache, partial
 
 from msgspec import Struct
 
-from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import build_problem
 from chanmesh.checkers.refuted import check_refuted_counts, get_in_force, is_global_refutation
 from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S
@@ -131,7 +130,7 @@ def check_listings(history: HistoryIndex) -> Iterator[Violation]:
         refuted = {name: each.refuted.document for name, each in reports.items() if each.refuted}
         blocked = {event.operator for event in history.events if isinstance(event, Blocked)}
         saved = {
-            name: remove_neighbours(history.logs[name].versions[-1].document, each.deferred)
+            name: history.logs[name].versions[-1].document
             for name, each in reports.items()
             if each.refuted or name in blocked
         }
