@@ -111,12 +111,11 @@ class SeedRun:
             self.history.unexplained_stall_count = self.cluster.leader.leader.counters["stall_count"]
         if snapshot is not None and _is_solved(snapshot):
             self._probe_offline_operator(snapshot)
-            snapshot = self._wait_for_quiescence()
+            if (snapshot := self._wait_for_quiescence()) is not None:
+                self._probe_what_if(snapshot, may_time_out=bool(is_lossy))
         if snapshot is not None and self.history.registry_losses:
             self._events.remove_unknown_names()
-            snapshot = self._wait_for_quiescence()
-        if snapshot is not None and _is_solved(snapshot):
-            self._probe_what_if(snapshot, may_time_out=bool(is_lossy))
+            self._wait_for_quiescence()
         for driver in self.cluster.agents.values():
             self.recorder.read_past_epochs(driver)
         counters = collect_counters(self.cluster, self.history)
