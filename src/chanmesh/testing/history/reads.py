@@ -84,7 +84,7 @@ def check_retained_channels(history: HistoryIndex) -> Iterator[Violation]:
 
 
 def check_retained_results(history: HistoryIndex) -> Iterator[Violation]:
-    """A reported epoch stays readable, unless the disk was lost, or it was full beside another loss."""
+    """A reported epoch stays readable, unless the disk was lost, or it was full and the registry was lost."""
     faults = [event for event in history.events if isinstance(event, Fault)]
     full_disks = [
         (fault, next((each.at for each in faults[index + 1 :] if each.targets == fault.targets), math.inf))
@@ -103,7 +103,9 @@ def check_retained_results(history: HistoryIndex) -> Iterator[Violation]:
             and not any(
                 read.operator in fault.full_disks
                 and fault.at <= report.completed_at <= repaired_at + WRITE_RETRY_S
-                and history.has_lost_link([read.operator], read.completed_at)
+                and history.has_lost_registry(
+                    history.get_earliest_decision(report.result["epoch"]), read.completed_at
+                )
                 for fault, repaired_at in full_disks
             )
         ):

@@ -20,11 +20,13 @@ def check_linearizability(history: History) -> Iterator[str]:
 
 
 def _may_forget_epoch(history: History, read: Read, time: float) -> bool:
-    """An agent with a full disk replays the epoch from its log, unless it has to recover instead."""
+    """An agent with a full disk replays the epoch from its log, unless the registry loses it."""
     operator, durable_epoch = read.result.operator, read.durable_epoch
     if durable_epoch is None or durable_epoch >= read.result.epoch:
         return history.was_disk_lost(operator, read.ended_at, time)
-    return history.was_registry_lost(0.0, time) or history.was_disk_lost(operator, 0.0, time)
+    return history.was_registry_lost(read.started_at, time) or history.was_disk_lost(
+        operator, read.ended_at, time
+    )
 
 
 def _check_reported_revisions(history: History) -> Iterator[str]:

@@ -33,11 +33,6 @@ def _check_unverified_moves(history: History) -> Iterator[str]:
         if any(each.time < epoch.time for each in history.rollbacks):
             return
         intact = [name for name in history.saves if not history.was_disk_lost(name, 0.0, epoch.time)]
-        on_air = {
-            read.result.operator
-            for read in history.reads
-            if read.result.channels and read.result.epoch <= epoch.number
-        }
         for neighbour in epoch.committed.keys() & intact:
             for result in history.results.get((neighbour, epoch.number), ())[:1]:
                 old = [
@@ -46,7 +41,7 @@ def _check_unverified_moves(history: History) -> Iterator[str]:
                     for answer in history.results.get((neighbour, each.epoch.number), ())
                     if answer.channels
                 ][:1]
-                for operator in set(result.unverified).intersection(intact, on_air):
+                for operator in set(result.unverified).intersection(intact):
                     told = [
                         each
                         for each in history.iterate_states(operator, epoch)
