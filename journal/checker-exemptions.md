@@ -58,20 +58,63 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 
 | Exemption | Checker | Reason |
 | --- | --- | --- |
-| Until a member that applied a lost epoch connects, a silently rolled-back registry may miss that epoch's channels and saves. If it went back to before the first epoch, a read may give epoch 0, and a test cluster may be held again. A backup from such a window lacks those epochs too. An agent may answer with channels that a delayed update of a lost epoch committed. | Simulator | Nothing distinguishes it from a new leader. The recorder finds the end of that window by itself. Coordinators detect the copied directories of a chaos run, which so has no such exemption. The window is real after a VM or file system snapshot, and with etcd on a replica that did not lead. |
-| A member leaves force, and loses its channels. Its own disk must have been replaced beside a second loss, or its state must be from such a window. If that registry is lost too, either of the two states may yield. | Simulator | Two surviving states can contradict each other. An intact disk that applied its commits, and was decided in full knowledge, never yields. |
-| An intact disk yields, if it missed a commit that its neighbours applied before the registry was lost. | Simulator | The oracle must find the revisions in force of its component unsatisfiable. |
-| A member whose only commit was lost with the registry, unapplied, blocks like one that lost its rules. | Simulator | Its store equals an old disk from before that commit. The oracle still has to confirm each blocked change. |
+| Until a member that applied a lost epoch connects, a silently rolled-back registry may miss that epoch's channels and saves. A backup from such a window lacks those epochs too. An unprotected channel violates P12, and is counted in `missed.unprotected_result_count`. | Simulator | Nothing distinguishes it from a new leader. The recorder finds the end of that window by itself. Coordinators detect the copied directories of a chaos run, which so has no such exemption. The window is real after a VM or file system snapshot, and with etcd on a replica that did not lead. |
 | A refuted member has no channels for a revision in force from before a lost registry. | Simulator | The registry may have forgotten its revocation or reset. P12's check covers channels that it was told. |
 | A revision number restarts, or an earlier state counts as held, after both an operator's disk and the registry were lost. | Both | Those are the only two copies. |
 | A replacement that an old disk acknowledged, or a patch of it, gets a higher number later. | Both | The agent learns of the lost numbers from the registry. The document must stay the same. |
 | After a lost registry, a link stays unverified towards any member without channels. | Simulator | An old disk from before the first commit looks like that of a new member. |
-| An unverified link blocks a change with an earlier state of a lost member. | Simulator | The updates of that link were lost too. |
+| An unverified link blocks a change with the earlier state of a lost member that it holds. | Simulator | The updates of that link were lost too. |
 | An old disk counts as lost rules, if the registry forgot its revision or its revocation, if it has only that revision's identifier, if it held a withdrawn channel, or if the revisions in force of its component contradict each other. | Simulator | Nothing shows that its document was in force, or no channels satisfy it. The oracle still has to confirm each blocked change. |
-| After a lost registry, the cooperative removes unknown names: at once if a member without channels waits for one, and otherwise after all verdicts were checked. | Simulator | An unknown name cannot be told from an offline member. |
+| After a lost registry, the cooperative removes unknown names, after all other checks. Until then a what-if may be undecided on such a name. | Simulator | An unknown name cannot be told from an offline member. |
 | `operator/*` stands for nothing beside a declared constraint, while the two ends share no key. Once all are online, that needs an end that has lost its channels. | Both | The terms cannot be sealed. It errs towards `incomplete`. |
-| An agent whose last write failed may forget an epoch that it reported. | Both | It keeps answering with a full disk. Its channels are still checked. |
+| An agent whose last write failed may forget an epoch that it reported, if the registry then loses it too. | Both | It keeps answering with a full disk. Its channels are still checked. |
 | A what-if is undecided on a lossy network, or if the neighbour's stored budget is really exceeded. | Simulator | What-ifs have a timeout and a privacy budget. |
+
+## Second review
+
+A reader who wrote none of them judged each exemption. It is removed if a product could keep the promise, also by answering conservatively. It stays,
+narrowed, if no product could, or if nothing promises what the check demanded.
+
+| Commits | Verdict | Reason |
+| --- | --- | --- |
+| 40a1a69, 8051030, 8e61dec, d0b62b7 | Removed | A leader can start above all earlier epochs, and now does. A test cluster that goes back to its first solve still refutes every member, and fails (801007285). |
+| 137c41e | Removed | An intact disk has its rules and its vote. |
+| a38de2a, a2c8a78 | Removed | Both states can stay in force, with the link suspended. |
+| d74c491 | Removed | A member can defer an unknown name. |
+| fd8c965 | A miss of P12, counted | A new leader could call every link to a member that has not synced `unverified`. That was not built: every failover would be a recovery, and make the neighbours of offline members `incomplete`. 21 of about 8,000 loss seeds have an unprotected channel. |
+| 73fbf64, 0a1ef3d, 71fbc6a | Confirmed, as they were | P3 is about the revisions of the verdict. The oracle mixed in a lost epoch's channels and saves (800003033 at 377fcab). |
+| 1222a55, 74637d6 | Confirmed, narrowed | No promise keeps a past epoch readable. The registry must now have lost it too. A loss or a revocation in another order fails (801003670, `--faults` 802214332). |
+| 28fc23f | Confirmed, narrowed | In one execution m stays on x. In the other it moves to y while b is offline. Then m's disk and the registry are lost, and the surviving state is equal. P6 blocks b's claim of x in one and commits it in the other. The link must now hold that state, after a second loss. 801007344 fails although its link does, and is not diagnosed. |
+| 636fc04, 3a6e11e | Confirmed, narrowed | After a lost registry, a name that never joined looks like an offline member whose link an old disk lacks. P12 forbids `solved` beside the latter. Names are now removed last, and no operator with a solution may list one afterwards. A refuted owner still does (seed 66), which no check reports. |
+
+| Change to a check | Review by a reader who did not write it |
+| --- | --- |
+| a191d71 accepts a suspension. | Confirmed. The contradiction must now be in an epoch with that revision in force. This misses a lock saved after the last epoch (719012633). |
+| e5fbfae asserts an audit's outcome. | Confirmed. |
+| 8055d2a, 6465af6, 822805d, 846c06e, 01eea64, a303360, 8417fac, 2a1d806, f396cf3 | Confirmed. |
+| 0e373da protected only channels that a client had read. | Rejected and undone. The product cannot know of a read. |
+| 4fc2d77 let any earlier loss excuse a full disk. | Rejected and undone. |
+| ed59532 removed unknown names before the what-if. | Rejected, and replaced by eafc9b0. |
+| 5c106fc lets a refuted owner list a removed name, as 377fcab did. | Rejected. Undoing it fails loss seed 66. |
+| eafc9b0; 899b456, which corrects a303360 towards deferred neighbours (4 of 28 runs failed wrongly). | Not reviewed yet. |
+
+| Gap | Now |
+| --- | --- |
+| A short search never stored the codebook of a nogood that it sent. | The recorder reads the unwritten rows. The seeds that failed so pass on the product of 377fcab. |
+| The consent listing of a blocked or refuted revision. | It is compared with the saved revision. |
+| A blocked change was undecided, because the lost state was unknown. | The history records the lost store's votes, and each state is solved. New runs of 633005, 634700 and 603205 are decided. |
+| A refutation was undecided, because a participant was not read at its epoch. | The clients bisect for each commit. A participant that lost its disk can still leave it open (802200014, 802200023). |
+
+Chaos 633006 and 634906 passed when repeated, so `op/*` was not diagnosed on that run. Loss seeds 800017086 and 800019628 show the symptom at 377fcab,
+just after the reporter lost its disk. In the latter, the registry resends an exclusion that was sealed before the loss.
+
+The 100 loss seeds of the tests took 48 to 86 s of CPU, and not four minutes. Seed 29 took 13 to 32 s: without counting and on a lossy network, one
+change of 14 operators needs over 300 simulated seconds and 66,000 frames.
+
+| Product | Loss seeds | Fault seeds | Plain | Liveness | Chaos runs |
+| --- | --- | --- | --- | --- | --- |
+| 377fcab, also without fd8c965 | 279 of 43,500 | 2 of 13,500 | 0 of 2,850 | 0 of 150 | 1 of 12 |
+| 5c106fc | 33 of 54,369 | 1 of 11,892 | 0 of 2,507 | 0 of 132 | 5 of 28, and 3 undecided |
 
 ## What is not checked exactly
 
@@ -84,7 +127,6 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 | A history lacks an operator's result for an epoch. | Its revision is bounded by its other results. A verdict that this leaves open is `undecided`, and the run exits with 4. |
 | An operator has no result for an epoch, after a loss. | A history checks only channels that it has before and after, or that its lost store held last. |
 | A neighbour lost the revision in force. | A history does not check `unbound` and omitted exclusions towards it. The simulator does. |
-| An operator's revision is refuted. | A history skips its consent listing, which is of that revision. |
 | An operator loses its disk and the registry, and then saves a document without its earlier consent. | P12 judges by the present documents, and the simulated client always supplies its whole file. The lost consent is not checked. |
 | An operator has lost a disk at any time. | P3 takes any of its saves for the latest. |
 | An agent is recovering. | Its feed is not checked. |
