@@ -132,3 +132,22 @@ def test_periods_of_the_spaces_grow_while_the_costs_of_the_lanes_do(cell_count, 
         planner._advance_round(cell_count, 9 + cost_growth * now, True, now) > 0 for now in range(300)
     ]
     assert [len(list(seconds)) for is_on, seconds in groupby(has_spaces) if is_on][:4] == expected
+
+
+EAGER_DIVERGENCE = SchedulerOptions(divergence_age_s=1, divergence_conflict_count=1, divergence_duration_s=6)
+
+
+def test_every_agent_hears_of_a_divergence_once_from_each_neighbour_and_starts_no_region():
+    documents = generate_workload("small-operators", 100, 1).documents
+    network = SearchNetwork(documents, SearchOptions(scheduler=EAGER_DIVERGENCE)).start()
+    network.run(5.9)
+    link_count = sum(len(sharing.declarations) for sharing in network.sharings.values())
+    assert network.item_counts["Divergence"] == link_count
+    assert network.get_total("min_conflicts_tick_count") > 0 == network.get_total("region_count")
+
+
+def test_a_contradiction_is_refuted_after_a_divergence():
+    options = SearchOptions(has_counting=False, scheduler=EAGER_DIVERGENCE)
+    network = SearchNetwork(build_clique(list("abcdef"), 5), options).start()
+    assert network.run(120) == "unsatisfiable"
+    assert network.item_counts["Divergence"] > 0

@@ -56,7 +56,7 @@ CONTENTS = {
         Content.METADATA: """
             AttemptId CopyRequest Declaration LinkHandshake
             NonceMessage TraceReply TraceRequest UsedConstraint
-            Backtrack Eviction LiteralValues PriorityUpdate Subscribe
+            Backtrack Divergence Eviction LiteralValues PriorityUpdate Subscribe
             ClaimedCell CountingReply CountingRequest
             Echo Plan Probe
             FollowedCell SpaceNogoods SpaceSubscription

@@ -14,7 +14,7 @@ Backtracking stays complete: the suggestions are finitely many, and no suspensio
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from math import inf
 from random import Random
 from typing import TYPE_CHECKING
@@ -27,7 +27,7 @@ from chanmesh.search.scope import AttemptScope
 from chanmesh.search.stall import StallDetector
 from chanmesh.search.ticker import Ticker
 from chanmesh.wire.search import RegionItem, SearchItem
-from chanmesh.wire.search.abt import BacktrackingItem
+from chanmesh.wire.search.abt import BacktrackingItem, Divergence
 from chanmesh.wire.search.regions import Probe
 
 if TYPE_CHECKING:
@@ -115,8 +115,23 @@ class Scheduler:
                     self._get_table().receive_item(sender, item)
             elif isinstance(item, BacktrackingItem):
                 self.backtracking.receive_item(sender, item)
+            elif isinstance(item, Divergence):
+                self._record_divergence()
             else:
                 self._get_counting().receive_item(sender, item)
+
+    def _record_divergence(self) -> None:
+        """Stall, and tell the neighbours. Min-conflicts converges only if all agents run it."""
+        scope = self.scope
+        if scope.context.is_cold and not self._stall.has_diverged:
+            self._stall.has_diverged = True
+            for peer in scope.problem.peers.values():
+                if peer.arcs and not peer.is_offline:
+                    scope.outbox.send_item(peer, "divergence", Divergence())
+
+    def _has_many_conflicts(self, now: float) -> bool:
+        """Return whether the network is assumed to have too many conflicts for counting and regions."""
+        return self._stall.has_diverged and now < self.scope.started_at + self._options.divergence_duration_s
 
     def _is_invitation(self, sender: Peer, item: RegionItem) -> bool:
         return isinstance(item, Probe) and bool(
@@ -128,6 +143,8 @@ class Scheduler:
     def step(self, now: float) -> None:
         scope, problem = self.scope, self.scope.problem
         scope.started_at = min(scope.started_at, now)
+        if self._stall.is_diverging(now):
+            self._record_divergence()
         is_tick = self._ticker.take_tick(now)
         adopted = self._step_regions(now) if self._table is not None else {}
         if self._counting is not None and (moves := self._counting.step(now)):
@@ -163,7 +180,7 @@ class Scheduler:
                 self._adopting_until = max(self._adopting_until, now + pause_s)
         if adopted:
             scope.adopted_values.update(adopted)
-            self._stall = StallDetector(scope)
+            self._stall = StallDetector(scope, self._has_many_conflicts(now))
         return adopted
 
     def _record_candidate_changes(self, cells: Iterable[Cell]) -> None:
@@ -182,9 +199,15 @@ class Scheduler:
                 regions or problem.violated_arcs or not problem.unchecked_cells or now < self._adopting_until
             )
         return self._stall.is_stalled and any(
-            self._may_run_min_conflicts(arc.cell) and not self._find_region(arc.cell)
-            for arc in problem.violated_arcs
+            self._may_run_min_conflicts(cell) and not self._find_region(cell)
+            for cell in self._iterate_conflict_cells()
         )
+
+    def _iterate_conflict_cells(self) -> Iterator[Cell]:
+        """Yield each cell once for each violated constraint, and once if it may violate a rule."""
+        problem = self.scope.problem
+        yield from (arc.cell for arc in problem.violated_arcs)
+        yield from (cell for cell in problem.unchecked_cells if cell.value)
 
     def _get_resume_time(self, is_suspended: bool, now: float) -> float:
         """Return when backtracking may decide next. One decision interrupts a long suspension."""
@@ -204,11 +227,11 @@ class Scheduler:
     def _repair_conflicts(self, now: float) -> Mapping[Cell, int]:
         """Run min-conflicts on the cells that no region has, or start a region where it has failed."""
         scope, counts = self.scope, self._conflict_tick_counts
-        cells = {arc.cell: None for arc in scope.problem.violated_arcs if not self._find_region(arc.cell)}
+        cells = {cell: None for cell in self._iterate_conflict_cells() if not self._find_region(cell)}
         if not cells or now < self._adopting_until:
             return {}
         for cell in list(cells):
-            counts[cell] += 1
+            counts[cell] += not self._has_many_conflicts(now)
             if not self._may_run_min_conflicts(cell):
                 del cells[cell]
                 self._start_region(cell, now)
@@ -231,7 +254,7 @@ class Scheduler:
             self._get_counting().start(cells, now)
 
     def _start_region(self, cell: Cell, now: float) -> None:
-        if cell.value and self.scope.options.regions.size_limit:
+        if cell.value and cell.arcs and self.scope.options.regions.size_limit:
             self._get_table().start_region(cell, now)
 
     def _record_activity(self, suggestion: Mapping[Cell, int], now: float) -> None:
@@ -262,10 +285,10 @@ class Scheduler:
     def _finish_step(self, now: float) -> None:
         """Send what a new region has to, and request the next step."""
         scope, options, regions = self.scope, self._options, self._list_regions()
-        violated_cells = {arc.cell: None for arc in scope.problem.violated_arcs}
+        violated_cells = dict.fromkeys(self._iterate_conflict_cells())
         if not (is_suspended := self._is_suspended(now)) and self._suspended_at < inf:
             scope.outbox.request_step(now)
-        if is_suspended:
+        if is_suspended and not self._has_many_conflicts(now):
             self._start_counting(violated_cells, now)
         for region in regions:
             region.send_probes()
@@ -273,4 +296,5 @@ class Scheduler:
         if is_suspended and not all(map(self._find_region, violated_cells)):
             interval_s = options.tick_s + options.lateness_factor * self._ticker.lateness_s
             scope.outbox.request_step(self._ticker.request_tick(interval_s, now))
-        scope.outbox.output.is_batching = any(region.plan.is_dense for region in regions)
+            scope.outbox.output.is_batching = True
+        scope.outbox.output.is_batching |= any(region.plan.is_dense for region in regions)

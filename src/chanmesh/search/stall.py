@@ -7,6 +7,8 @@ global attempt needs less: where a whole network diverges, each agent gets littl
 from collections.abc import Sequence
 from math import inf
 
+from chanmesh.model.rules import Separation
+from chanmesh.search.options import HUB_WEIGHT
 from chanmesh.search.problem import Cell
 from chanmesh.search.scope import AttemptScope
 
@@ -19,9 +21,10 @@ _ARCS_PER_LEVEL = 24
 
 
 class StallDetector:
-    __slots__ = ("_activity", "_dead_end_counts", "_scope", "_stall_level", "level")
+    __slots__ = ("_activity", "_dead_end_counts", "_scope", "_stall_level", "has_diverged", "level")
 
-    def __init__(self, scope: AttemptScope) -> None:
+    def __init__(self, scope: AttemptScope, has_diverged: bool = False) -> None:
+        self.has_diverged = has_diverged
         self.level = 0.0
         """The work so far, as a multiple of that at which a change has stalled."""
         self._scope = scope
@@ -32,7 +35,21 @@ class StallDetector:
 
     @property
     def is_stalled(self) -> bool:
-        return self.level >= self._stall_level
+        return self.has_diverged or self.level >= self._stall_level
+
+    def is_diverging(self, now: float) -> bool:
+        """Return whether this agent has more conflicts than a converging solve or hard towns leave.
+
+        Min-conflicts retunes freely, and is slower than backtracking under any rule but a separation.
+        """
+        scope, options = self._scope, self._scope.options.scheduler
+        return (
+            len(scope.problem.violated_arcs) >= options.divergence_conflict_count + scope.weight // HUB_WEIGHT
+            and now >= scope.started_at + options.divergence_age_s
+            and self.level >= _MIN_LEVEL
+            and not (self.has_diverged or scope.preferred)
+            and all(isinstance(rule, Separation) for rule in scope.problem.rules)
+        )
 
     def should_count(self, cell: Cell) -> bool:
         """Return whether to count around `cell`, which costs a few frames for each of its constraints."""

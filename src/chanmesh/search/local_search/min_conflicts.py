@@ -3,13 +3,14 @@
 It removes the bulk of the conflicts where backtracking diverges, and leaves the hard ones to the regions.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from random import Random
 
+from chanmesh.model.rules import Separation
 from chanmesh.search.local_solver.ejection_chain import Repair
 from chanmesh.search.local_solver.restrictions import CellRestrictions, Restrictions
 from chanmesh.search.options import CONFLICT_COST
-from chanmesh.search.problem import Arc, Cell, iterate_bits
+from chanmesh.search.problem import Cell, iterate_bits
 from chanmesh.search.scope import AttemptScope
 
 _VIOLATION_COST = 8 * CONFLICT_COST
@@ -19,19 +20,45 @@ _NODE_COUNT = 3
 
 
 class _WeightedRestrictions(Restrictions):
-    """Own rules and offline neighbours bind. Any other constraint costs its weight."""
+    """Offline neighbours bind. Any other constraint, and each own separation, costs its weight.
 
-    def __init__(self, scope: AttemptScope, weights: Mapping[Arc, float], random: Random) -> None:
+    A hub whose separations bind cannot move its cells, and the network then never converges.
+    """
+
+    soft_rule_types = (Separation,)
+
+    def __init__(self, scope: AttemptScope, weights: Mapping[Hashable, float], random: Random) -> None:
         super().__init__(scope.problem, (), scope.rank, set())
+        self.moved: dict[Cell, int] = {}
         self._weights = weights
         self._random = random
+
+    def record_moves(self, values: Mapping[Cell, int]) -> None:
+        self.moved = {cell: value for cell, value in values.items() if value != cell.value}
+        self._cells.clear()
+
+    def list_separations(self, cell: Cell) -> list[tuple[Cell, int]]:
+        """Return each own cell that `cell` is separated from, with the channels that it excludes."""
+        return [
+            (other, cell.get_rule_mask(rule_index, channel))
+            for rule_index, (rule, index, cells) in enumerate(cell.rules)
+            if isinstance(rule, Separation)
+            for other in [cells[1 - index]]
+            if (channel := other.get_channel(self.moved.get(other, other.value))) is not None
+        ]
+
+    def list_masks(self, cell: Cell) -> list[tuple[Hashable, int]]:
+        """Return the key of each weight of `cell`, with the channels that cost it."""
+        masks: list[tuple[Hashable, int]] = [(arc, arc.mask) for arc in cell.arcs]
+        return masks + [((cell, other), mask) for other, mask in self.list_separations(cell)]
 
     def _compute_cell(self, cell: Cell) -> CellRestrictions:
         result = CellRestrictions(cell)
         costs = result.costs = [self._random.randrange(2 * CONFLICT_COST) for _ in cell.channels]
         mask_costs: dict[int, float] = {}
+        for key, mask in self.list_masks(cell):
+            mask_costs[mask] = mask_costs.get(mask, 0) + self._weights.get(key, 1)
         for arc in cell.arcs:
-            mask_costs[arc.mask] = mask_costs.get(arc.mask, 0) + self._weights.get(arc, 1)
             if arc.peer.is_offline:
                 result.blocked |= arc.mask
         for mask, weight in mask_costs.items():
@@ -44,7 +71,7 @@ class MinConflicts:
     def __init__(self, scope: AttemptScope, random: Random) -> None:
         self._scope = scope
         self._random = random
-        self._weights: dict[Arc, float] = {}
+        self._weights: dict[Hashable, float] = {}
         self._moved: Mapping[Cell, int] = {}
 
     def run_tick(self, cells: Iterable[Cell]) -> Mapping[Cell, int]:
@@ -53,14 +80,21 @@ class MinConflicts:
         A cell that moved in the last tick leaves its conflict to the neighbour.
         """
         scope, weights, options = self._scope, self._weights, self._scope.options.lanes
-        repair = Repair(scope.problem, _WeightedRestrictions(scope, weights, self._random))
+        restrictions = _WeightedRestrictions(scope, weights, self._random)
+        repair = Repair(scope.problem, restrictions)
         for cell in cells:
             if cell not in self._moved and self._random.random() < options.move_probability:
                 repair.repair_cells((cell,), _NODE_COUNT)
-                for arc in cell.arcs:
-                    if arc in weights:
-                        weights[arc] += (1 - weights[arc]) * options.weight_decay
-                    if arc.mask & repair.values[cell]:
-                        weights[arc] = weights.get(arc, 1) + options.candidate_weight_increment
-        self._moved = {cell: value for cell, value in repair.values.items() if value != cell.value}
+                restrictions.record_moves(repair.values)
+                masks = restrictions.list_masks(cell)
+                increment = options.candidate_weight_increment * len(masks) ** 0.5
+                for key, mask in masks:
+                    if key in weights:
+                        weights[key] += (1 - weights[key]) * options.weight_decay
+                    if mask & repair.values[cell]:
+                        weights[key] = weights.get(key, 1) + increment
+        self._moved = restrictions.moved
+        for cell, value in self._moved.items():
+            separations = restrictions.list_separations(cell)
+            scope.problem.unchecked_cells.update((other, None) for other, mask in separations if mask & value)
         return self._moved

@@ -1,7 +1,7 @@
 """Search items: the payload that the link layer carries for the search."""
 
 from chanmesh.wire.fields import Nogood, NogoodId, SealedLiteral
-from chanmesh.wire.search.abt import Backtrack, BacktrackingItem
+from chanmesh.wire.search.abt import Backtrack, BacktrackingItem, Divergence
 from chanmesh.wire.search.counting import CountingItem
 from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Echo, Probe
@@ -10,4 +10,4 @@ from chanmesh.wire.search.spaces import SpaceItem
 __all__ = ["Backtrack", "Nogood", "NogoodId", "RegionItem", "SealedLiteral", "SearchItem"]
 
 RegionItem = LaneValues | SpaceItem | Probe | Echo
-SearchItem = BacktrackingItem | CountingItem | RegionItem
+SearchItem = BacktrackingItem | Divergence | CountingItem | RegionItem

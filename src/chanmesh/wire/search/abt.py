@@ -51,3 +51,7 @@ class Eviction(Struct, frozen=True, array_like=True, tag=4, gc=False):
 
 
 BacktrackingItem = PriorityUpdate | Backtrack | Subscribe | LiteralValues | Eviction
+
+
+class Divergence(Struct, frozen=True, array_like=True, tag=5, gc=False):
+    """Backtracking diverges at a hub of this global attempt. Each agent forwards it once."""
