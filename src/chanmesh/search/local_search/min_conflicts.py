@@ -10,11 +10,13 @@ from chanmesh.model.rules import Separation
 from chanmesh.search.local_solver.ejection_chain import Repair
 from chanmesh.search.local_solver.restrictions import CellRestrictions, Restrictions
 from chanmesh.search.options import CONFLICT_COST
-from chanmesh.search.problem import Cell, iterate_bits
+from chanmesh.search.problem import Arc, Cell, iterate_bits
 from chanmesh.search.scope import AttemptScope
 
 _VIOLATION_COST = 8 * CONFLICT_COST
 """Of a constraint of weight 1. It exceeds the cost of moving a cell with 200 constraints."""
+_SIZE_OFFSET = 256
+"""A constraint with an operator of this weight starts at twice the cost of one with the smallest."""
 _NODE_COUNT = 3
 """Of an ejection chain: enough for a duplex pair."""
 
@@ -30,6 +32,7 @@ class _WeightedRestrictions(Restrictions):
     def __init__(self, scope: AttemptScope, weights: Mapping[Hashable, float], random: Random) -> None:
         super().__init__(scope.problem, (), scope.rank, set())
         self.moved: dict[Cell, int] = {}
+        self._size = scope.weight
         self._weights = weights
         self._random = random
 
@@ -54,10 +57,16 @@ class _WeightedRestrictions(Restrictions):
 
     def _compute_cell(self, cell: Cell) -> CellRestrictions:
         result = CellRestrictions(cell)
-        costs = result.costs = [self._random.randrange(2 * CONFLICT_COST) for _ in cell.channels]
+        costs = result.costs = [self._random.randrange(3 * _VIOLATION_COST // 2) for _ in cell.channels]
         mask_costs: dict[int, float] = {}
-        for key, mask in self.list_masks(cell):
-            mask_costs[mask] = mask_costs.get(mask, 0) + self._weights.get(key, 1)
+        masks = self.list_masks(cell)
+        # A larger operator's cell is harder to move, so its constraint starts with a higher weight.
+        sizes = [
+            _SIZE_OFFSET + (key.peer.last_weight if isinstance(key, Arc) else self._size) for key, _ in masks
+        ]
+        scale = len(sizes) / max(1, sum(sizes))
+        for (key, mask), size in zip(masks, sizes, strict=True):
+            mask_costs[mask] = mask_costs.get(mask, 0) + size * scale + self._weights.get(key, 0)
         for arc in cell.arcs:
             if arc.peer.is_offline:
                 result.blocked |= arc.mask
@@ -90,9 +99,9 @@ class MinConflicts:
                 increment = options.candidate_weight_increment * len(masks) ** 0.5
                 for key, mask in masks:
                     if key in weights:
-                        weights[key] += (1 - weights[key]) * options.weight_decay
+                        weights[key] *= 1 - options.candidate_weight_decay
                     if mask & repair.values[cell]:
-                        weights[key] = weights.get(key, 1) + increment
+                        weights[key] = weights.get(key, 0) + increment
         self._moved = restrictions.moved
         for cell, value in self._moved.items():
             separations = restrictions.list_separations(cell)
