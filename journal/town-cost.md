@@ -79,3 +79,9 @@ Alternate ticks then needed about a quarter fewer steps, but up to 1.5 times the
 - In two `sectors` runs a space was imported and the town stayed unsolved. The cause was not traced.
 - The best cost also rises steadily in satisfiable towns, from 1,000 to 60,000 in 40 s. So the rule that lengthens the spaces' periods does not tell them from refutations.
 - No constant was deleted.
+
+## Not kept
+
+The changes above are a84cbaf, which was reverted. Their gain on real processes was within the noise, and the invitation of lasting blockers had no test.
+Together with the pacing of [agent-overload](agent-overload.md), they also left loss seed 29 without a verdict. That seed passes without either of the two.
+One of its changes needs over half of the timeout, so the slow search behind it remains.

@@ -39,7 +39,8 @@ class CellLanes:
         self.shown = ShownChannels(scope, cell, first_index)
         self._rows = RowCache(cell, self.edges, self.lanes, MAX_TABLE_SIZE)
         self.outdated_edges = set(range(len(self.edges)))
-        self.frozen_edges = self.lanes.frozen_edges
+        self.frozen_edges: set[int] = set()
+        """The indices of the edges that have a cell outside the region."""
         self.pair = find_pair(cell)
         self.idle_tick_count = 2
         """A new member does not move for one round trip, in which the other members answer."""
@@ -72,20 +73,20 @@ class CellLanes:
         for index in indices:
             neighbours = self.edges[index].neighbours
             if len(neighbours) == 1 and (item := values.get(neighbours[0])) is not None:
+                items = [item]
                 self.frozen_edges.discard(index)
-                rows = self._rows.get_item_rows(index, item)
-                if item.wave == wave or not item.indices:
-                    self.lanes.set_rows(index, rows)
-                elif item.wave == wave - 1:
-                    self.lanes.set_rows(index, np.take(rows, sources, mode="wrap"))
-                continue
-            items = [values.get(each) or self._read_candidate(each) for each in neighbours]
-            is_frozen = not all(each in values for each in neighbours)
-            (self.frozen_edges.add if is_frozen else self.frozen_edges.discard)(index)
+            else:
+                items = [values.get(each) or self._read_candidate(each) for each in neighbours]
+                is_frozen = not all(each in values for each in neighbours)
+                (self.frozen_edges.add if is_frozen else self.frozen_edges.discard)(index)
             if not (items and all(item.channels for item in items)):  # A rule on one cell has no items.
                 self.lanes.set_rows(index, self._rows.get_row(index, (None,) * len(items)))
             elif all(item.wave == wave for item in items if item.indices):
                 self.lanes.set_rows(index, self._rows.get_lane_rows(index, items))
+            elif len(items) == 1 and items[0].wave == wave - 1:
+                self.lanes.set_rows(
+                    index, np.take(self._rows.get_lane_rows(index, items), sources, mode="wrap")
+                )
         self.outdated_edges = set()
 
     def _read_candidate(self, neighbour: CellId) -> LaneValues:

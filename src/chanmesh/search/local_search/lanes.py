@@ -17,13 +17,12 @@ from chanmesh.search.options import LaneOptions
 
 Indices = NDArray[np.intp]
 Costs = NDArray[np.float32]
-Flags = NDArray[np.bool_]
 
 FREE_ROW = 0
 """The row of an edge that no channel violates."""
 _MIN_NOISE = np.float32(1e-30)
 _MAX_BLOCKER_COUNT = 2
-"""More blockers of a channel are invited only near the weight cap, or a hub's cell would invite hundreds."""
+"""A channel that more cells block is no reason to invite them. A hub's cell would invite hundreds."""
 _MAX_TUPLE_WEIGHT = 1e5
 """It keeps the sums of an echo within 32 bits."""
 
@@ -34,7 +33,7 @@ class MoveRules(NamedTuple):
     channel_costs: Costs
     initial: int | None
     """The index of a channel that the cell returns to wherever that is free."""
-    allow_values: Callable[[Indices], Flags | bool]
+    allow_values: Callable[[Indices], NDArray[np.bool_] | bool]
     """Returns which of the given values it may take."""
 
 
@@ -75,8 +74,6 @@ class Lanes:
         """By lane: whether the cell has just moved, and leaves its conflict to the neighbour for one tick."""
         self.costs: Costs = np.zeros(1, np.float32)
         """By lane: the decayed sum over the steps. It is positive if any step began with a conflict."""
-        self.frozen_edges: set[int] = set()
-        """The indices of the edges that have a cell outside the region."""
         self.violation_rates = np.zeros(edge_count)
         """By edge: over all steps, the fraction of the lanes that had no free channel and violated it."""
         self.has_work = True
@@ -114,7 +111,7 @@ class Lanes:
         self.costs = self.costs.take(sources)
         self.has_work = True
 
-    def find_violations(self) -> Flags:
+    def find_violations(self) -> NDArray[np.bool_]:
         """Return, by edge and lane, whether the values violate the edge."""
         return self._table.take(self._rows * self._channel_count + self.values) > 0
 
@@ -131,12 +128,11 @@ class Lanes:
         self.has_work = bool(np.count_nonzero(is_conflicted))
         if self.has_work:
             self.costs += is_conflicted
-            violated = tuples[is_violated > was_waiting]
+            self._raise_tuple_weights(tuples[is_violated])
             lanes = (is_conflicted > was_waiting).nonzero()[0]
             lanes = lanes[self._random.random(len(lanes)) < self._options.move_probability]
             if len(lanes):
-                violated = np.concatenate((violated, self._move_lanes(lanes, rules, partner)))
-            self._raise_tuple_weights(violated)
+                self._move_lanes(lanes, rules, partner)
 
     def _compute_costs(self, lanes: Indices, ignored_edge_index: int | None) -> tuple[Indices, Costs]:
         """Return the rows of `lanes`, and the weight of the violations by lane and channel index."""
@@ -147,8 +143,7 @@ class Lanes:
             "elc,el->lc", self._table.take(rows, axis=0), self._weights.take(lanes, axis=1)
         )
 
-    def _move_lanes(self, lanes: Indices, rules: MoveRules, partner: Partner | None) -> Indices:
-        """Return the flat table index of each violation that a move has caused."""
+    def _move_lanes(self, lanes: Indices, rules: MoveRules, partner: Partner | None) -> None:
         rows, costs = self._compute_costs(lanes, partner.edge_index if partner else None)
         channel_costs, positions = rules.channel_costs, np.arange(len(lanes))
         if partner is not None:
@@ -159,23 +154,20 @@ class Lanes:
             channel_costs = channel_costs + partner.rules.channel_costs.take(answers)
         is_blocked = costs.min(axis=1) > 0
         chosen = (costs + channel_costs + self._draw_noise(costs, is_blocked)).argmin(axis=1)
-        tuples = rows * self._channel_count + chosen
-        is_violated = self._raise_weights(lanes, tuples, is_blocked)
+        self._raise_weights(lanes, rows * self._channel_count + chosen, is_blocked)
         is_accepted = np.full(len(lanes), rules.allow_values(chosen))
         if partner is not None:
             is_accepted &= partner.rules.allow_values(answers[positions, chosen])
             partner.lanes._assign_values(lanes, answers[positions, chosen], is_accepted)
         self._assign_values(lanes, chosen, is_accepted)
-        caused: Indices = tuples[is_violated & self._is_waiting.take(lanes)]
-        return caused
 
-    def _assign_values(self, lanes: Indices, values: Indices, is_accepted: Flags) -> None:
+    def _assign_values(self, lanes: Indices, values: Indices, is_accepted: NDArray[np.bool_]) -> None:
         has_moved = is_accepted & (self.values.take(lanes) != values)
         lanes = lanes[has_moved]
         self.values[lanes] = values[has_moved]
         self._is_waiting[lanes] = True
 
-    def _draw_noise(self, costs: Costs, is_blocked: Flags) -> Costs:
+    def _draw_noise(self, costs: Costs, is_blocked: NDArray[np.bool_]) -> Costs:
         """A lane with a free channel gets little noise, or it would spread conflicts over light edges."""
         options = self._options
         noise: Costs = np.log(self._random.standard_exponential(costs.shape, np.float32) + _MIN_NOISE)
@@ -183,26 +175,19 @@ class Lanes:
         noise *= options.temperature + options.relative_temperature / self._channel_count * total_costs
         return noise
 
-    def _raise_weights(self, lanes: Indices, tuples: Indices, is_blocked: Flags) -> Flags:
-        """Return which of `tuples`, the flat table indices by edge and each of `lanes`, are violations."""
+    def _raise_weights(self, lanes: Indices, tuples: Indices, is_blocked: NDArray[np.bool_]) -> None:
+        """For each of `lanes`: a flat table index for each edge, and whether no channel is free."""
         options, weights = self._options, self._weights.take(lanes, axis=1)
         violations = self._table.take(tuples)
         is_violated = violations > 0
         self.costs[lanes] += np.add.reduce(violations)
-        if self.frozen_edges:
-            is_near = is_violated & (np.add.reduce(is_violated) <= _MAX_BLOCKER_COUNT)
-            is_counted = is_blocked & (is_near | (violations > _MAX_TUPLE_WEIGHT / 10))
-            self.violation_rates += np.add.reduce(is_counted, axis=1) / len(self.values)
+        is_near = is_blocked & (np.add.reduce(is_violated) <= _MAX_BLOCKER_COUNT)
+        self.violation_rates += np.add.reduce(is_violated & is_near, axis=1) / len(self.values)
         weights += (1 - weights) * options.weight_decay + is_violated * np.float32(options.weight_increment)
         self._weights[:, lanes] = weights
-        return is_violated
 
     def _raise_tuple_weights(self, tuples: Indices) -> None:
-        """`tuples` has a flat index into the table for each lane that violates it.
-
-        Both ends of an edge must count a violation equally often, or the lanes fail. So a cell counts those
-        that it causes at once, and not while it waits: the neighbour may have ended them by then.
-        """
+        """`tuples` has a flat index into the table for each lane that violates it."""
         options, table = self._options, self._table[: len(self.row_ids) + 1].reshape(-1)
         rates = np.bincount(tuples).take(tuples) * (options.tuple_weight_increment / len(self.values))
         weights = table.take(tuples)

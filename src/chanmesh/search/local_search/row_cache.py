@@ -43,19 +43,15 @@ class RowCache:
         """Return the row of each lane, or one for all. `items` has the values of the edge's neighbours."""
         if not any(item.indices for item in items):
             return self.get_row(edge_index, tuple([item.channels[0] for item in items]))
-        columns = [
-            map(item.channels.__getitem__, item.indices) if item.indices else repeat(item.channels[0])
-            for item in items
-        ]
-        tuples = islice(zip(*columns, strict=False), len(self._lanes))
-        return np.array([self.get_row(edge_index, channels) for channels in tuples])
-
-    def get_item_rows(self, edge_index: int, item: LaneValues) -> Indices | int:
-        """Return `get_lane_rows` of an edge with one neighbour, without a loop over the lanes."""
-        if not item.indices:
-            return self.get_row(edge_index, item.channels[:1])
-        cached = self._item_rows.get(edge_index)
-        if cached is None or cached[0] != item.channels:
-            rows = np.array([self.get_row(edge_index, (channel,)) for channel in item.channels])
-            cached = self._item_rows[edge_index] = (item.channels, rows)
-        return cached[1].take(np.frombuffer(item.indices, np.uint8))
+        if len(items) > 1:
+            columns = [
+                map(item.channels.__getitem__, item.indices) if item.indices else repeat(item.channels[0])
+                for item in items
+            ]
+            tuples = islice(zip(*columns, strict=False), len(self._lanes))
+            return np.array([self.get_row(edge_index, channels) for channels in tuples])
+        channels, cached = items[0].channels, self._item_rows.get(edge_index)
+        if cached is None or cached[0] != channels:
+            rows = np.array([self.get_row(edge_index, (channel,)) for channel in channels])
+            cached = self._item_rows[edge_index] = (channels, rows)
+        return cached[1].take(np.frombuffer(items[0].indices, np.uint8))
