@@ -11,12 +11,12 @@ from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.options import AgentOptions
 from chanmesh.search.counting import responder
 from chanmesh.search.keyring import Keyring
-from chanmesh.search.options import RegionOptions, SearchOptions
+from chanmesh.search.options import RegionOptions, SchedulerOptions, SearchOptions
 from chanmesh.search.outbox import Outbox
 from tests.core.cooperative import Cooperative
 from tests.search.network import EAGER_SPACES
 from tests.search.overfull_instances import OVERFULL_BUILDERS, build_raster, build_separation, relax_instance
-from tests.search.random_instances import DIFFERENT, build_documents
+from tests.search.random_instances import DIFFERENT, build_clique, build_documents
 from tests.simulator.test_privacy import EAGER_SEARCH, create_documents, exercise_protocol
 from tests.simulator.wire_audit import (
     CANARY_ROW_INDEX,
@@ -102,6 +102,13 @@ def test_every_message_names_only_held_values_and_nothing_of_a_rule(audit):
         cooperative = exercise_protocol(documents, AgentOptions(search=SEARCHES[index % len(SEARCHES)]))
         save_refuted_link(cooperative, *list(documents)[-2:])
         assert audit.leaks == [], index
+    diverging = SchedulerOptions(divergence_age_s=0, divergence_conflict_count=1, divergence_duration_s=3)
+    search = SearchOptions(has_counting=False, scheduler=diverging)
+    clique = msgspec.to_builtins(build_clique(list("abcdef"), 5))
+    cooperative = Cooperative(*clique, agent_options=AgentOptions(search=search), is_solved=False)
+    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.run_for(10)
+    assert audit.leaks == []
     expected = {"SealedEnd", "interval literal", "translated blocks"} | {
         name
         for name, wire_type in list_wire_types().items()
