@@ -56,3 +56,9 @@ That variant has no real run.
 
 Engine. Single withdrawals reach nearly all agents, and the hard ones take 2 to over 40 s, with up to 70 retuned cells. Min-conflicts before the
 regions made all five that were compared slower, for example 18.8 s against 6.9, so it was not kept. This is open.
+
+## On real processes
+
+It was kept after these runs: 20,000 operators, four 8-core machines, seed 11, one verified run each. `very-tight` took 157 s, `small-operators` 290 s,
+and `geographic` 73 s against 143 s without it. `medium`, `tight` and `duplex` took 13.1, 15.3 and 24.0 s, against 8.5, 15.2 and 23.8 s on other machines,
+and 7.5, 10.5 and 17.2 s with seed 12.

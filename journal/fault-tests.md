@@ -356,3 +356,45 @@ shifts a seed's faults, so these seeds reproduce at that commit.
 The simulator's seeds in this table were not traced one by one. Earlier seeds with the same symptoms were. In `--faults` 623200123, the leader took the
 saved revision from a delayed message of a revoked store, and the enrolled agent then waited for revisions that it had never had. The simulator
 delivers by name, not by session, so real connections may not allow this.
+
+## 0.4.0 after suspension replaced eviction
+
+Seeds 900000000 to 900099999 and 100 chaos runs, at b0b3df8, with fewer exemptions than above.
+
+| Mode | Seed | Finding |
+| --- | --- | --- |
+| chaos | 900000027 | exit 1 (--seed 900000027 --processes 3 --duration 45 --kind small-operators --operators 100 --coordinators 3 --loss-interval 25) |
+| chaos | 900000029 | exit 4 (--seed 900000029 --processes 3 --duration 45 --kind duplex --operators 12 --loss-interval 25) |
+| chaos | 900000031 | exit 4 (--seed 900000031 --processes 3 --duration 45 --kind medium --operators 50 --loss-interval 25) |
+| chaos | 900000034 | exit 4 (--seed 900000034 --processes 3 --duration 45 --kind small-operators --operators 12 --loss-interval 25 --rtt-ms 100 --jitter-ms 20 --loss-percent 1 --reorder-percent 1) |
+| chaos | 900000035 | exit 4 (--seed 900000035 --processes 3 --duration 45 --kind geographic --operators 20 --loss-interval 25 --cold-solve-interval 15) |
+| chaos | 900000041 | exit 1 (--seed 900000041 --processes 3 --duration 45 --kind small-operators --operators 50 --loss-interval 25) |
+| chaos | 900000048 | exit 1 (--seed 900000048 --processes 3 --duration 45 --kind small-operators --operators 200 --coordinators 3 --rtt-ms 100 --jitter-ms 20 --loss-percent 1 --reorder-percent 1) |
+| chaos | 900000066 | exit 4 (--seed 900000066 --processes 3 --duration 45 --kind medium --operators 50 --coordinators 3 --loss-interval 25 --rtt-ms 100 --jitter-ms 20 --loss-percent 1 --reorder-percent 1) |
+| chaos | 900000069 | exit 1 (--seed 900000069 --processes 3 --duration 45 --kind small-operators --operators 12 --coordinators 3 --loss-interval 25 --cold-solve-interval 15) |
+| chaos | 900000082 | exit 4 (--seed 900000082 --processes 3 --duration 45 --kind tight --operators 100 --loss-interval 25 --rtt-ms 100 --jitter-ms 20 --loss-percent 1 --reorder-percent 1) |
+| chaos | 900000083 | exit 1 (--seed 900000083 --processes 3 --duration 45 --kind small-operators --operators 200 --loss-interval 25) |
+| faults | 900000371 | P2: a result was reported at 29.334 s, and was unknown at 31.15 s |
+| faults | 900011737 | exception: LivelockError('attempts continue although every saved revision is covered') in _wait_for_quiescence |
+| faults | 900036753 | P2: a result was reported at 11.616 s, and was unknown at 11.91 s |
+| faults | 900042511 | P2: a result was reported at 14.298 s, and was unknown at 16.028 s |
+| faults | 900055893 | P6: no epoch covers revision 1 of opf8 |
+| faults | 900058329 | P2: a result was reported at 6.048 s, and was unknown at 8.23 s |
+| faults | 900079114 | P2: a result was reported at 13.969 s, and was unknown at 20.031 s |
+| faults | 900079547 | P6: no epoch covers revision 2 of opf26 |
+| faults | 900080718 | P2: a result was reported at 23.824 s, and was unknown at 29.946 s |
+| faults | 900086145 | P3: epoch 29922 refutes ['opb9', 'opg2', 'oph7'], whose revisions are satisfiable |
+| faults | 900096497 | exception: LivelockError('attempts continue although every saved revision is covered') in _wait_for_quiescence |
+| losses | 900015808 | P2: epoch 21433 replaces revision 1 of opf2 by 1 |
+| losses | 900018053 | P3: epoch 31650 refutes ['opb15', 'opf10', 'opg2', 'opg8', 'oph6'], but the saves are satisfiable |
+| losses | 900021670 | P6: opa2 stays refuted, although its revision fits those in force |
+| losses | 900024844 | P12: a result moved into a conflict with the intact opa4: opf6: constraints.kb9: separation is violated by ch7 = 0, opa4/ch5 = 0 |
+| losses | 900032035 | P3: epoch 11239 refutes ['opb21', 'opd15', 'opd19', 'opd2', 'opf6', 'opg11', 'opg4', 'oph13'], but the saves are satisfiable |
+| losses | 900054024 | P10: the explanations of epoch 9 have a solution |
+| losses | 900055423 | P1: opf22 reports excluded ('opb13/*',), although all members are online |
+| losses | 900064465 | P6: opd2 stays refuted, although its revision fits those in force |
+| losses | 900073206 | P2: a result was reported at 18.057 s, and was unknown at 21.274 s |
+| losses | 900078607 | P12: a result moved into a conflict with the intact opb6: opb6: constraints.kd19: offset is violated by ce7 = 2147483638, opa4/cc5 = 2147483636 |
+| losses | 900079870 | P6: opg8 stays refuted, although its revision fits those in force |
+| losses | 900091416 | P6: opb15 still waits for ['oph90'], which the registry knows not to be members |
+| losses | 900099225 | P2: a result was reported at 15.586 s, and was unknown at 17.703 s |
