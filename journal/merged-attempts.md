@@ -43,6 +43,24 @@ earlier solutions did not happen to satisfy, and an undecidable change would nee
   Ordinary additions had a p99 of 2.3 s.
 - That run let the initiators search alone again after 240 s. The hubs then had four attempts over all towns, and steps of 1.8 s instead of 0.5 s. Hence 480 s.
 
+## Results at 023e1a7
+
+They precede the cheaper lanes and the pacing by inbox delay.
+
+| Case | Result | Ordinary p99 |
+| --- | --- | --- |
+| `withdrawal-disk` | 13 changes open from 255 s until the run ended at 510 s, in one attempt. A hub's attempt was merged with a town's before it had spread, so ten small operators shared the hubs' outcome. | 1.88 s |
+| `additions-disk` | 3 of 36 open at 596 s, in one attempt. The median was 18 s. At 240 s, 4 attempts were open, against 7 before. Two merges each restarted a search of 199 s. | 1.01 s |
+
+Neither unfinished withdrawal could be read for verification within 60 s.
+
+Chaos runs of `small-operators` with `--processes 3 --duration 45`: seeds 633202, 634903 and 635302 pass with 100 operators, and 634707 with 200.
+635008 with 200 fails P6: its attempts were still being merged 100 s after the last repair, and two were open at 120 s. The backoff after merges that the faults
+had aborted is the suspected cause. Only 633202 is known to have had the options of its original run, and 635407 was not run.
+
+With `merge_delay_s=0.05` and `min_merge_overlap=0`, 700 simulator seeds, 1,000 with `--faults` and 500 with `--losses` pass, and 653 of them merge attempts.
+Eight `--liveness` seeds pass at an earlier commit, and merge none.
+
 ## Between a solution and its commit
 
 `additions-disk` had one stale vote and no reservation in 600 s, beside five ordinary additions a second. The withdrawal had 461 stale votes and 116 reservations
