@@ -11,7 +11,7 @@ SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "chanmesh"
 
 UTILITIES = {"backoff", "errors", "files", "limits", "versions"}
 FOUNDATION = UTILITIES | {"model"}
-CORE = FOUNDATION | {"wire", "core.io", "core.options", "core.timeline"}
+CORE = FOUNDATION | {"wire", "core.io", "core.options", "core.timeline", "core.transaction"}
 ALLOWED_IMPORTS = {
     **{name: set() for name in sorted(UTILITIES)},
     "logs": set(),
@@ -23,10 +23,12 @@ ALLOWED_IMPORTS = {
     "wire": FOUNDATION,
     "core.timeline": set(),
     "core.io": {"wire"},
+    "core.transaction": {"core.io"},
     "core.options": {"search.options"},
     "core.agent": CORE
     | {"search", "checkers.derivation_step", "checkers.counting_step", "checkers.coded_step"},
-    "core.leader": UTILITIES | {"wire.control", "wire.peer", "core.io", "core.options", "core.timeline"},
+    "core.leader": UTILITIES
+    | {"wire.control", "wire.peer", "core.io", "core.options", "core.timeline", "core.transaction"},
     "migration": CORE | {"core.agent", "core.leader.rows", "search.derivation"},
     "net": FOUNDATION | {"wire"},
     "client": FOUNDATION | {"net.http_client"},

@@ -9,7 +9,7 @@ import pytest
 
 ACKNOWLEDGE_BEFORE_WRITE = """
 from chanmesh.agent.runner import AgentRunner
-from chanmesh.core.agent.storage.transaction import Transaction
+from chanmesh.core.transaction import Transaction
 
 async def skip_sync(self):
     self.request_step()

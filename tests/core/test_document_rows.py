@@ -4,18 +4,15 @@ import msgspec
 import pytest
 
 from chanmesh.core.agent.storage.revisions import RevisionLog
-from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import AgentOutput
+from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import InputError
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.parsing import apply_patch, parse_document
 from chanmesh.model.patched_section import estimate_json_bytes
 
 
-class MemoryStore(dict):
-    def scan(self, prefix):
-        return sorted(item for item in self.items() if item[0].startswith(prefix))
-
+class MemoryStore(MemoryRows):
     def commit_writes(self, transaction):
         """Return the number of bytes written."""
         transaction.move_to(output := AgentOutput())

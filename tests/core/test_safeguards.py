@@ -356,7 +356,7 @@ def replace_a_delayed_vote(monkeypatch):
 def delete_on_withdrawal(build_sync, self, *arguments):
     sync = build_sync(self, *arguments)
     for vote_id in self._session._withdrawn:
-        self._context.committed.remove_candidate(vote_id)
+        self._context.committed.candidates.remove(vote_id)
     return sync
 
 

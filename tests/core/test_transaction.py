@@ -2,8 +2,8 @@
 
 from msgspec.msgpack import encode
 
-from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import AgentOutput
+from chanmesh.core.transaction import MemoryRows, Table, Transaction
 
 
 def test_load_returns_the_pending_state_of_a_row():
@@ -17,3 +17,13 @@ def test_load_returns_the_pending_state_of_a_row():
     transaction.move_to(output := AgentOutput())
     assert output.deleted_prefixes == ["a/"]
     assert output.writes == {"a/2": encode(1), "b/1": encode(2), "b/2": None}
+
+
+def test_table_loads_its_prefix_and_writes_only_its_changes():
+    transaction = Transaction(MemoryRows({"a/02": encode(2), "a/01": encode(1), "b/03": encode(3)}))
+    table = Table(transaction, "a/", bytes.fromhex, int)
+    assert list(table.items()) == [(b"\1", 1), (b"\2", 2)]
+    table.put(b"\4", 4)
+    table.remove(b"\1", b"\5")
+    assert table == {b"\2": 2, b"\4": 4}
+    assert transaction.take_writes() == {"a/04": encode(4), "a/01": None}

@@ -253,7 +253,7 @@ class AgentService:
         updated = consent.update_withdrawals(withdrawals, core.document, document)
         revision = core.save_document(document, idempotency, edit.is_replacement, edit.keeps_consent)
         if updated != withdrawals:
-            core.set_metadata(_WITHDRAWALS_KEY, msgpack.encode(sorted(updated)))
+            core.metadata.put(_WITHDRAWALS_KEY, msgpack.encode(sorted(updated)))
         return WriteReply(self.operator, revision, changes=tuple(changes))
 
     def _check_edit(self, core: Agent, edit: Edit) -> tuple[Document, list[ConsentChange]]:

@@ -12,8 +12,8 @@ from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.revisions import RevisionLog
-from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.options import AgentOptions
+from chanmesh.core.transaction import Transaction
 
 
 @dataclass(frozen=True, slots=True)

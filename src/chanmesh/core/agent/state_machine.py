@@ -31,10 +31,10 @@ from chanmesh.core.agent.storage.disclosure import DisclosureLog
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.replay import LogReplayer
 from chanmesh.core.agent.storage.revisions import RevisionLog
-from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.agent.what_if import WhatIf, WhatIfTable
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
+from chanmesh.core.transaction import Table, Transaction
 from chanmesh.errors import ConflictError, PeerProtocolError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
@@ -70,7 +70,7 @@ class Agent:
         self.completed_read = 0
         counters: Counter[str] = Counter()
         transaction = Transaction(store)
-        self.metadata = dict(transaction.load_all("metadata/", bytes))
+        self.metadata = Table(transaction, "metadata/", str, bytes)
         """Rows that the core stores for its driver, and never reads."""
         self._revisions = revisions = RevisionLog(operator, transaction, random_bytes)
         self._committed = committed = CommittedState(transaction, revisions, random_bytes)
@@ -236,10 +236,6 @@ class Agent:
         self._change.update_state(self._auditor.list_owned_notices())
         return number
 
-    def set_metadata(self, key: str, data: bytes) -> None:
-        self.metadata[key] = data
-        self._context.transaction.put(f"metadata/{key}", data)
-
     def find_idempotent_revision(self, key: str, fingerprint: bytes) -> int | None:
         return self._revisions.find_idempotent_revision(key, fingerprint)
 
@@ -352,7 +348,7 @@ class Agent:
         is_base_lost = self._replayer.apply_update(update)
         for vote_id in self._session.accept_update(update):
             if self._is_reported:  # Otherwise a restored registry may still name it in `state_vote`.
-                committed.remove_candidate(vote_id)
+                committed.candidates.remove(vote_id)
         if not attempts.incarnation:
             attempts.incarnation = update.session_id
             self._resume_at = now + self._context.options.presence_timeout_s

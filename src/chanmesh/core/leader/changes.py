@@ -2,12 +2,11 @@
 
 from collections.abc import Callable, Mapping, Sequence
 
-from msgspec.msgpack import decode, encode
-
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import PendingChange
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.status import ChangeStateName, ChangeStatus
+from chanmesh.core.transaction import Table
 from chanmesh.wire.control import NO_REVISION, ChangeState, Revision
 
 _STATE_NAMES: dict[ChangeState, ChangeStateName] = {
@@ -17,16 +16,11 @@ _STATE_NAMES: dict[ChangeState, ChangeStateName] = {
 
 
 class ChangeTable:
-    def __init__(
-        self, stored: Mapping[str, bytes], registry: RegistryState, wall_clock: Callable[[], float]
-    ) -> None:
+    def __init__(self, registry: RegistryState, wall_clock: Callable[[], float]) -> None:
         self._registry = registry
         self._wall_clock = wall_clock
-        self._changes = {
-            key.removeprefix("change/"): decode(stored[key], type=PendingChange)
-            for key in sorted(key for key in stored if key.startswith("change/"))
-        }
-        self._stored = dict(self._changes)
+        self._stored = Table(registry.transaction, "change/", str, PendingChange)
+        self._changes = dict(self._stored)
 
     def list_owners(self) -> list[str]:
         return list(self._changes)
@@ -51,8 +45,7 @@ class ChangeTable:
 
     def remove_change(self, operator: str) -> None:
         self._changes.pop(operator, None)
-        if self._stored.pop(operator, None) is not None:
-            self._registry.writes[f"change/{operator}"] = None
+        self._stored.remove(operator)
 
     @property
     def has_unstored(self) -> bool:
@@ -62,8 +55,7 @@ class ChangeTable:
         if self.has_unstored:
             for operator, change in self._changes.items():
                 if self._stored.get(operator) != change:
-                    self._registry.writes[f"change/{operator}"] = encode(change)
-            self._stored = dict(self._changes)
+                    self._stored.put(operator, change)
 
     def list_statuses(
         self, sessions: SessionTable, dependencies: Mapping[str, Sequence[str]]

@@ -1,15 +1,14 @@
 """The audited proofs with their participants' roles. `verdicts` derives the refuted revisions from them."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable
 
-from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
-from chanmesh.core.io import format_number
 from chanmesh.core.leader import verdicts
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import SessionTable
+from chanmesh.core.transaction import Table
 from chanmesh.wire.control import (
     MAX_WAITING_FOR_COUNT,
     NO_REVISION,
@@ -21,17 +20,17 @@ from chanmesh.wire.peer import AttemptId
 
 
 class ProofTable:
-    def __init__(self, stored: Mapping[str, bytes], registry: RegistryState, sessions: SessionTable) -> None:
+    def __init__(self, registry: RegistryState, sessions: SessionTable) -> None:
         self._registry = registry
         self._sessions = sessions
-        self.proofs: dict[int, ProofRecord] = {}
+        self.proofs = Table(registry.transaction, "proof/", int, ProofRecord)
         self.notices: dict[int, ProofNotice] = {}
         self._by_member: dict[str, dict[int, None]] = {}
         self._digests: dict[int, dict[str, bytes]] = {}
         self._notified: dict[str, None] = {}
         self.is_changed = True
-        for key in sorted(key for key in stored if key.startswith("proof/")):
-            self._index_proof(decode(stored[key], type=ProofRecord))
+        for proof in self.proofs.values():
+            self._index_proof(proof)
 
     def list_proofs(self, operator: str) -> list[int]:
         return list(self._by_member.get(operator, ()))
@@ -108,22 +107,21 @@ class ProofTable:
             self.is_changed = True
 
     def remove_proof(self, number: int) -> None:
-        proof = self.proofs.pop(number)
+        proof = self.proofs[number]
         self.notices.pop(number, None)
         self._digests.pop(number, None)
         for operator in proof.members:
             del self._by_member[operator][number]
             self._notified[operator] = None
-        self._registry.writes[f"proof/{format_number(number)}"] = None
+        self.proofs.remove(number)
         self.is_changed = True
 
     def _index_proof(self, proof: ProofRecord) -> None:
-        self.proofs[proof.attempt.number] = proof
         for operator in proof.members:
             self._by_member.setdefault(operator, {})[proof.attempt.number] = None
 
     def _save_proof(self, proof: ProofRecord) -> None:
-        self._registry.writes[f"proof/{format_number(proof.attempt.number)}"] = encode(proof)
+        self.proofs.put(proof.attempt.number, proof)
         self.is_changed = True
 
     def publish_refuted(self, refuted: dict[str, Revision]) -> list[str]:

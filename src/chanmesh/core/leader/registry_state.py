@@ -6,23 +6,26 @@ is truncated once the member has applied it durably, or when it exceeds `LeaderO
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
+from itertools import takewhile
 
+from msgspec import Raw
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
-from chanmesh.core.io import format_number
 from chanmesh.core.leader.member_log import MemberLog
 from chanmesh.core.leader.rows import FORMAT_VERSION, HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
 from chanmesh.core.leader.status import EpochSummary, Verdict
 from chanmesh.core.options import LeaderOptions
 from chanmesh.core.timeline import UNKNOWN, VerdictTimeline
+from chanmesh.core.transaction import Table, Transaction
 from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision, Standing, StateSummary
 
 NO_RECORD = MemberRecord()
 _EMPTY_LOG = MemberLog()
 MAX_SKIPPED_RANGE_COUNT = 10_000
 MAX_SOLVE_SUMMARY_COUNT = 30
+_SOLVE_KINDS = ("nightly", "cold")
 MAX_EPOCH_LEAD = 1 << 42
 """How far a lost history can be ahead of this one: 139 years of one epoch in each millisecond."""
 
@@ -30,59 +33,40 @@ MAX_EPOCH_LEAD = 1 << 42
 class RegistryState:
     def __init__(
         self,
-        stored: Mapping[str, bytes],
+        transaction: Transaction,
         random_bytes: Callable[[int], bytes],
         options: LeaderOptions,
         minimum_epoch: int,
     ) -> None:
         self._options = options
         self._minimum_epoch = minimum_epoch
-        self._is_new = HEADER_KEY not in stored
         self._open_epoch: EpochSummary | None = None
         self._open_entries: dict[str, LogEntry] = {}
-        self.writes: dict[str, bytes | None] = {}
-        self.records: dict[str, MemberRecord] = {}
+        self.transaction = transaction
+        self.records = Table(transaction, "member/", str, MemberRecord)
         self._logs: defaultdict[str, MemberLog] = defaultdict(MemberLog)
-        self._resets: list[tuple[int, str]] = []
-        self._reset_epochs: dict[str, int] = {}
-        self._neighbours: dict[str, bytes] = {}
+        for key, row in transaction.load_all("log/", Raw):
+            self._logs[key.partition("/")[0]].append_entry(decode(row, type=LogEntry), len(row))
+        self._resets = Table(transaction, "reset/", int, list[str])
+        self._reset_epochs = {name: epoch for epoch, names in self._resets.items() for name in names}
+        self._neighbours = Table(transaction, "neighbours/", str, Raw)
         """The encoded names, which take a tenth of the memory and are read only in a recovery."""
-        self._exclusions: dict[str, dict[str, bytes]] = {}
-        self._summaries: dict[bool, list[EpochSummary]] = {False: [], True: []}
-        """By whether the epoch is a nightly run or a cold solve."""
-        for key in sorted(stored):
-            self._load_row(*key.partition("/")[::2], stored[key])
-        self.timeline = VerdictTimeline(decode(stored.get("verdicts", b"\x90"), type=list[tuple[int, int]]))
-        self._skipped = decode(stored.get("skipped", b"\x90"), type=list[tuple[int, int]])
-        self.header = (
-            RegistryHeader(FORMAT_VERSION, int.from_bytes(random_bytes(4)) + 1)
-            if self._is_new
-            else decode(stored[HEADER_KEY], type=RegistryHeader)
-        )
+        self._exclusions = Table(transaction, "exclusions/", str, dict[str, bytes])
+        self.summaries = Table(transaction, "epoch/", int, EpochSummary)
+        self.timeline = VerdictTimeline(transaction.load("verdicts", list[tuple[int, int]]) or ())
+        self._skipped = transaction.load("skipped", list[tuple[int, int]]) or []
+        header = transaction.load(HEADER_KEY, RegistryHeader)
+        self._is_new = header is None
+        self.header = header or RegistryHeader(FORMAT_VERSION, int.from_bytes(random_bytes(4)) + 1)
         self.update_header(term=max(self.header.term + 1, minimum_epoch))
         self.refuted = {
             name: record.refuted for name, record in self.records.items() if record.refuted.number
         }
 
-    def _load_row(self, table: str, name: str, data: bytes) -> None:
-        if table == "member":
-            self.records[name] = decode(data, type=MemberRecord)
-        elif table == "log":
-            self._logs[name.partition("/")[0]].append_entry(decode(data, type=LogEntry), len(data))
-        elif table == "reset":
-            for operator in decode(data, type=list[str]):
-                self._index_reset(int(name), operator)
-        elif table == "neighbours":
-            self._neighbours[name] = data
-        elif table == "exclusions":
-            self._exclusions[name] = decode(data, type=dict[str, bytes])
-        elif table == "epoch":
-            self._add_summary(decode(data, type=EpochSummary))
-
     def update_header(self, **changes: object) -> None:
         for name, value in changes.items():
             setattr(self.header, name, value)
-        self.writes[HEADER_KEY] = encode(self.header)
+        self.transaction.put(HEADER_KEY, self.header)
 
     # Queries
 
@@ -109,7 +93,11 @@ class RegistryState:
 
     def list_members_naming(self, operator: str) -> list[str]:
         encoded = encode(operator)
-        return [name for name, row in self._neighbours.items() if encoded in row and operator in decode(row)]
+        return [
+            name
+            for name, row in self._neighbours.items()
+            if encoded in bytes(row) and operator in decode(row)
+        ]
 
     def get_exclusions(self, owner: str) -> dict[str, bytes]:
         return self._exclusions.get(owner, {})
@@ -125,15 +113,13 @@ class RegistryState:
 
     @property
     def last_reset_epoch(self) -> int:
-        return self._resets[-1][0] if self._resets else 0
+        return next(reversed(self._resets), 0)
 
     def list_resets_after(self, epoch: int) -> tuple[tuple[int, str], ...]:
         if self.last_reset_epoch <= epoch:
             return ()
-        return tuple(self._resets[bisect_right(self._resets, epoch, key=lambda reset: reset[0]) :])
-
-    def list_summaries(self) -> list[EpochSummary]:
-        return sorted([*self._summaries[True], *self._summaries[False]], key=lambda summary: summary.epoch)
+        epochs = sorted(takewhile(lambda each: each > epoch, reversed(self._resets)))
+        return tuple((each, operator) for each in epochs for operator in self._resets[each])
 
     def is_possible_epoch(self, epoch: int) -> bool:
         """Return whether any history can have reached `epoch`. A new one would continue from it."""
@@ -176,7 +162,7 @@ class RegistryState:
             number = first if self._is_new else max(first, self._minimum_epoch)
             if number > first:
                 self._skipped = [*self._skipped, (first, number - 1)][-MAX_SKIPPED_RANGE_COUNT:]
-                self.writes["skipped"] = encode(self._skipped)
+                self.transaction.put("skipped", self._skipped)
                 self.timeline.set_verdict(first, UNKNOWN)
             self._open_epoch = EpochSummary(number, self._derive_verdict(), "change", 0, 0, 0.0)
         return self._open_epoch
@@ -199,7 +185,7 @@ class RegistryState:
             vote_id=vote_id,
         )
         if summary.neighbours is not None:
-            self._neighbours[operator] = self.writes[f"neighbours/{operator}"] = encode(summary.neighbours)
+            self._neighbours.put(operator, Raw(encode(summary.neighbours)))
 
     def resend_exclusions(self, operator: str) -> None:
         for owner, exclusions in self._exclusions.items():
@@ -212,14 +198,14 @@ class RegistryState:
         self.open_entry(operator).refuted = self.refuted[operator] = revision
         if not revision.number:
             del self.refuted[operator]
-        previous = self._exclusions.pop(operator, {})
+        previous = self.get_exclusions(operator)
         for peer in previous | exclusions:
             if self.is_in_force(peer) and previous.get(peer) != exclusions.get(peer):
                 self.open_entry(peer).exclusions[operator] = exclusions.get(peer)
         if exclusions:
-            self._exclusions[operator] = exclusions
-        if exclusions != previous:
-            self.writes[f"exclusions/{operator}"] = encode(exclusions) if exclusions else None
+            self._exclusions.put(operator, exclusions)
+        else:
+            self._exclusions.remove(operator)
 
     def remove_member(self, operator: str) -> None:
         """Announce a reset also for a member without a record, whose neighbours may hold links."""
@@ -231,9 +217,8 @@ class RegistryState:
             self._add_reset(operator)
         self._open_entries.pop(operator, None)
         self.truncate_log(operator, self.header.epoch)
-        self.records.pop(operator, None)
-        self._neighbours.pop(operator, None)
-        self.writes[f"member/{operator}"] = self.writes[f"neighbours/{operator}"] = None
+        self.records.remove(operator)
+        self._neighbours.remove(operator)
 
     def announce_recovery(self, highest_epoch: int) -> None:
         """Open an epoch above `highest_epoch` of the lost history."""
@@ -256,37 +241,27 @@ class RegistryState:
                 entry.exclusions = {owner: sealed and b"" for owner, sealed in entry.exclusions.items()}
                 row = encode(entry)
             log.append_entry(entry, len(row))
-            self.writes[format_log_key(operator, entry.epoch)] = row
+            self.transaction.put(format_log_key(operator, entry.epoch), Raw(row))
             self.truncate_log(operator, 0)
         summary.verdict, summary.refuted_count = self._derive_verdict(), len(self.refuted)
         if self.timeline.set_verdict(summary.epoch, summary.refuted_count):
-            self.writes["verdicts"] = encode(self.timeline.changes)
+            self.transaction.put("verdicts", self.timeline.changes)
         self.update_header(epoch=summary.epoch)
-        self.writes[f"epoch/{format_number(summary.epoch)}"] = encode(summary)
-        self._add_summary(summary)
+        self.summaries.put(summary.epoch, summary)
+        is_solve = summary.kind in _SOLVE_KINDS
+        epochs = [epoch for epoch, each in self.summaries.items() if (each.kind in _SOLVE_KINDS) is is_solve]
+        self.summaries.remove(
+            *epochs[: -(MAX_SOLVE_SUMMARY_COUNT if is_solve else self._options.history_length)]
+        )
         return entries
 
-    def _add_summary(self, summary: EpochSummary) -> None:
-        is_solve = summary.kind in ("nightly", "cold")
-        summaries = self._summaries[is_solve]
-        summaries.append(summary)
-        while len(summaries) > (MAX_SOLVE_SUMMARY_COUNT if is_solve else self._options.history_length):
-            self.writes[f"epoch/{format_number(summaries.pop(0).epoch)}"] = None
-
     def _add_reset(self, operator: str) -> None:
-        number = self.open_epoch().epoch
-        self._index_reset(number, operator)
-        operators = [name for _, name in self.list_resets_after(number - 1)]
-        self.writes[f"reset/{format_number(number)}"] = encode(operators)
-
-    def _index_reset(self, epoch: int, operator: str) -> None:
-        self._resets.append((epoch, operator))
-        self._reset_epochs[operator] = epoch
+        epoch = self._reset_epochs[operator] = self.open_epoch().epoch
+        self._resets.put(epoch, [*self._resets.get(epoch, ()), operator])
 
     def update_record(self, operator: str, **fields: object) -> None:
         old = self.records.get(operator) or MemberRecord(standing=self.get_standing(operator))
-        record = self.records[operator] = replace(old, **fields)
-        self.writes[f"member/{operator}"] = encode(record)
+        self.records.put(operator, replace(old, **fields))
 
     # Maintenance
 
@@ -295,4 +270,4 @@ class RegistryState:
         if entries := log.truncate(durable_epoch, self._options.max_log_bytes):
             self.update_record(operator, truncated_epoch=entries[-1].epoch)
             for entry in entries:
-                self.writes[format_log_key(operator, entry.epoch)] = None
+                self.transaction.delete(format_log_key(operator, entry.epoch))

@@ -34,6 +34,7 @@ from chanmesh.core.leader.status import (
 from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
+from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import ConflictError
 from chanmesh.wire.control import (
     AgentMessage,
@@ -65,11 +66,13 @@ class Leader:
         """`minimum_epoch` exceeds every epoch of an earlier term, also in a lost history."""
         self.counters: Counter[str] = Counter()
         self._options = options
-        self._registry = registry = RegistryState(stored, random_bytes, options, minimum_epoch)
+        rows = MemoryRows(stored)
+        self._registry = registry = RegistryState(Transaction(rows), random_bytes, options, minimum_epoch)
         self._sessions = SessionTable(registry, options.reconnect_timeout_s, now)
         self._attempts = AttemptTable(options, random_bytes)
-        self._proofs = ProofTable(stored, registry, self._sessions)
-        self._changes = ChangeTable(stored, registry, wall_clock)
+        self._proofs = ProofTable(registry, self._sessions)
+        self._changes = ChangeTable(registry, wall_clock)
+        rows.clear()  # The tables are loaded, and the transaction would keep outdated rows alive.
         tables = LeaderTables(registry, self._sessions, self._attempts, self._proofs, self._changes)
         self._updates = UpdateQueue(tables, options.max_step_update_count)
         self._decider = AttemptDecider(tables, self._updates, options, self.counters)
@@ -85,7 +88,7 @@ class Leader:
         self._maintenance_at = self._followers_due_at = inf
         self._followers_pushed_at = -inf
         if RESTORED_KEY in stored:
-            registry.writes[RESTORED_KEY] = None
+            registry.transaction.delete(RESTORED_KEY)
             self._start_recovery(int(stored[RESTORED_KEY] or 0))
         elif registry.is_below_minimum:
             registry.open_epoch().kind = "recovery"
@@ -151,7 +154,7 @@ class Leader:
 
     def list_summaries(self) -> tuple[EpochSummary, ...]:
         """Return `get_status().history`, at a cost that does not grow with the members."""
-        return tuple(self._registry.list_summaries())
+        return tuple(self._registry.summaries.values())
 
     def list_attempts(self, now: float) -> tuple[AttemptStatus, ...]:
         return tuple(attempt.get_status(now) for attempt in self._attempts.open.values())
@@ -212,7 +215,7 @@ class Leader:
         )
         output.wake_at = now if updates.has_recipients else wake_at if wake_at < inf else None
         output.presence = sessions.take_presence_changes()
-        output.writes, registry.writes = registry.writes, {}
+        output.writes = registry.transaction.take_writes()
         output.needs_fence = bool(output.messages)
         return output
 

@@ -52,7 +52,7 @@ class ExclusionSealer:
 
     def _offer_nonces(self, now: float) -> float:
         """Return when to offer them again."""
-        owners = [peer for peer, each in self._context.committed.exclusions.items() if each is None]
+        owners = [peer for peer, (each,) in self._context.committed.exclusions.items() if each is None]
         if owners and now >= self._offer_at:
             self._offer_at = now + OFFER_INTERVAL_S
             for owner in owners:

@@ -4,8 +4,8 @@ from collections.abc import Mapping
 
 from msgspec import Raw
 
-from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import format_number
+from chanmesh.core.transaction import Table, Transaction
 from chanmesh.search.derivation import LOG_PREFIX, Derivation, format_log_key
 from chanmesh.wire.control import Revision
 from chanmesh.wire.peer import AttemptId
@@ -20,9 +20,7 @@ class AttemptRows:
 
     def __init__(self, transaction: Transaction) -> None:
         self._transaction = transaction
-        self.stored = {
-            row[0].number: row for _, row in transaction.load_all("joined/", tuple[AttemptId, Revision])
-        }
+        self.stored = Table(transaction, "joined/", int, tuple[AttemptId, Revision])
         """The attempts that have rows, each with the revision at which this agent joined."""
 
     def load_state(self, number: int) -> dict[str, bytes]:
@@ -37,14 +35,12 @@ class AttemptRows:
 
     def write_rows(self, attempt: AttemptId, revision: Revision, rows: Mapping[str, bytes | None]) -> None:
         if attempt.number not in self.stored:
-            self.stored[attempt.number] = (attempt, revision)
-            self._transaction.put(f"joined/{format_number(attempt.number)}", (attempt, revision))
+            self.stored.put(attempt.number, (attempt, revision))
         prefix = _get_prefix(attempt.number)
         for key, data in rows.items():
             name = key if key.startswith(LOG_PREFIX) else f"state/{key}"
             self._transaction.put(prefix + name, None if data is None else Raw(data))
 
     def delete_rows(self, number: int) -> None:
-        if self.stored.pop(number, None) is not None:
-            self._transaction.delete(f"joined/{format_number(number)}")
-            self._transaction.delete_prefix(_get_prefix(number))
+        self.stored.remove(number)
+        self._transaction.delete_prefix(_get_prefix(number))

@@ -16,7 +16,7 @@ from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkState, build_end, compute_link_digest
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header
-from chanmesh.core.agent.storage.transaction import Transaction
+from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.restrictions import Restrictions
 from chanmesh.model.terms import get_terms
@@ -37,11 +37,9 @@ class CommittedState:
         self.header = header or Header(FORMAT_VERSION, random_bytes(32))
         if header is None:
             self.save_header()
-        self.links = dict(transaction.load_all("link/", Link))
-        self.candidates = {bytes.fromhex(key): row for key, row in transaction.load_all("vote/", Candidate)}
-        self.exclusions = {
-            peer: row[0] for peer, row in transaction.load_all("exclusion/", tuple[Declaration | None])
-        }
+        self.links = Table(transaction, "link/", str, Link)
+        self.candidates = Table(transaction, "vote/", bytes.fromhex, Candidate)
+        self.exclusions = Table(transaction, "exclusion/", str, tuple[Declaration | None])
         """The declarations of neighbours' refuted revisions. None if this agent could not read one."""
         self.recovery_key = derive_recovery_key(self.header.secret)
         self.restrictions = Restrictions()
@@ -159,7 +157,7 @@ class CommittedState:
     def list_excluded(self) -> tuple[str, ...]:
         """Return the constraints that would bind if the neighbours' refuted revisions were in force."""
         excluded = []
-        for peer, refuted in self.exclusions.items():
+        for peer, (refuted,) in self.exclusions.items():
             own, link = self.index.get_declaration(peer), self.links.get(peer)
             needs_terms = refuted == UNKNOWN_CONSENT or (link is not None and link.peer == UNKNOWN_END)
             if refuted is None or (needs_terms and (own.constraints or refuted.constraints)):
@@ -196,17 +194,12 @@ class CommittedState:
         self._transaction.put(HEADER_KEY, self.header)
 
     def add_candidate(self, vote_id: bytes, candidate: Candidate) -> None:
-        self.candidates[vote_id] = candidate
+        self.candidates.put(vote_id, candidate)
         if not self.header.state_epoch:
             states = (*self.header.unrecorded_states, (candidate.revision, candidate.values))
             self.header.unrecorded_states = states[-MAX_UNRECORDED_STATE_COUNT:]
             self.save_header()
-        self._transaction.put(f"vote/{vote_id.hex()}", candidate)
         self._transaction.require_sync()
-
-    def remove_candidate(self, vote_id: bytes) -> None:
-        if self.candidates.pop(vote_id, None) is not None:
-            self._transaction.delete(f"vote/{vote_id.hex()}")
 
     def set_state(self, revision: Revision, values: dict[str, int]) -> None:
         self.header.in_force, self.header.values, self._is_state_changed = revision, values, True
@@ -229,27 +222,17 @@ class CommittedState:
         self.set_state(revision, self.header.values)
         for peer in list(self.links):
             self.set_link(peer, links.get(peer))
-        for peer in list(self.exclusions):
-            self.remove_exclusion(peer)
+        self.exclusions.remove(*self.exclusions)
 
     def set_link(self, peer: str, link: Link | None) -> None:
         """The own end of an unverified link is taken from the state in force, if this store holds it."""
         if link is not None and link.state and self.is_in_force and not link.is_assumed:
             link = replace(link, own=build_end(self.index.get_declaration(peer), self.header.values))
         if link is not None and (link.state or not link.is_empty):
-            self.links[peer] = link
-            self._transaction.put(f"link/{peer}", link)
-        elif self.links.pop(peer, None) is not None:
-            self._transaction.delete(f"link/{peer}")
+            self.links.put(peer, link)
+        else:
+            self.links.remove(peer)
         self._index_link(peer)
-
-    def set_exclusion(self, peer: str, declaration: Declaration | None) -> None:
-        self.exclusions[peer] = declaration
-        self._transaction.put(f"exclusion/{peer}", (declaration,))
-
-    def remove_exclusion(self, peer: str) -> None:
-        self.exclusions.pop(peer, None)
-        self._transaction.delete(f"exclusion/{peer}")
 
     def _index_link(self, peer: str) -> None:
         self._changed_peers[peer] = None

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 from chanmesh.core.agent.link.state import Link, map_values
-from chanmesh.core.agent.storage.transaction import Transaction
+from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.document import Document
 
 
@@ -16,12 +16,12 @@ class _ShownChannels(Struct, array_like=True, gc=False):
 
 
 class DisclosureLog:
-    __slots__ = ("_cells", "_transaction", "_unsaved")
+    __slots__ = ("_cells", "_unsaved")
 
     def __init__(self, transaction: Transaction) -> None:
-        self._transaction = transaction
-        self._cells = dict(transaction.load_all("disclosure/", _ShownChannels))
+        self._cells = Table(transaction, "disclosure/", str, _ShownChannels)
         self._unsaved: dict[str, None] = {}
+        """The cells whose rows are changed in memory only, until a step that writes anyway."""
 
     def add_channel(self, peer: str, cell: str, channel: int) -> None:
         if (shown := self._cells.get(cell)) is None:
@@ -33,14 +33,13 @@ class DisclosureLog:
             self._unsaved[cell] = None
 
     def remove_cell(self, cell: str) -> None:
-        if self._cells.pop(cell, None) is not None:
-            self._unsaved.pop(cell, None)
-            self._transaction.delete(f"disclosure/{cell}")
+        self._cells.remove(cell)
+        self._unsaved.pop(cell, None)
 
     def save_changes(self) -> None:
         while self._unsaved:
             cell, _ = self._unsaved.popitem()
-            self._transaction.put(f"disclosure/{cell}", self._cells[cell])
+            self._cells.put(cell, self._cells[cell])
 
     def count_channels(self, document: Document, links: Mapping[str, Link]) -> dict[str, dict[str, int]]:
         """Return, for each cell of `document` and each neighbour, how many of its channels were shown."""

@@ -1,11 +1,8 @@
 """Stores each revision's document whole, as a snapshot, or as its difference from the latest snapshot."""
 
-from collections.abc import Mapping
-
 from msgspec import Struct
 
-from chanmesh.core.agent.storage.transaction import Transaction
-from chanmesh.core.io import format_number
+from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import derive_dict, find_changed_names, keeps_order
 from chanmesh.model.document import Document
 
@@ -53,46 +50,31 @@ def _extend_delta(delta: Delta, old: Document, new: Document) -> Delta | None:
 
 
 class DocumentRows:
-    __slots__ = ("_deltas", "_snapshot_numbers", "_transaction")
+    __slots__ = ("_deltas", "_snapshots", "documents")
 
     def __init__(self, transaction: Transaction) -> None:
-        self._transaction = transaction
-        self._deltas: dict[int, Delta] = {}
-        self._snapshot_numbers: list[int] = []
+        self._snapshots = Table(transaction, "document/", int, Document)
+        self._deltas = Table(transaction, "delta/", int, Delta)
+        self.documents = self._snapshots | {
+            number: apply_delta(self._snapshots[delta.snapshot_number], delta)
+            for number, delta in self._deltas.items()
+        }
 
-    def load_documents(self) -> dict[int, Document]:
-        documents = {int(key): row for key, row in self._transaction.load_all("document/", Document)}
-        self._snapshot_numbers = list(documents)
-        if documents:
-            self._deltas = {int(key): row for key, row in self._transaction.load_all("delta/", Delta)}
-        for number, delta in self._deltas.items():
-            documents[number] = apply_delta(documents[delta.snapshot_number], delta)
-        return documents
-
-    def write_document(self, number: int, document: Document, stored: Mapping[int, Document]) -> None:
-        """Store the new revision `number`. `stored` holds the documents that have rows."""
+    def add_document(self, number: int, document: Document) -> None:
+        """`number` must be above all stored ones."""
         delta = None
-        if stored:
-            latest = max(stored)
+        if latest := max(self.documents, default=0):
             empty = Delta(latest, ((),) * len(_SECTIONS), Document(document.operator, {}))
-            delta = _extend_delta(self._deltas.get(latest, empty), stored[latest], document)
+            delta = _extend_delta(self._deltas.get(latest, empty), self.documents[latest], document)
+        self.documents[number] = document
         if delta is None:
-            self.write_snapshot(number, document)
+            self._snapshots.put(number, document)
         else:
-            self._deltas[number] = delta
-            self._transaction.put(f"delta/{format_number(number)}", delta)
+            self._deltas.put(number, delta)
 
-    def write_snapshot(self, number: int, document: Document) -> None:
-        """No delta may refer to `number`."""
-        self._snapshot_numbers.append(number)
-        self._transaction.put(f"document/{format_number(number)}", document)
-
-    def retain_documents(self, retained: Mapping[int, object]) -> None:
-        """Delete the rows that no revision in `retained` needs."""
-        for number in [each for each in self._deltas if each not in retained]:
-            del self._deltas[number]
-            self._transaction.delete(f"delta/{format_number(number)}")
-        needed = {*retained, *(delta.snapshot_number for delta in self._deltas.values())}
-        for number in [each for each in self._snapshot_numbers if each not in needed]:
-            self._snapshot_numbers.remove(number)
-            self._transaction.delete(f"document/{format_number(number)}")
+    def retain_documents(self, retained: set[int]) -> None:
+        """Delete the other documents, but keep the snapshots that a remaining delta needs."""
+        self.documents = {number: each for number, each in self.documents.items() if number in retained}
+        self._deltas.remove(*self._deltas.keys() - retained)
+        needed = retained.union(delta.snapshot_number for delta in self._deltas.values())
+        self._snapshots.remove(*self._snapshots.keys() - needed)

@@ -6,9 +6,9 @@ from collections.abc import Iterable
 from msgspec import Struct
 from msgspec.structs import replace
 
-from chanmesh.core.agent.storage.transaction import Transaction
 from chanmesh.core.io import format_number
 from chanmesh.core.timeline import UNKNOWN, UNSATISFIABLE, VerdictTimeline
+from chanmesh.core.transaction import Transaction
 from chanmesh.model.result import InForce, Result, Retuning
 from chanmesh.model.retuning import Move
 

@@ -111,10 +111,10 @@ class LogReplayer:
                 moves += self._commit_candidate(vote_id, set(joint), entry.epoch)
         for peer, exclusion in entry.exclusions.items():
             if exclusion is None:
-                committed.remove_exclusion(peer)
+                committed.exclusions.remove(peer)
             elif header.state_epoch:
                 own = committed.index.get_declaration(peer)
-                committed.set_exclusion(peer, open_exclusion(exclusion, own, peer, self._operator))
+                committed.exclusions.put(peer, (open_exclusion(exclusion, own, peer, self._operator),))
         if entry.refuted is not None:
             header.refuted = entry.refuted
         if header.standing is not Standing.UNREPORTED:
@@ -138,7 +138,7 @@ class LogReplayer:
     def _commit_candidate(self, vote_id: bytes, joint: set[str], epoch: int) -> list[Move]:
         committed, header = self._committed, self._committed.header
         candidate, previous, previous_index = committed.candidates[vote_id], header.values, committed.index
-        committed.remove_candidate(vote_id)
+        committed.candidates.remove(vote_id)
         links = {peer: self._build_link(peer, change, joint) for peer, change in candidate.links.items()}
         if header.standing is Standing.LOST:  # A copy or a possible link may have arrived since the vote.
             links = {**committed.links, **links}

@@ -1,13 +1,22 @@
-"""The writes that an agent's components accumulate during one step."""
+"""The writes that an agent or the leader accumulates during one step, and the tables that make them."""
 
-from collections.abc import Iterator
-from typing import TypeVar
+from collections.abc import Callable, Iterator
+from typing import Any, TypeVar
 
 from msgspec.msgpack import decode, encode
 
-from chanmesh.core.io import AgentOutput, StoreReader
+from chanmesh.core.io import AgentOutput, StoreReader, format_number
 
+K = TypeVar("K", bound=str | int | bytes)
 T = TypeVar("T")
+_KEY_FORMATS: dict[type, Callable[[Any], str]] = {str: str, int: format_number, bytes: bytes.hex}
+
+
+class MemoryRows(dict[str, bytes]):
+    """A `StoreReader` of rows that are in memory already."""
+
+    def scan(self, prefix: str) -> list[tuple[str, bytes]]:
+        return sorted(row for row in self.items() if row[0].startswith(prefix))
 
 
 class Transaction:
@@ -49,11 +58,36 @@ class Transaction:
         self.needs_sync = True
         self.delays_report = self.delays_report or delays_report
 
+    def take_writes(self) -> dict[str, bytes | None]:
+        writes, self._writes = self._writes, {}
+        return {key: None if row is None else encode(row) for key, row in writes.items()}
+
     def move_to(self, output: AgentOutput) -> None:
         output.needs_sync, self.needs_sync = self.needs_sync, False
         self.delays_report = False
         if self._writes:
-            output.writes = {key: None if row is None else encode(row) for key, row in self._writes.items()}
-            self._writes = {}
+            output.writes = self.take_writes()
         if self._deleted_prefixes:
             output.deleted_prefixes, self._deleted_prefixes = self._deleted_prefixes, []
+
+
+class Table(dict[K, T]):
+    """The rows under one key prefix, loaded in key order. Only `put` and `remove` may change it."""
+
+    __slots__ = ("_prefix", "_transaction")
+
+    def __init__(
+        self, transaction: Transaction, prefix: str, parse_key: Callable[[str], K], row_type: type[T]
+    ) -> None:
+        super().__init__((parse_key(key), row) for key, row in transaction.load_all(prefix, row_type))
+        self._transaction = transaction
+        self._prefix = prefix
+
+    def put(self, key: K, row: T) -> None:
+        self[key] = row
+        self._transaction.put(self._prefix + _KEY_FORMATS[type(key)](key), row)
+
+    def remove(self, *keys: K) -> None:
+        for key in keys:
+            if self.pop(key, None) is not None:
+                self._transaction.delete(self._prefix + _KEY_FORMATS[type(key)](key))
