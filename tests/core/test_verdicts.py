@@ -6,8 +6,17 @@ from random import Random
 import pytest
 
 from chanmesh.core.leader.joint import find_cycles
-from chanmesh.wire.peer import Frame
-from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
+from chanmesh.testing.simulator.recorder import decode_message
+from chanmesh.wire.control import Sync
+from chanmesh.wire.peer import Frame, TraceRequest
+from tests.core.cooperative import (
+    CONTRADICTION,
+    LEADER,
+    Cooperative,
+    create_document,
+    create_pair,
+    create_separation,
+)
 
 
 def save_during_a_partition(cooperative, patches, duration_s=20, is_joint=True):
@@ -125,3 +134,29 @@ def test_refutation_is_not_extended_with_the_exclusions_of_an_earlier_revision()
     copies.release()
     cooperative.check_promises()
     assert cooperative.read_latest("a").excluded == ("b/new",)
+
+
+def test_core_of_a_restarted_participant_does_not_replace_the_audited_one():
+    cooperative = create_pair()
+    old_syncs = cooperative.hold_messages("b", LEADER, Sync)
+    cooperative.set_channels_together({"a": [2], "b": [1]})
+    cooperative.run_for(1)
+    old_syncs.discard()
+    cooperative.agents["b"].crash(cooperative.cluster.random)
+    frames = cooperative.hold_messages(message_type=Frame)
+    cooperative.start_agent("b")
+    new_syncs = cooperative.hold_messages("b", LEADER, Sync)
+    for sender, receiver, payload in list(cooperative.network.sent):
+        message = decode_message(sender, receiver, payload)
+        if isinstance(message, TraceRequest) and message.attempt.initiators == ("a",) and receiver == "b":
+            cooperative.agents["b"].deliver(sender, payload)
+    cooperative.run_for(0.5)
+    for deliver, arguments in old_syncs.deliveries:
+        deliver(*arguments)
+    cooperative.run_for(0.5)
+    assert cooperative.sum_counters()["proof_count"]
+    new_syncs.release()
+    frames.release()
+    cooperative.run_for(30)
+    assert not any(epoch.refuted for epoch in cooperative.history.epochs)
+    assert cooperative.read_latest("a").assignment == {"x": 2}

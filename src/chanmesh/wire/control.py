@@ -300,7 +300,7 @@ class ProofNotice(Struct, frozen=True, array_like=True, gc=False):
     is_joint: bool = False
     """It has several owners, each of which may be satisfiable alone."""
     digest: bytes = b""
-    """That of the receiver's report which the audit ended with. Empty after a change of leader."""
+    """That of the receiver's report which the audit ended with."""
 
 
 class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):

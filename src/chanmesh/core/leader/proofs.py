@@ -1,6 +1,6 @@
 """The audited proofs with their participants' roles. `verdicts` derives the refuted revisions from them."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -16,7 +16,9 @@ from chanmesh.wire.control import (
     ProofNotice,
     Revision,
 )
-from chanmesh.wire.peer import AttemptId
+from chanmesh.wire.peer import FIRST_AUDIT_ROUND, AttemptId
+
+_NO_AUDIT = (None, b"")
 
 
 class ProofTable:
@@ -26,7 +28,6 @@ class ProofTable:
         self.proofs = Table(registry.transaction, "proof/", int, ProofRecord)
         self.notices: dict[int, ProofNotice] = {}
         self._by_member: dict[str, dict[int, None]] = {}
-        self._digests: dict[int, dict[str, bytes]] = {}
         self._notified: dict[str, None] = {}
         self.is_changed = True
         for proof in self.proofs.values():
@@ -36,7 +37,7 @@ class ProofTable:
         return list(self._by_member.get(operator, ()))
 
     def build_notice(self, number: int, operator: str, round_number: int) -> ProofNotice:
-        digest = self._digests.get(number, {}).get(operator, b"")
+        _, digest = self.proofs[number].audits.get(operator, _NO_AUDIT)
         return replace(self.notices[number], round=round_number, digest=digest)
 
     def list_standing(self) -> list[int]:
@@ -64,40 +65,44 @@ class ProofTable:
             for proof in self.proofs.values()
         )
 
-    def build_proof(self, attempt: AttemptId, participants: Iterable[str], depth: int) -> ProofRecord:
-        return ProofRecord(
-            attempt, depth, {name: self._get_role(name, attempt.number) for name in participants}
-        )
+    def build_proof(self, attempt: AttemptId, digests: Mapping[str, bytes], depth: int) -> ProofRecord:
+        syncs = {name: self._sessions.find_sync(name) for name in digests}
+        audits = {name: (sync.boot_id, digests[name]) for name, sync in syncs.items() if sync}
+        proof = ProofRecord(attempt, depth, {}, audits)
+        proof.members = {name: self._get_role(name, proof) for name in digests}
+        return proof
 
-    def list_relaxations(self, attempt: AttemptId, participants: Iterable[str]) -> tuple[str, ...]:
+    def list_relaxations(self, attempt: AttemptId, digests: Mapping[str, bytes]) -> tuple[str, ...]:
         """Return the other participants whose saved revisions may end the contradiction of `attempt`."""
-        proof = self.build_proof(attempt, sorted(set(participants).difference(attempt.initiators)), 0)
-        return tuple(verdicts.list_relaxations(proof, ())[:MAX_WAITING_FOR_COUNT])
+        relaxations = verdicts.list_relaxations(self.build_proof(attempt, digests, 0), attempt.initiators)
+        return tuple(sorted(relaxations)[:MAX_WAITING_FOR_COUNT])
 
-    def add_proof(self, attempt: AttemptId, digests: dict[str, bytes], depth: int) -> bool:
+    def add_proof(self, attempt: AttemptId, digests: Mapping[str, bytes], depth: int) -> bool:
         """Return False if the proof is about no saved revision any more."""
+        if attempt.number in self.proofs:
+            return True  # An earlier leader accepted it, and some participants have stored that core.
         proof = self.build_proof(attempt, digests, depth)
         if verdicts.is_void(proof):
             return False
-        if attempt.number in self.proofs:
-            self.remove_proof(attempt.number)  # An earlier leader accepted it, maybe with other participants.
         self._index_proof(proof)
         self._save_proof(proof)
-        self._digests[attempt.number] = digests
         return True
 
-    def _get_role(self, operator: str, number: int) -> tuple[ProofRole, Revision]:
+    def _get_role(self, operator: str, proof: ProofRecord) -> tuple[ProofRole, Revision]:
         if (sync := self._sessions.find_sync(operator)) is None:
             return ProofRole.VOID, NO_REVISION
-        report = next((each for each in sync.proofs if each.attempt == number), None)
+        report = next((each for each in sync.proofs if each.attempt == proof.attempt.number), None)
+        is_first_round = report and report.audit and report.audit.round == FIRST_AUDIT_ROUND
+        if is_first_round and sync.boot_id != proof.audits.get(operator, _NO_AUDIT)[0]:
+            report = None  # A restart lost the accepted core, and a repeated request has started another.
         role = verdicts.derive_role(report, self._registry.get_record(operator).in_force, sync.saved)
         return role, sync.saved if role is ProofRole.OWNER else NO_REVISION
 
     def update_roles(self, operator: str) -> None:
         """Take the roles from the last sync of `operator`, after it arrived or a revision came into force."""
         for number in self.list_proofs(operator):
-            proof, role = self.proofs[number], self._get_role(operator, number)
-            if proof.members[operator] != role:
+            proof = self.proofs[number]
+            if proof.members[operator] != (role := self._get_role(operator, proof)):
                 proof.members[operator] = role
                 self._save_proof(proof)
                 if verdicts.is_void(proof):
@@ -109,7 +114,6 @@ class ProofTable:
     def remove_proof(self, number: int) -> None:
         proof = self.proofs[number]
         self.notices.pop(number, None)
-        self._digests.pop(number, None)
         for operator in proof.members:
             del self._by_member[operator][number]
             self._notified[operator] = None

@@ -75,6 +75,8 @@ class ProofRecord(Struct, array_like=True):
     depth: int
     members: dict[str, tuple[ProofRole, Revision]]
     """Each participant's role, with the saved revision of an owner."""
+    audits: dict[str, tuple[int, bytes]] = {}
+    """The `boot_id` and the digest of each participant's report that the audit ended with."""
 
 
 def format_log_key(operator: str, epoch: int) -> str:
