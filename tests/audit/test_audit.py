@@ -18,7 +18,7 @@ from chanmesh.testing.workloads.generate import generate_workload
 
 def start_run(documents, seed=1):
     run = ScenarioRun(documents, ScenarioOptions(seed=seed))
-    assert run.start_agents() and run.solve()
+    assert run.start_agents() and run.solve() and run.wait_for_verdicts()
     return run
 
 

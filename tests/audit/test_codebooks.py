@@ -35,5 +35,5 @@ def test_a_proof_fails_if_a_neighbour_misreads_codes(is_misread, is_compared, mo
         return leader.counters["proof_count"], leader.counters["failed_audit_count"]
 
     assert run.scheduler.run_until(run.scheduler.now + 60, lambda: any(count_audits()))
-    expected = ((0, 1), None) if is_misread and is_compared else ((1, 0), "unsatisfiable")
-    assert (count_audits(), leader.get_status(run.scheduler.now).verdict) == expected
+    expected = ((0, 1), []) if is_misread and is_compared else ((1, 0), ["unsatisfiable"])
+    assert (count_audits(), [each.verdict for each in leader.list_summaries()]) == expected

@@ -97,7 +97,9 @@ class Cooperative:
         if is_solved:
             self.cluster.leader.request_solve(is_cold=True)
             self.run_for(10)
-            assert [epoch.number for epoch in self.history.epochs] == [1]
+            first, *joins = self.get_leader_status().history
+            assert (first.epoch, first.kind) == (1, "cold")
+            assert first.verdict == "unsatisfiable" or not joins
 
     def run_for(self, duration_s):
         self.cluster.scheduler.run_until(self.cluster.scheduler.now + duration_s)

@@ -58,7 +58,7 @@ def test_abort_that_could_overflow_the_frames_of_other_members_is_refused(waitin
         msgpack.decode(msgpack.encode(abort), type=AgentMessage)
 
 
-def test_new_leader_accepts_a_second_proof_of_one_attempt_with_other_participants():
+def test_new_leader_keeps_the_accepted_proof_of_an_attempt_whose_audit_ends_again():
     rows = {}
 
     def run_term(root, later_member):
@@ -73,7 +73,7 @@ def test_new_leader_accepts_a_second_proof_of_one_attempt_with_other_participant
         return leader.get_status(0.0).refuted
 
     assert run_term("a", "b") == ("a",)
-    assert run_term("b", "a") == ("b",)
+    assert run_term("b", "a") == ("a",)
 
 
 @pytest.mark.parametrize("channel", [-1, 2**63])

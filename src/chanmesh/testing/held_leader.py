@@ -1,16 +1,33 @@
 """The leader of a test cluster, whose members all join in one cold solve that judges the whole scenario.
 
-It holds the members until a solve is requested. If that solve is refuted, so is every saved revision, and the
-hold stays. Once it commits or is cancelled, this is an ordinary leader.
+It holds the members until that solve commits, is refuted or is cancelled, and is an ordinary leader from then
+on. A refutation is an ordinary joint proof: the members go on to join one by one, and only those that fail
+alone are refuted. The solve's epoch summary has the verdict on the scenario.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from math import inf
 from typing import Any
 
 from chanmesh.core.leader import Leader
 from chanmesh.core.leader.attempts import OpenAttempt
 from chanmesh.core.leader.rows import HEADER_KEY
-from chanmesh.wire.control import Outcome, Revision, Sync
+from chanmesh.model.result import Result
+from chanmesh.wire.control import Outcome, Sync
+
+
+def build_refuted_results(results: Sequence[Result], epoch: int) -> list[Result]:
+    """Return the lines of a scenario that is contradictory at the saved revisions of `results`."""
+    return [
+        Result(
+            each.operator,
+            epoch,
+            each.saved_revision or each.revision,
+            "unsatisfiable",
+            refuted_count=len(results),
+        )
+        for each in results
+    ]
 
 
 class HeldLeader(Leader):
@@ -25,12 +42,7 @@ class HeldLeader(Leader):
         return self._registry.header.is_held
 
     def request_solve(self, is_cold: bool) -> None:
-        """The first request is for a cold solve, whatever `is_cold`. A later cold one searches again."""
-        is_first = self._is_held and not (self._registry.header.is_cold_due or self._proofs.proofs)
-        if self._is_held and is_cold:
-            for number in list(self._proofs.proofs):
-                self._proofs.remove_proof(number)
-        super().request_solve(is_cold or is_first)
+        super().request_solve(is_cold or self._is_held)
 
     def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
         previous = self._sessions.find_sync(operator)
@@ -38,7 +50,6 @@ class HeldLeader(Leader):
         if self._is_held:
             is_solving = self._solves.roster is not None
             self._is_solve_outdated |= is_solving and previous is not None and previous.saved != sync.saved
-            self._proofs.is_changed |= bool(self._proofs.proofs)
 
     def _run_maintenance(self, now: float) -> None:
         """A search that ignores newer revisions gets twice as long with each retry."""
@@ -54,43 +65,20 @@ class HeldLeader(Leader):
     def _on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome, now: float) -> None:
         super()._on_attempt_closed(attempt, outcome, now)
         self._is_solve_outdated = False
-        if self._is_held and outcome is Outcome.REFUTED and self._proofs.proofs:
+        if not self._is_held or outcome is Outcome.ABORTED:
+            return
+        self._registry.update_header(is_held=False, is_cold_due=False)
+        if outcome is Outcome.REFUTED:
             epoch = self._registry.open_epoch()
-            self._registry.update_header(is_cold_due=False)
-            epoch.kind, epoch.duration_s = "cold", now - attempt.opened_at
-        elif self._is_held and outcome in (Outcome.SOLVED, Outcome.CANCELLED):
-            self._registry.update_header(is_held=False)
-            self._proofs.is_changed = True
-            voters = attempt.votes if outcome is Outcome.SOLVED else ()
-            others = [name for name in self._sessions.sessions if name not in voters]
-            self._sessions.republish(others)
-            self._updates.add_broadcast(others)
+            epoch.kind, epoch.verdict, epoch.duration_s = "cold", "unsatisfiable", now - attempt.opened_at
+        voters = attempt.votes if outcome is Outcome.SOLVED else ()
+        others = [name for name in self._sessions.sessions if name not in voters]
+        self._sessions.republish(others)
+        self._updates.add_broadcast(others)
 
     def _start_recovery(self, highest_epoch: int) -> None:
         self._registry.update_header(is_held=False)
-        self._proofs.is_changed = True
         super()._start_recovery(highest_epoch)
 
-    def _decide_refutations(self, now: float) -> None:
-        self._proofs.is_changed |= self._is_held and self._registry.has_open_epoch
-        super()._decide_refutations(now)
-
-    def _find_refuted(self) -> dict[str, Revision]:
-        registry, proofs = self._registry, self._proofs.proofs.values()
-        if not self._is_held:
-            return super()._find_refuted()
-        if proofs:
-            owners = {name: revision for proof in proofs for name, (_, revision) in proof.members.items()}
-            syncs = {name: self._sessions.find_sync(name) for name in self._sessions.sessions}
-            saved = {name: sync.saved for name, sync in syncs.items() if sync and sync.saved.number}
-            return registry.refuted | saved | owners
-        if registry.refuted and not registry.header.is_cold_due:
-            super().request_solve(is_cold=True)
-        # The end of the refutation takes no epoch of its own, which would have nothing in force.
-        return {} if registry.has_open_epoch else dict(registry.refuted)
-
     def _advance_nightly(self, now: float) -> float:
-        if self._is_held and not self._proofs.proofs:
-            self._nightly = None
-            return float("inf")
-        return super()._advance_nightly(now)
+        return inf if self._is_held else super()._advance_nightly(now)

@@ -128,9 +128,9 @@ class ProofTable:
         self.proofs.put(proof.attempt.number, proof)
         self.is_changed = True
 
-    def publish_refuted(self, refuted: dict[str, Revision]) -> list[str]:
-        """Make `refuted` the registry's refuted revisions. Return the members whose proofs changed."""
-        registry, self.is_changed = self._registry, False
+    def publish_refuted(self) -> list[str]:
+        """Give the registry the revisions that are refuted now. Return the members whose proofs changed."""
+        registry, refuted, self.is_changed = self._registry, self._find_refuted(), False
         for operator in [name for name in registry.refuted if name not in refuted]:
             registry.set_refuted(operator, NO_REVISION, {})
         for operator, revision in refuted.items():
@@ -159,7 +159,7 @@ class ProofTable:
         if merged != published:
             self._registry.set_refuted(owner, self._registry.refuted[owner], merged)
 
-    def find_refuted(self) -> dict[str, Revision]:
+    def _find_refuted(self) -> dict[str, Revision]:
         proofs, announced = self.proofs.values(), self._registry.refuted
         # A refutation waits until the owner's neighbours can be told what it leaves out.
         publishable = {

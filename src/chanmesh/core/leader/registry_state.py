@@ -136,13 +136,9 @@ class RegistryState:
         is_unknown = self.header.base_epoch and all(
             r.standing is Standing.UNREPORTED for r in self.records.values()
         )
-        is_unsolved = not self.header.epoch or (self.header.is_held and not self.refuted)
-        return None if is_unknown or is_unsolved else self._derive_verdict()
-
-    def _derive_verdict(self) -> Verdict:
-        if not self.refuted:
-            return "solved"
-        return "unsatisfiable" if self.header.is_held else "partial"
+        if is_unknown or not self.header.epoch or self.header.is_held:
+            return None
+        return "partial" if self.refuted else "solved"
 
     @property
     def is_below_minimum(self) -> bool:
@@ -164,7 +160,7 @@ class RegistryState:
                 self._skipped = [*self._skipped, (first, number - 1)][-MAX_SKIPPED_RANGE_COUNT:]
                 self.transaction.put("skipped", self._skipped)
                 self.timeline.set_verdict(first, UNKNOWN)
-            self._open_epoch = EpochSummary(number, self._derive_verdict(), "change", 0, 0, 0.0)
+            self._open_epoch = EpochSummary(number, "solved", "change", 0, 0, 0.0)
         return self._open_epoch
 
     def open_entry(self, operator: str) -> LogEntry:
@@ -243,7 +239,9 @@ class RegistryState:
             log.append_entry(entry, len(row))
             self.transaction.put(format_log_key(operator, entry.epoch), Raw(row))
             self.truncate_log(operator, 0)
-        summary.verdict, summary.refuted_count = self._derive_verdict(), len(self.refuted)
+        if self.refuted and summary.verdict == "solved":
+            summary.verdict = "partial"
+        summary.refuted_count = len(self.refuted)
         if self.timeline.set_verdict(summary.epoch, summary.refuted_count):
             self.transaction.put("verdicts", self.timeline.changes)
         self.update_header(epoch=summary.epoch)

@@ -43,7 +43,6 @@ from chanmesh.wire.control import (
     Outcome,
     Presence,
     Rechecked,
-    Revision,
     Sync,
 )
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND
@@ -299,13 +298,10 @@ class Leader:
     def _on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome, now: float) -> None:
         self._solves.on_attempt_closed(attempt, outcome)
 
-    def _find_refuted(self) -> dict[str, Revision]:
-        return self._proofs.find_refuted()
-
     def _decide_refutations(self, now: float) -> None:
         if not self._proofs.is_changed:
             return
-        self._updates.add_recipients(self._proofs.publish_refuted(self._find_refuted()))
+        self._updates.add_recipients(self._proofs.publish_refuted())
         self._joint.open_joint_attempts(now)
 
     def _advance_nightly(self, now: float) -> float:

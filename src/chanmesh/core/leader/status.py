@@ -7,7 +7,7 @@ from msgspec import Struct
 EpochKind = Literal["change", "nightly", "cold", "recovery"]
 ChangeStateName = Literal["queued", "searching", "blocked", "cancelled", "refuted", "offline"]
 Verdict = Literal["solved", "partial", "unsatisfiable"]
-"""A partial epoch leaves out refuted revisions. In an unsatisfiable one, no revision is in force."""
+"""A partial epoch leaves out refuted revisions. Only a test cluster's first solve can be unsatisfiable."""
 
 
 class EpochSummary(Struct):

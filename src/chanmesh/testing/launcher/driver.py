@@ -14,11 +14,12 @@ from msgspec import Struct
 
 from chanmesh.client import AgentClient, AgentUnreachableError, RateLimitError
 from chanmesh.coordinator.api_client import CooperativeClient, CoordinatorUnreachableError
-from chanmesh.core.leader.status import LeaderStatus
+from chanmesh.core.leader.status import EpochSummary, LeaderStatus
 from chanmesh.errors import ChanmeshError, EpochUnavailableError, RevisionMismatchError, UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.model.result import Result
 from chanmesh.net.descriptors import get_open_file_limit
+from chanmesh.testing.held_leader import build_refuted_results
 from chanmesh.testing.launcher.layout import ProcessSpec
 from chanmesh.testing.launcher.manifests import Access
 from chanmesh.testing.launcher.polling import Answer, Poll, create_session, join_tasks, poll_agents
@@ -192,14 +193,21 @@ class ClusterDriver:
         agent that answers with the epoch of a change is read again, and its time includes that request.
         """
         operators = list(self.urls) if operators is None else operators
-        epoch = (await self.get_leader_status()).epoch
+        initial = await self.get_leader_status()
+        epoch = initial.epoch
         polls = [Poll(self.urls[name], name, self.access.operator_tokens[name], epoch) for name in operators]
         answers: list[Answer] = []
-        are_polls_sent = asyncio.Event()
-        started_at, solve_epoch = 0.0, 0
+        are_polls_sent, is_decided = asyncio.Event(), asyncio.Event()
+        started_at = 0.0
 
-        async def request_solve() -> None:
-            nonlocal started_at, solve_epoch
+        def record_answer(answer: Answer) -> None:
+            answers.append(answer)
+            # After a refuted first solve, the last answer would wait for all members to join one by one.
+            if initial.verdict is None or len(answers) == len(polls):
+                is_decided.set()
+
+        async def request_solve() -> EpochSummary:
+            nonlocal started_at
             await are_polls_sent.wait()
             await self._drain_reads(set(operators))
             client = self.get_cooperative_client((await self._find_leader())[0])
@@ -208,18 +216,20 @@ class ClusterDriver:
             if on_start is not None:
                 on_start()
             if self._on_progress is ignore_progress:
-                await asyncio.wait([polling])  # Before the first epoch, a status lists every member's change.
+                await is_decided.wait()  # Before the first epoch, a status lists every member's change.
             while True:
                 status = await self.get_leader_status()
                 if summaries := [item for item in status.history if receipt.is_answered_by(item, kind)]:
-                    solve_epoch = summaries[0].epoch
-                    return
+                    return summaries[0]
                 if status.attempts:
                     vote_count = max(attempt.voter_count for attempt in status.attempts)
                     self._on_progress("Solving: votes", vote_count, len(polls))
                 if polling.done():
                     await asyncio.sleep(RETRY_INTERVAL_S)
                 await asyncio.wait([polling], timeout=STATUS_INTERVAL_S)
+
+        async def read_latest(operator: str) -> Result:
+            return await retry_request(self.get_agent_client(operator).get_assignment)
 
         async def read_solve_epoch(answer: Answer) -> Answer:
             if answer.result.epoch == solve_epoch:
@@ -229,8 +239,21 @@ class ClusterDriver:
                 await retry_request(lambda: client.get_assignment(epoch=solve_epoch)), time.monotonic()
             )
 
-        polling = asyncio.create_task(poll_agents(polls, are_polls_sent.set, answers.append))
-        await join_tasks([polling, asyncio.create_task(request_solve())])
+        polling = asyncio.create_task(poll_agents(polls, are_polls_sent.set, record_answer))
+        solving = asyncio.create_task(request_solve())
+        try:
+            for task in (await asyncio.wait([polling, solving], return_when=asyncio.FIRST_COMPLETED))[0]:
+                task.result()
+            if (summary := await solving).verdict != "unsatisfiable":
+                await polling
+        finally:
+            polling.cancel()
+            solving.cancel()
+            await asyncio.gather(polling, solving, return_exceptions=True)
+        solve_epoch, duration_s = summary.epoch, time.monotonic() - started_at
+        if summary.verdict == "unsatisfiable":
+            results = build_refuted_results(await self.map_concurrently(read_latest, operators), solve_epoch)
+            return SolveOutcome(results, [duration_s] * len(results), started_at)
         if epoch == 0 and any(answer.result.epoch > solve_epoch for answer in answers):
             # The first solve went on without a member, which has joined since.
             results = await self.read_results(operators)

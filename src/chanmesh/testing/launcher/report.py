@@ -7,6 +7,7 @@ from typing import Any
 
 from chanmesh.errors import ExitCode
 from chanmesh.model.result import Result
+from chanmesh.testing.held_leader import build_refuted_results
 from chanmesh.testing.launcher.driver import ClusterDriver
 from chanmesh.testing.workloads.files import Change
 
@@ -52,7 +53,10 @@ async def run_workload(driver: ClusterDriver, changes: Sequence[Change]) -> tupl
     solve = await driver.solve("cold")
     solve_counters = sum_counters(await driver.read_metrics())
     outcomes = await driver.apply_changes(changes)
-    results = await driver.read_results()
+    is_refuted = get_verdict(solve.results)[0] == "unsatisfiable"
+    results = solve.results if is_refuted and not changes else await driver.read_results()
+    if is_refuted and results[0].refuted_count:
+        results = build_refuted_results(results, results[0].epoch)
     counters = sum_counters(await driver.read_metrics())
     verdict, _ = get_verdict(results)
     return results, {

@@ -16,6 +16,7 @@ from chanmesh.model.document import Document
 from chanmesh.model.parsing import apply_patch
 from chanmesh.model.result import Result
 from chanmesh.net.conditions import NetworkConditions
+from chanmesh.testing.held_leader import build_refuted_results
 from chanmesh.testing.simulator.agent_driver import AgentDriver
 from chanmesh.testing.simulator.cluster import Cluster, SimulatedLeaderOptions, Timing
 from chanmesh.testing.simulator.network import REFERENCE_WAN, TcpNetwork
@@ -85,6 +86,8 @@ class ScenarioRun:
             observer or Observer(),
         )
         self.results: list[Result] = []
+        self.is_refuted = False
+        """The first solve has found the scenario contradictory."""
         self.submitted_changes: list[Change] = []
         self.covered_changes: list[CoveredChange] = []
         self._on_progress = on_progress
@@ -115,6 +118,8 @@ class ScenarioRun:
                     driver, partial(lambda agent: agent.applied_epoch >= epoch, driver.agent)
                 )
             is_decided = self._run_until_answered(self.options.timeout_s)
+            summaries = self.cluster.leader.leader.list_summaries()
+            self.is_refuted |= any(each.verdict == "unsatisfiable" for each in summaries)
         else:
             is_decided = self.scheduler.run_until(
                 started_at + self.options.timeout_s, lambda: self.get_epoch() >= epoch
@@ -135,7 +140,20 @@ class ScenarioRun:
         self._waiting_count += 1
         self._submit_change(change)
 
+    def wait_for_verdicts(self) -> bool:
+        """After a refuted first solve, the members join one by one."""
+        self.phase = "joins"
+        drivers = self.cluster.agents.values()
+        deadline = self.scheduler.now + self.options.timeout_s
+        while any(driver.agent.get_result().status == "pending" for driver in drivers):
+            if self.scheduler.now >= deadline:
+                return False
+            self.scheduler.run_until(self.scheduler.now + _PROGRESS_INTERVAL_S)
+        return True
+
     def read_results(self) -> bool:
+        if self.is_refuted and self.submitted_changes and not self.wait_for_verdicts():
+            return False
         self.phase = "reading"
         drivers = self.cluster.agents.values()
         self._waiting_count += len(drivers)
@@ -144,6 +162,8 @@ class ScenarioRun:
         if not self._run_until_answered(self.options.timeout_s):
             return False
         self.results = [driver.agent.get_result() for driver in drivers]
+        if self.is_refuted and (self.results[0].refuted_count or not self.submitted_changes):
+            self.results = build_refuted_results(self.results, self.get_epoch())
         return True
 
     def get_epoch(self) -> int:
