@@ -169,3 +169,14 @@ def test_member_is_revoked_just_before_the_leader_fails(monkeypatch, is_solved):
     cooperative.hold_messages("m05", "m06", Frame)
     faults = [(1, partial(cooperative.cluster.remove_agent, "m05")), (1.01, cooperative.replace_leader)]
     run_cold_solve(cooperative, 45, faults)
+
+
+def test_epoch_that_changes_the_link_to_a_fixed_peer_does_not_make_the_search_wait_for_it(monkeypatch):
+    cooperative = create_ring(monkeypatch, duration_s=10)
+    cooperative.misreport_presence("m01", "m02")
+    cooperative.network.delays_s["m02"] = 2
+    faults = [
+        (0.5, partial(cooperative.misreport_presence, "m01", "m02", None)),
+        (0.6, partial(cooperative.patch_document, "m01", {"constraints": {"m02": None}})),
+    ]
+    assert run_cold_solve(cooperative, 30, faults).unanswered == ("m02",)

@@ -63,8 +63,8 @@ class AttemptDecider:
                     # The directory calls a name that it has never heard of absent, but it may be unreported.
                     self._sessions.republish(name for name, link in message.links.items() if link.skip_reason)
         elif isinstance(message, Progress):
-            # An agent outside the proof searches on, and must not keep an audit open that cannot finish.
-            if message.is_auditing or not attempt.audit.digests:
+            # Neither an agent that waits, nor one that searches on beside an audit, postpones the timeout.
+            if not message.waiting_for and (message.is_auditing or not attempt.audit.digests):
                 attempt.active_at = attempt.progress[operator] = now
             (attempt.conflicted.add if message.has_conflict else attempt.conflicted.discard)(operator)
             if message.waiting_for and attempt.id.is_global:

@@ -5,7 +5,7 @@ agent's degree. Each end sends its difference from the committed link. When an e
 differences apply to the new one. Without a verified link the ends send everything: the link is then *full*.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Mapping
 
 from msgspec import Struct
 from msgspec.msgpack import encode
@@ -49,6 +49,8 @@ class LinkOverlay:
         self.links: dict[str, TentativeLink] = {}
         self.awaited: dict[str, None] = {}
         """The links whose other end is needed and not known yet."""
+        self.fixed: Container[str] = ()
+        """The peers that the running search has fixed. They get no frame, even if they have returned."""
         self._context = context
         self._committed = context.committed
         self._attempt = attempt
@@ -83,7 +85,8 @@ class LinkOverlay:
             self.update_links(filter(self._is_reachable, self._committed.link_digests))
 
     def reset_links(self, peers: Collection[str]) -> None:
-        """Forget what `peers` have sent."""
+        """Forget what `peers` have sent, for a new search."""
+        self.fixed = ()
         self.update_links([peer for peer in sorted(peers) if self.links.pop(peer, None) is not None])
 
     def open_link(self, peer: str) -> TentativeLink:
@@ -108,7 +111,7 @@ class LinkOverlay:
             self._resolve_end(peer, link)
 
     def _is_reachable(self, peer: str) -> bool:
-        return self._context.peers.is_reachable(peer, self._attempt)
+        return peer not in self.fixed and self._context.peers.is_reachable(peer, self._attempt)
 
     def _needs_full_link(self, peer: str, link: TentativeLink) -> bool:
         if link.is_verified:

@@ -52,6 +52,7 @@ class SearchRun:
         }
         """The peers whose committed ends hold for the whole run."""
         self.fixed |= context.peers.get_detached(attempt)
+        overlay.fixed = self.fixed
         if adapter.document is not overlay.index.document:
             adapter.document = overlay.index.document
             self.search.set_document(adapter.document)
