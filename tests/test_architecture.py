@@ -44,7 +44,7 @@ ALLOWED_IMPORTS = {
         "coordinator.policy",
         "coordinator.wire",
     },
-    "testing.held_leader": {"core.leader", "wire.control"},
+    "testing.held_leader": {"core.leader", "model.result", "wire.control"},
     "testing.simulator": CORE
     | {"testing.held_leader", "core", "search", "checkers", "testing.workloads", "net.conditions"},
     "testing.launcher": FOUNDATION
@@ -55,6 +55,7 @@ ALLOWED_IMPORTS = {
         "coordinator",
         "core.leader.status",
         "net",
+        "testing.held_leader",
         "testing.history",
         "testing.stored_results",
         "testing.workloads",

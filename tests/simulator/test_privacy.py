@@ -331,7 +331,7 @@ def test_seeded_leak_is_found(find_leaks, monkeypatch):
             (
                 peer,
                 msgspec.structs.replace(frame, values={str(channels): 0, **frame.values})
-                if getattr(frame, "values", None)
+                if isinstance(getattr(frame, "values", None), dict)
                 else frame,
             )
             for peer, frame in output.peer_messages

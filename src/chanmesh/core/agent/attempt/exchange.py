@@ -9,6 +9,7 @@ from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.overlay import NO_HANDSHAKE, LinkOverlay, TentativeLink
 from chanmesh.core.agent.attempt.stream import ReliableStream
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.state import map_values
 from chanmesh.search.interface import Priority
 from chanmesh.wire.peer import AttemptId, Frame, LinkHandshake, PeerMessage
 from chanmesh.wire.search import SearchItem
@@ -199,11 +200,13 @@ class Exchange:
             self._record_shown(peer, previous, session.sent_values or {})
 
     def record_last_values(self) -> None:
-        """At the end of the attempt: note the values that were sent last and are not committed."""
-        committed = self._context.committed.header.values
+        """At the end of the attempt: note the values that were sent last and that no committed link has."""
+        links = self._context.committed.links
         for peer, session in self.sessions.items():
             if session.sent_values:
-                self._record_shown(peer, session.sent_values, committed)
+                self._record_shown(
+                    peer, session.sent_values, map_values(links[peer].own) if peer in links else {}
+                )
 
     def _record_shown(self, peer: str, shown: Mapping[str, int], current: Mapping[str, int]) -> None:
         for cell, channel in shown.items():
