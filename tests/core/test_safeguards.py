@@ -26,7 +26,6 @@ from chanmesh.core.leader.joint import JointScheduler
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.core.leader.reservations import ReservationTable
 from chanmesh.wire.control import UNSEALED_WITHOUT_CONSTRAINTS, LinkVote, Presence, Sync, Vote
 from chanmesh.wire.peer import Frame
 from tests.core.cooperative import (
@@ -210,7 +209,7 @@ def vote_for_a_new_link_commits_after_the_voters_own_change(_):
     assert cooperative.sum_counters()["stale_vote_count"] == 0
 
 
-@register_race("reservation", replace_result(ReservationTable, "find_delay", None), "starved")
+@register_race("reservation", replace_result(decisions, "find_delay", None), "starved")
 def slow_attempt_keeps_losing_to_quick_ones(_):
     cooperative = create_star()
     cooperative.network.delays_s["a"] = 0.15

@@ -48,18 +48,18 @@ class HeldLeader(Leader):
         previous = self._sessions.find_sync(operator)
         super()._handle_sync(operator, sync, now)
         if self._is_held:
-            is_solving = self._solves.roster is not None
+            is_solving = self._registry.header.global_attempt is not None
             self._is_solve_outdated |= is_solving and previous is not None and previous.saved != sync.saved
 
     def _run_maintenance(self, now: float) -> None:
         """A search that ignores newer revisions gets twice as long with each retry."""
-        roster = self._solves.roster
-        if roster is None or not self._is_held:
+        attempt = self._attempts.global_attempt
+        if attempt is None or not self._is_held:
             self._is_solve_outdated = False
-        elif self._is_solve_outdated and roster.attempt.id.number in self._attempts.open:
-            timeout_s = self._options.stall_timeout_s * (1 << roster.attempt.id.retry_count)
-            if now >= roster.attempt.opened_at + timeout_s:
-                self._decider.close_attempt(roster.attempt, Outcome.ABORTED)
+        elif self._is_solve_outdated:
+            timeout_s = self._options.stall_timeout_s * (1 << attempt.id.retry_count)
+            if now >= attempt.opened_at + timeout_s:
+                self._decider.close_attempt(attempt, Outcome.ABORTED)
         super()._run_maintenance(now)
 
     def _on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome, now: float) -> None:

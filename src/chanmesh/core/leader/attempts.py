@@ -53,8 +53,11 @@ class OpenAttempt:
     audit: Audit = field(default_factory=Audit)
     progress: dict[str, float] = field(default_factory=dict)
     detached: dict[str, None] = field(default_factory=dict)
-    """The members without which a global attempt goes on (`roster`)."""
+    """The members without which a global attempt goes on (`solves`)."""
     detach_requests: list[str] = field(default_factory=list)
+    lost_race_count: int = 0
+    reservation_s: float = 0.0
+    reserved_until: float = float("-inf")
 
     def find_closed_set(self) -> dict[str, Vote] | None:
         """Return the initiators' votes with every vote that they need, or None while one is missing."""
@@ -109,6 +112,7 @@ class AttemptTable:
         self._random_bytes = random_bytes
         self._options = options
         self.open: dict[int, OpenAttempt] = {}
+        self.global_attempt: OpenAttempt | None = None
         self.closures: OrderedDict[int, Closure] = OrderedDict()
         self._voted: dict[str, dict[OpenAttempt, Vote]] = {}
         self._initiated: dict[str, dict[OpenAttempt, None]] = {}
@@ -134,12 +138,14 @@ class AttemptTable:
 
     def announce_attempt(self, attempt_id: AttemptId, initiators: Iterable[str], now: float) -> OpenAttempt:
         attempt = self.open_attempt(attempt_id, now)
+        self.global_attempt = attempt if attempt_id.is_global else self.global_attempt
         attempt.is_announced, attempt.missing = True, dict.fromkeys(initiators)
         attempt.listeners.update(attempt.missing)
         return attempt
 
     def close_attempt(self, attempt: OpenAttempt, closure: Closure) -> None:
         del self.open[attempt.id.number]
+        self.global_attempt = None if attempt.id.is_global else self.global_attempt
         for operator in attempt.votes:
             del self._voted[operator][attempt]
         for operator in set(attempt.id.initiators):

@@ -6,7 +6,7 @@ from math import inf
 
 from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER, OpenAttempt, is_withdrawn
 from chanmesh.core.leader.commit import CommitRule
-from chanmesh.core.leader.reservations import ReservationTable
+from chanmesh.core.leader.reservations import find_delay, list_conflicting, record_conflict
 from chanmesh.core.leader.rows import ProofRecord
 from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.core.leader.updates import UpdateQueue
@@ -23,7 +23,7 @@ class AttemptDecider:
         self._updates = updates
         self._counters = counters
         self._rule = CommitRule(tables.registry)
-        self._reservations = ReservationTable(tables.attempts, options)
+        self._options = options
         self._undecided: dict[OpenAttempt, None] = {}
         """The attempts that may be ready to commit."""
         self._closed: list[tuple[OpenAttempt, Closure]] = []
@@ -141,7 +141,6 @@ class AttemptDecider:
     ) -> None:
         closure = Closure(attempt.id.number, outcome, waiting_for, retuned_count)
         self._attempts.close_attempt(attempt, closure)
-        self._reservations.remove_attempt(attempt)
         self._undecided.pop(attempt, None)
         self._closed.append((attempt, closure))
         for operator in attempt.listeners:
@@ -164,9 +163,7 @@ class AttemptDecider:
         if now < (deadline := self._sessions.commit_delay_deadline or now):
             return deadline
         undecided, self._undecided = self._undecided, {}
-        wake_at, global_id = inf, self._registry.header.global_attempt
-        if global_id is not None and global_id.number in self._attempts.open:
-            self._reservations.add_global_attempt(self._attempts.open[global_id.number])
+        wake_at = inf
         for attempt in sorted(undecided, key=lambda each: each.opened_at):
             votes = attempt.find_closed_set()
             if not votes or not self._rule.is_balanced(votes) or not self._is_current(attempt, votes, now):
@@ -175,8 +172,8 @@ class AttemptDecider:
                 others = [vote for name, vote in votes.items() if name not in attempt.id.initiators]
                 self.close_attempt(attempt, Outcome.SOLVED, (), sum(vote.is_locking for vote in others))
                 continue
-            conflicting = self._reservations.list_conflicting(attempt, votes)
-            if (delayed_until := self._reservations.find_delay(attempt, conflicting, now)) is not None:
+            conflicting = list_conflicting(self._attempts, attempt, votes)
+            if (delayed_until := find_delay(attempt, conflicting, now)) is not None:
                 self._undecided[attempt] = None
                 wake_at = min(wake_at, delayed_until)
                 continue
@@ -188,7 +185,7 @@ class AttemptDecider:
 
     def _record_conflict(self, attempt: OpenAttempt, now: float) -> None:
         if attempt.id.kind is not AttemptKind.WHAT_IF:
-            self._counters["reservation_count"] += self._reservations.record_conflict(attempt, now)
+            self._counters["reservation_count"] += record_conflict(attempt, self._options, now)
 
     def _is_current(self, attempt: OpenAttempt, votes: Mapping[str, Vote], now: float) -> bool:
         sessions, plan_version = self._sessions.sessions, self._sessions.band_plan_version

@@ -5,7 +5,7 @@ is truncated once the member has applied it durably, or when it exceeds `LeaderO
 """
 
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from itertools import takewhile
 
@@ -13,7 +13,6 @@ from msgspec import Raw
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
-from chanmesh.core.leader.member_log import MemberLog
 from chanmesh.core.leader.rows import FORMAT_VERSION, HEADER_KEY, MemberRecord, RegistryHeader, format_log_key
 from chanmesh.core.leader.status import EpochSummary, Verdict
 from chanmesh.core.options import LeaderOptions
@@ -22,7 +21,7 @@ from chanmesh.core.transaction import Table, Transaction
 from chanmesh.wire.control import ALL_MEMBERS, NO_REVISION, LogEntry, Revision, Standing, StateSummary
 
 NO_RECORD = MemberRecord()
-_EMPTY_LOG = MemberLog()
+_LOG_ROW_OVERHEAD_BYTES = 64
 MAX_SKIPPED_RANGE_COUNT = 10_000
 MAX_SOLVE_SUMMARY_COUNT = 30
 _SOLVE_KINDS = ("nightly", "cold")
@@ -44,9 +43,10 @@ class RegistryState:
         self._open_entries: dict[str, LogEntry] = {}
         self.transaction = transaction
         self.records = Table(transaction, "member/", str, MemberRecord)
-        self._logs: defaultdict[str, MemberLog] = defaultdict(MemberLog)
-        for key, row in transaction.load_all("log/", Raw):
-            self._logs[key.partition("/")[0]].append_entry(decode(row, type=LogEntry), len(row))
+        self._logs: defaultdict[str, list[LogEntry]] = defaultdict(list)
+        self._log_bytes: Counter[str] = Counter()
+        for key, entry in transaction.load_all("log/", LogEntry):
+            self._append_entry(key.partition("/")[0], entry)
         self._resets = Table(transaction, "reset/", int, list[str])
         self._reset_epochs = {name: epoch for epoch, names in self._resets.items() for name in names}
         self._neighbours = Table(transaction, "neighbours/", str, Raw)
@@ -104,12 +104,12 @@ class RegistryState:
 
     def get_head_epoch(self, operator: str) -> int:
         """Return the last epoch that concerned `operator`."""
-        log = self._logs.get(operator, _EMPTY_LOG)
-        return log.entries[-1].epoch if log.entries else self.get_record(operator).truncated_epoch
+        log = self._logs.get(operator)
+        return log[-1].epoch if log else self.get_record(operator).truncated_epoch
 
     def list_entries_after(self, operator: str, epoch: int) -> tuple[LogEntry, ...]:
-        log = self._logs.get(operator, _EMPTY_LOG)
-        return tuple(log.entries[log.count_entries_until(epoch) :]) if log.entries else ()
+        log = self._logs.get(operator)
+        return tuple(log[bisect_right(log, epoch, key=lambda entry: entry.epoch) :]) if log else ()
 
     @property
     def last_reset_epoch(self) -> int:
@@ -231,13 +231,11 @@ class RegistryState:
         summary, entries = self.open_epoch(), self._open_entries
         self._open_epoch, self._open_entries = None, {}
         for operator, entry in entries.items():
-            log, row = self._logs[operator], encode(entry)
-            if 2 * len(row) > self._options.max_log_bytes:
+            if entry.exclusions and 2 * len(encode(entry)) > self._options.max_log_bytes:
                 # Each recovery brings the exclusions again, so they must not be what makes it necessary.
                 entry.exclusions = {owner: sealed and b"" for owner, sealed in entry.exclusions.items()}
-                row = encode(entry)
-            log.append_entry(entry, len(row))
-            self.transaction.put(format_log_key(operator, entry.epoch), Raw(row))
+            self._append_entry(operator, entry)
+            self.transaction.put(format_log_key(operator, entry.epoch), entry)
             self.truncate_log(operator, 0)
         if self.refuted and summary.verdict == "solved":
             summary.verdict = "partial"
@@ -261,11 +259,21 @@ class RegistryState:
         old = self.records.get(operator) or MemberRecord(standing=self.get_standing(operator))
         self.records.put(operator, replace(old, **fields))
 
-    # Maintenance
+    # Logs
+
+    def _append_entry(self, operator: str, entry: LogEntry) -> None:
+        self._logs[operator].append(entry)
+        self._log_bytes[operator] += len(encode(entry)) + _LOG_ROW_OVERHEAD_BYTES
 
     def truncate_log(self, operator: str, durable_epoch: int) -> None:
-        log = self._logs.get(operator, _EMPTY_LOG)
-        if entries := log.truncate(durable_epoch, self._options.max_log_bytes):
-            self.update_record(operator, truncated_epoch=entries[-1].epoch)
-            for entry in entries:
-                self.transaction.delete(format_log_key(operator, entry.epoch))
+        """Delete the entries up to `durable_epoch`, and more until the rest fit in `max_log_bytes`."""
+        log, count = self._logs.get(operator, []), 0
+        for entry in log:
+            if entry.epoch > durable_epoch and self._log_bytes[operator] <= self._options.max_log_bytes:
+                break
+            count += 1
+            self._log_bytes[operator] -= len(encode(entry)) + _LOG_ROW_OVERHEAD_BYTES
+            self.transaction.delete(format_log_key(operator, entry.epoch))
+        if count:
+            self.update_record(operator, truncated_epoch=log[count - 1].epoch)
+            del log[:count]

@@ -1,16 +1,26 @@
-"""Opens and retries the global attempt."""
+"""Opens and retries the global attempt, which carries on whatever happens to single members.
+
+The vote of a member that disconnects or restarts stays valid, because it is on that member's disk. A member
+whose vote is still needed, and that cannot give it, is *detached*: it leaves the attempt for good, and its
+neighbours search on with its committed channels fixed. Those of all detached members extend to a solution,
+namely the committed one.
+"""
 
 from collections import Counter
 from collections.abc import Iterable
+from math import inf
 
 from chanmesh.core.leader.attempts import OpenAttempt
 from chanmesh.core.leader.decisions import AttemptDecider
-from chanmesh.core.leader.roster import Roster
 from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.core.leader.updates import UpdateQueue
-from chanmesh.core.options import MAX_RETRY_COUNT, LeaderOptions
+from chanmesh.core.options import MAX_RETRY_COUNT, LeaderOptions, scale_offline_timeout
 from chanmesh.wire.control import Outcome, Presence
 from chanmesh.wire.peer import AttemptKind
+
+MIN_BROADCAST_INTERVAL_S = 1.0
+"""Every member is sent the detached ones, because the leader does not know who is adjacent."""
+MAX_UNKNOWN_COUNT = 1_000
 
 
 class SolveScheduler:
@@ -29,37 +39,13 @@ class SolveScheduler:
         self._options = options
         self._counters = counters
         self._retry_count = 0
-        self.roster: Roster | None = None
         if (attempt_id := self._registry.header.global_attempt) is not None:
             members = self._list_participants(self._registry.records)
-            self._create_roster(self._attempts.announce_attempt(attempt_id, members, now))
+            self._reset_roster(self._attempts.announce_attempt(attempt_id, members, now))
 
-    def _create_roster(self, attempt: OpenAttempt) -> None:
-        in_force = filter(self._registry.is_in_force, self._registry.records)
-        self.roster = Roster(attempt, in_force, self._sessions, self._attempts, self._decider, self._options)
-
-    def update_member(self, operator: str, now: float) -> None:
-        if self.roster is not None and self.roster.attempt.id.number in self._attempts.open:
-            self.roster.update_member(operator, now)
-
-    def maintain_global_attempt(self, now: float) -> None:
-        if (roster := self.roster) is None or roster.attempt.id.number not in self._attempts.open:
-            return
-        is_stalled = now >= self._attempts.get_deadline(roster.attempt)
-        self._counters["stall_count"] += roster.detach_members(now, is_stalled) and is_stalled
-        if roster.take_broadcast(now):
-            self._updates.add_broadcast(self._sessions.sessions)
-
-    def on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome) -> None:
-        header = self._registry.header
-        if attempt.id != header.global_attempt:
-            return
-        self.roster = None
-        self._counters["detached_count"] += len(attempt.detached)
-        self._counters["global_retry_count"] += outcome is Outcome.ABORTED
-        self._retry_count = min(self._retry_count + 1, MAX_RETRY_COUNT) if outcome is Outcome.ABORTED else 0
-        is_cold_due = header.is_cold_due and outcome in (Outcome.ABORTED, Outcome.REFUTED)
-        self._registry.update_header(global_attempt=None, is_cold_due=is_cold_due)
+    def _list_participants(self, members: Iterable[str]) -> list[str]:
+        """Return those of `members` whose votes a global attempt needs."""
+        return [name for name in members if self._sessions.get_presence(name) is Presence.ONLINE]
 
     def open_global_attempt(self, now: float) -> None:
         header = self._registry.header
@@ -68,8 +54,80 @@ class SolveScheduler:
         if members := self._list_participants(self._sessions.sessions):
             attempt = self._decider.start_attempt(AttemptKind.COLD, members, self._retry_count, now)
             self._registry.update_header(global_attempt=attempt.id)
-            self._create_roster(attempt)
+            self._reset_roster(attempt)
 
-    def _list_participants(self, members: Iterable[str]) -> list[str]:
-        """Return those of `members` whose votes a global attempt needs."""
-        return [name for name in members if self._sessions.get_presence(name) is Presence.ONLINE]
+    def _reset_roster(self, attempt: OpenAttempt) -> None:
+        self._members = set(attempt.missing)
+        self._fixed = set(filter(self._registry.is_in_force, self._registry.records)) - self._members
+        """Offline at the start, so their neighbours have fixed their channels without being told."""
+        self._offline_since = {
+            name: attempt.opened_at for name in attempt.missing if name not in self._sessions.sessions
+        }
+        self._settled_at, self._broadcast_at, self._needs_broadcast = inf, -inf, False
+
+    def on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome) -> None:
+        header = self._registry.header
+        if attempt.id != header.global_attempt:
+            return
+        self._counters["detached_count"] += len(attempt.detached)
+        self._counters["global_retry_count"] += outcome is Outcome.ABORTED
+        self._retry_count = min(self._retry_count + 1, MAX_RETRY_COUNT) if outcome is Outcome.ABORTED else 0
+        is_cold_due = header.is_cold_due and outcome in (Outcome.ABORTED, Outcome.REFUTED)
+        self._registry.update_header(global_attempt=None, is_cold_due=is_cold_due)
+
+    def update_member(self, operator: str, now: float) -> None:
+        """`operator` has sent a sync, or has disconnected."""
+        attempt, session = self._attempts.global_attempt, self._sessions.sessions.get(operator)
+        if attempt is None or operator in attempt.detached:
+            return
+        if session is None:
+            if operator in self._members:
+                self._offline_since.setdefault(operator, now)
+                self._decider.excuse_voter(attempt, operator)
+        elif operator in self._fixed:
+            # Unless a frame has drawn it in, only the neighbours that ask need to know.
+            self._detach_member(attempt, operator, needs_broadcast=attempt.id in session.sync.attempts)
+        elif self._sessions.get_presence(operator) is Presence.ONLINE:
+            self._members.add(operator)
+            self._offline_since.pop(operator, None)
+            if operator not in attempt.votes:
+                attempt.missing[operator] = None
+        elif operator in self._members:
+            self._detach_member(attempt, operator, needs_broadcast=True)
+
+    def maintain_global_attempt(self, now: float) -> None:
+        """Detach the members that agents have named, or that are overdue."""
+        if (attempt := self._attempts.global_attempt) is None:
+            return
+        is_stalled = now >= self._attempts.get_deadline(attempt)
+        due, attempt.detach_requests = attempt.detach_requests, []
+        self._settled_at = min(self._settled_at, now) if attempt.is_settled else inf
+        if is_stalled:
+            due += [*self._offline_since, *(name for name in attempt.missing if name not in attempt.progress)]
+        elif self._sessions.reconnect_deadline is None:
+            before = now - scale_offline_timeout(self._options.offline_timeout_s, now - attempt.opened_at)
+            # The digests do not say whose vote is outdated, so a stored one counts while the search goes on.
+            due += [
+                name
+                for name, since in self._offline_since.items()
+                if since <= before and (name not in attempt.votes or self._settled_at <= before)
+            ]
+        # A new leader does not know a member that was removed, and whose neighbours still wait for it.
+        accepts_unknown = len(attempt.detached) < MAX_UNKNOWN_COUNT
+        for name in due:
+            if name not in attempt.detached and (
+                accepts_unknown or name in self._members or name in self._fixed
+            ):
+                self._detach_member(attempt, name, needs_broadcast=name not in self._fixed)
+                attempt.active_at, self._settled_at = now, inf
+        self._counters["stall_count"] += is_stalled and attempt.active_at == now
+        if self._needs_broadcast and now >= self._broadcast_at:
+            self._needs_broadcast, self._broadcast_at = False, now + MIN_BROADCAST_INTERVAL_S
+            self._updates.add_broadcast(self._sessions.sessions)
+
+    def _detach_member(self, attempt: OpenAttempt, operator: str, needs_broadcast: bool) -> None:
+        attempt.detached[operator] = None
+        self._offline_since.pop(operator, None)
+        self._attempts.withdraw_vote(attempt, operator)
+        self._decider.excuse_voter(attempt, operator)
+        self._needs_broadcast = self._needs_broadcast or needs_broadcast

@@ -52,7 +52,7 @@ class UpdateQueue:
         if not self.has_recipients:
             return []
         version, updates = (header.term, self._sessions.take_number()), []
-        global_attempt = header.global_attempt and self._attempts.open.get(header.global_attempt.number)
+        global_attempt = self._attempts.global_attempt
         detached = tuple(global_attempt.detached) if global_attempt else ()
         for operator in self._take_recipients():
             closures, stale_votes = self._closures.pop(operator, ()), self._stale_votes.pop(operator, ())
