@@ -2,8 +2,9 @@
 
 import pytest
 
-from chanmesh.wire.control import Vote
-from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
+from chanmesh.core.leader.rows import RESTORED_KEY
+from chanmesh.wire.control import Presence, Vote
+from tests.core.cooperative import CONTRADICTION, LEADER, Cooperative, create_document, create_separation
 
 
 def declare_on_an_offline_member(channels, is_first_document=True):
@@ -99,3 +100,25 @@ def test_constraint_on_a_linked_offline_member_is_never_deferred():
     assert not cooperative.wait_for_commit("h", 10)
     cooperative.check_promises()
     assert cooperative.read_statuses() == {"solved"}
+
+
+def test_refuted_owner_stops_listing_a_deferred_member_that_is_revoked():
+    cooperative = declare_on_an_offline_member([1, 2, 3])
+    cooperative.patch_document("h", CONTRADICTION)
+    cooperative.run_for(10)
+    assert cooperative.read_latest("h").unverified == ("m",)
+    cooperative.cluster.remove_agent("m")
+    cooperative.run_for(5)
+    result = cooperative.read_latest("h")
+    assert (result.status, result.unverified, result.channels) == ("unsatisfiable", (), {"x": 2})
+    cooperative.check_promises()
+
+
+def test_revoked_member_is_not_listed_while_the_repair_of_another_link_cannot_finish():
+    cooperative = declare_on_an_offline_member([1, 2, 3])
+    cooperative.stop_agent("a")
+    cooperative.replace_registry({RESTORED_KEY: b""})
+    cooperative.run_for(10)
+    cooperative.misreport_presence("h", "a", Presence.ONLINE)
+    cooperative.cluster.remove_agent("m")
+    assert cooperative.run_until(lambda: cooperative.agents["h"].agent.get_status().unverified == ("a",), 2)

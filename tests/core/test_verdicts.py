@@ -5,10 +5,13 @@ from random import Random
 
 import pytest
 
+from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
+from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.leader.joint import find_cycles
+from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.control import Sync
-from chanmesh.wire.peer import Frame, TraceRequest
+from chanmesh.wire.peer import Frame, TraceReply, TraceRequest
 from tests.core.cooperative import (
     CONTRADICTION,
     LEADER,
@@ -169,3 +172,34 @@ def test_refuted_first_solve_refutes_only_a_member_that_fails_alone():
     assert {"".join(epoch.refuted) for epoch in cooperative.history.epochs} in ({"", "a"}, {"", "b"})
     assert cooperative.read_latest("c").status == "solved"
     cooperative.check_promises()
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+def test_explanation_shows_the_refuted_cell_although_another_proof_uses_the_one_in_force(order):
+    cooperative = create_pair()
+    patches = {
+        "a": {"cells": {"x": {"channels": [2]}}},
+        "b": {"cells": {"x": {"channels": [3]}, "y": {"channels": [3]}}},
+    }
+    patches["b"]["rules"] = {"apart": create_separation("x", "y")}
+    for operator in order:
+        cooperative.patch_document(operator, patches[operator])
+        cooperative.run_for(5)
+    assert cooperative.list_refuted() == "ab"
+    assert cooperative.agents["b"].agent.get_explanation().cells["x"].channels == (3,)
+
+
+def test_repeated_audit_opens_a_literal_about_a_cell_that_is_no_longer_shared():
+    """A proof outlives the sharing if the literal's author needed no constraint for its nogood."""
+    cooperative = create_pair()
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(5)
+    context = cooperative.agents["a"].agent._context
+    (proof,) = cooperative.agents["a"].agent._auditor.proofs.values()
+    root = context.rows.load_derivation(proof.attempt.number, proof.empty_nogood_id)
+    premises = [nogood for reply in cooperative.list_messages(TraceReply) for nogood in reply.nogoods]
+    index = DeclarationIndex(parse_document(create_document("a", [2])), context.committed.header.secret)
+    for core_cells in ((), ("x",)):
+        verifier = ProofStepVerifier(index, proof.core.declarations, proof.attempt.tag, core_cells)
+        verifier.start_step(root, premises)
+        assert verifier.continue_step() == bool(core_cells)

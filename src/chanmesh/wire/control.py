@@ -3,8 +3,9 @@
 Any of them may be lost, duplicated or reordered. The agent repeats its state until it is answered.
 """
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 from enum import IntEnum, StrEnum
+from itertools import filterfalse
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -76,6 +77,12 @@ class Revision(Struct, frozen=True, array_like=True, gc=False, omit_defaults=Tru
     @property
     def whole(self) -> "Revision":
         return Revision(self.number, self.identifier)
+
+    def include_peers(self, peers: Iterable[str]) -> "Revision":
+        """Return this revision with its declarations to `peers`."""
+        included = set(peers).__contains__
+        remaining = (tuple(filterfalse(included, each)) for each in (self.deferred, self.suspended))
+        return Revision(self.number, self.identifier, *remaining)
 
     def is_newer_than(self, other: "Revision") -> bool:
         return (self.number, len(other.deferred)) > (other.number, len(self.deferred))
@@ -301,6 +308,8 @@ class ProofNotice(Struct, frozen=True, array_like=True, gc=False):
     """It has several owners, each of which may be satisfiable alone."""
     digest: bytes = b""
     """That of the receiver's report which the audit ended with."""
+    is_relaxed: bool = False
+    """It uses an entry in force that a participant's saved revision lacks."""
 
 
 class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):

@@ -15,6 +15,7 @@ from chanmesh.wire.control import (
     Closure,
     Outcome,
     ProofNotice,
+    Revision,
 )
 from chanmesh.wire.peer import AttemptKind
 
@@ -203,24 +204,31 @@ class ChangeScheduler:
 
     def _schedule_repair(self, now: float) -> float:
         """Start an attempt at the revision in force, which only verifies links or regains a lost state."""
-        committed = self._context.committed
         if self._repair is not None and self._repair.id.number not in self._attempts.open:
             self._repair = None
-        if self._repair is not None or not self._needs_repair():
+        if self._repair is not None or (revision := self._select_repair()) is None:
             return inf
         if now < self._repair_at:
             return self._repair_at
         retry_count = min(self._repair_count, MAX_RETRY_COUNT)
-        self._repair = self._attempts.start_attempt(
-            AttemptKind.CHANGE, committed.select_repair_revision(), retry_count, now
-        )
+        self._repair = self._attempts.start_attempt(AttemptKind.CHANGE, revision, retry_count, now)
         self._repair_count += 1
         self._repair_at = now + _BLOCKED_BACKOFF.get_delay_s(self._repair_count)
         return inf
 
-    def _needs_repair(self) -> bool:
+    def _select_repair(self) -> Revision | None:
+        """Return the revision of the repair that the committed state needs, if any."""
         committed, peers = self._context.committed, self._context.peers
         if not committed.is_in_force:
             held = committed.select_repair_revision()
-            return bool(held.number) and self._revision.is_newer_than(held) and self._repair_proof is None
-        return any(peer in peers.presence and peer not in peers.unreachable for peer in committed.unverified)
+            is_due = held.number and self._revision.is_newer_than(held) and self._repair_proof is None
+            return held if is_due else None
+        if (in_force := committed.header.in_force).deferred and self.state not in (_QUEUED, _SEARCHING):
+            # A name without a state binds nothing, so it need not wait for the saved revision.
+            peers.watch_peers(in_force.deferred)
+            if (revision := in_force.include_peers(filter(peers.is_absent, in_force.deferred))) != in_force:
+                return revision
+        is_due = any(
+            peer in peers.presence and peer not in peers.unreachable for peer in committed.unverified
+        )
+        return committed.select_repair_revision() if is_due else None

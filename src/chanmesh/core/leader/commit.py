@@ -14,7 +14,7 @@ from collections.abc import Collection, Iterator, Mapping
 
 from chanmesh.core.leader.recovery import may_skip_link
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.wire.control import Standing, Vote
+from chanmesh.wire.control import SkipReason, Standing, Vote
 
 STATE_KEY = ""
 """Stands for an operator's own state, beside the neighbours' names that stand for its links."""
@@ -72,7 +72,9 @@ class CommitRule:
         record = registry.get_record(operator)
         is_overtaken = bool(record.state_epoch) and vote.revision.number < record.refuted.number
         is_outdated = is_overtaken or not vote.revision.is_newer_than(record.in_force)
-        is_kept = vote.revision == record.in_force or vote.revision.is_suspension_of(record.in_force)
+        absent = (peer for peer, link in vote.links.items() if link.skip_reason is SkipReason.ABSENT)
+        is_kept = vote.revision == record.in_force.include_peers(absent)
+        is_kept = is_kept or vote.revision.is_suspension_of(record.in_force)
         if vote.is_locking and is_outdated and not is_kept:
             return False
         return all(

@@ -143,7 +143,10 @@ class ProofTable:
             owners = self._list_unrefuted_owners(proof)
             waiting_for = owners and (verdicts.list_relaxations(proof, refuted) or owners)
             is_joint = len(verdicts.list_members(proof, ProofRole.OWNER)) > 1
-            notice = ProofNotice(number, 0, tuple(waiting_for[:MAX_WAITING_FOR_COUNT]), is_joint)
+            is_relaxed = bool(verdicts.list_relaxations(proof, ()))
+            notice = ProofNotice(
+                number, 0, tuple(waiting_for[:MAX_WAITING_FOR_COUNT]), is_joint, b"", is_relaxed
+            )
             if self.notices.get(number) != notice:
                 self.notices[number] = notice
                 self._notified.update(dict.fromkeys(proof.members))

@@ -13,6 +13,7 @@ from msgspec.msgpack import encode
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import validate_handshake
 from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.link.guard import satisfies_document
 from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState, build_end, map_values
 from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.peer import AttemptId, LinkHandshake
@@ -70,8 +71,12 @@ class LinkOverlay:
         if self._is_global or not committed.is_in_force:
             self.update_links(index.declarations | committed.links)
             return
-        relayed_bytes = 0
-        self._context.peers.watch_peers(changed := index.find_changed_peers(committed.index))
+        relayed_bytes, peers = 0, self._context.peers
+        peers.watch_peers(changed := index.find_changed_peers(committed.index))
+        is_unbound = committed.link_digests and changed and all(map(peers.is_absent, changed))
+        is_alone = len(self._attempt.initiators) == 1
+        if is_unbound and is_alone and satisfies_document(index.document, committed.header.values):
+            self.fixed = set(committed.link_digests)  # Nothing moves, so a blocked repair must not delay it.
         for peer in changed:
             relayed_bytes += len(encode(index.get_declaration(peer)))
             self.open_link(peer).is_oversized = relayed_bytes > MAX_RELAYED_BYTES

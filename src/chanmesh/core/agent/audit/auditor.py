@@ -125,7 +125,9 @@ class Auditor:
         if proof.trace is None or proof.trace.round < round_number:
             saved, in_force = context.revisions.saved, context.committed.held_revision
             index = context.committed.get_index(saved if self._is_contained(proof, saved) else in_force)
-            proof.trace = Trace(context, proof.attempt, round_number, index, proof.core.declarations)
+            proof.trace = Trace(
+                context, proof.attempt, round_number, index, proof.core.declarations, proof.core.cells
+            )
             if proof.empty_nogood_id is not None:
                 proof.trace.open_root(proof.empty_nogood_id)
         return proof.trace if proof.trace.round == round_number else None
@@ -195,4 +197,12 @@ class Auditor:
         return [each.notice for each in self._list_owned() if each.notice and not each.notice.is_joint]
 
     def list_standing_cores(self) -> list[UnsatCore]:
-        return [each.core for each in self.proofs.values() if each.notice and not each.notice.waiting_for]
+        """Cores can differ in an entry of one name. Those that hold on all saved revisions come last."""
+        saved, ranked = self._context.revisions.saved, {}
+        for number, proof in self.proofs.items():
+            if proof.notice and not proof.notice.waiting_for:
+                core = ranked[not proof.notice.is_relaxed, number] = proof.core.copy()
+                if self._is_contained(proof, saved):
+                    cells = self._context.committed.get_index(saved).document.cells
+                    core.cells = {name: cells[name] for name in core.cells}
+        return [ranked[rank] for rank in sorted(ranked)]

@@ -60,9 +60,17 @@ def _open_coded_term(term: SealedTerm) -> tuple[Hashable, int]:
 
 class ProofStepVerifier:
     def __init__(
-        self, index: DeclarationIndex, declarations: Mapping[str, Declaration], attempt_tag: bytes
+        self,
+        index: DeclarationIndex,
+        declarations: Mapping[str, Declaration],
+        attempt_tag: bytes,
+        core_cells: tuple[str, ...] = (),
     ) -> None:
-        """`declarations` are the neighbours' ends of the links in the refuted attempt."""
+        """`declarations` are the neighbours' ends of the links in the refuted attempt.
+
+        A repeated audit passes the proof's `core_cells`, which `index` may no longer share.
+        """
+        self._core_cells = core_cells
         self.used = UsedEntries()
         self._index = index
         self._operator = index.document.operator
@@ -96,7 +104,7 @@ class ProofStepVerifier:
         owner, token = literal
         if (sealer := self._find_sealer(literal)) is not None:
             self.used.links.add(sealer)
-            cells = self._index.get_declaration(sealer).cells
+            cells = self._index.get_declaration(sealer).cells + self._core_cells
             opened = open_literal(literal, self._derive_key(sealer), self._tag, cells)
             return Membership(*opened) if opened else token
         if owner in self.declarations:
@@ -118,7 +126,8 @@ class ProofStepVerifier:
         occupants, claim_slots = {}, [slots for slots in claim_slots if len(slots) == len(blocks)]
         for peer in peers:
             key = self._derive_key(peer)
-            cells = [(self._operator, cell, cell) for cell in self._index.get_declaration(peer).cells]
+            own_cells = self._index.get_declaration(peer).cells + self._core_cells
+            cells = [(self._operator, cell, cell) for cell in own_cells]
             cells += [(peer, cell, f"{peer}/{cell}") for cell in self.declarations[peer].cells]
             for owner, cell, name in cells:
                 occupants[alias := derive_cell_alias(key, self._tag, owner, cell)] = Occupant(name, 0, blocks)

@@ -48,6 +48,7 @@ class Trace:
         round_number: int,
         index: DeclarationIndex,
         declarations: Mapping[str, Declaration],
+        core_cells: Iterable[str] = (),
     ) -> None:
         """The steps are checked against `index` and the links. `declarations` replace committed ends."""
         self.round = round_number
@@ -57,6 +58,7 @@ class Trace:
         self._context = context
         self._attempt = attempt
         self._index = index
+        self._core_cells = tuple(core_cells)
         self._declarations = {**context.committed.collect_verified_declarations(), **declarations}
         self._verifier: ProofStepVerifier | None = None
         self._nogoods: dict[bytes, Nogood] = {}
@@ -206,7 +208,9 @@ class Trace:
             # Most agents never audit, so they do not pay for the checker's imports.
             from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 
-            self._verifier = ProofStepVerifier(self._index, self._declarations, self._attempt.tag)
+            self._verifier = ProofStepVerifier(
+                self._index, self._declarations, self._attempt.tag, self._core_cells
+            )
         return self._verifier
 
     def _register_used_entries(self) -> None:
