@@ -96,7 +96,7 @@ def test_promises_hold_under_faults(tmp_path, coordinator_count, seed):
     arguments = ("--duration=8", "--fault-interval=1", "--fault-duration=2", f"--seed={seed}")
     exit_code, report = run_chaos(tmp_path, f"--coordinators={coordinator_count}", *arguments)
     assert (report["violations"], report["logs_with_exceptions"]) == ([], [])
-    assert exit_code == (4 if "undecided_refutation_count" in report else 0)
+    assert exit_code == 0 and report["decision_count"]
     assert report["fault_repair_count"] and report["fully_read_epoch_count"] and report["write_ok_count"]
 
 
@@ -104,7 +104,7 @@ def test_promises_hold_if_the_registry_and_disks_are_lost_together(tmp_path):
     arguments = ("--duration=6", "--loss-interval=2", "--fault=pause", "--fault-duration=1", "--seed=3")
     exit_code, report = run_chaos(tmp_path, *arguments)
     assert (report["violations"], report["logs_with_exceptions"]) == ([], [])
-    assert exit_code == (4 if any(key.startswith("undecided_") for key in report) else 0)
+    assert exit_code == 0 and report["decision_count"]
     assert report["fault_registry_loss_count"] and report["fault_disk_loss_count"]
 
 

@@ -34,10 +34,10 @@ def read_stored_results(path: Path, operator: str, epochs: Iterable[int]) -> Sto
         ):
             with contextlib.suppress(EpochUnavailableError):
                 results.append(agent.get_result(epoch))
-        candidates = [msgpack.decode(data, type=Candidate) for data in dict(store.scan("vote/")).values()]
+        candidates = {key: msgpack.decode(data, type=Candidate) for key, data in store.scan("vote/")}
         votes = [
-            StoredVote(each.revision.number, each.revision.deferred, each.values)
-            for each in candidates
+            StoredVote(each.revision.number, each.revision.deferred, each.values, key.removeprefix("vote/"))
+            for key, each in candidates.items()
             if each.values is not None
         ]
         return StoredResults(results, None if votes else agent.applied_epoch, votes)

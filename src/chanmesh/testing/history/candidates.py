@@ -4,20 +4,43 @@ import math
 
 from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import JsonObject
+from chanmesh.testing.history.documents import Version
 from chanmesh.testing.history.index import HistoryIndex
 
 
 def list_possible_documents(
     history: HistoryIndex, operator: str, epoch: int, decided_by: float
 ) -> list[JsonObject]:
-    """Revisions in force never decrease, unless both the operator's disk and the registry are lost."""
-    reports, decided_after = history.by_operator[operator], history.get_earliest_decision(epoch)
-    if (report := reports.get(epoch)) and report.in_force:
+    """A recorded decision selects one of the documents that the reads allow. It never adds another."""
+    decided = history.decisions.find_in_force(operator, epoch)
+    if history.decisions.has_epoch(epoch) and decided is None:
+        return []
+    if (report := history.by_operator[operator].get(epoch)) and report.in_force:
         # After a loss, a link that no read has shown looks like a deferred one.
         is_unclear = report.deferred and history.has_lost_link(
             [operator, *report.deferred], report.completed_at
         )
+        if decided:
+            deferred = {*decided.deferred, *(() if is_unclear else report.deferred)}
+            return [remove_neighbours(report.in_force.document, deferred)]
         return [report.document or {}, *([report.in_force.document] if is_unclear else [])]
+    versions, deferred = _bound_versions(history, operator, epoch, decided_by)
+    if decided:
+        in_force_at = history.decisions.revision_times[decided.identifier]
+        version = history.logs[operator].find_version(decided.revision, in_force_at)
+        return [remove_neighbours(each.document, decided.deferred) for each in versions if each is version]
+    documents = [version.document for version in versions]
+    return documents + [remove_neighbours(document, deferred) for document in documents if deferred]
+
+
+def _bound_versions(
+    history: HistoryIndex, operator: str, epoch: int, decided_by: float
+) -> tuple[list[Version], set[str]]:
+    """Return the versions that the reads around `epoch` allow, and the neighbours that they may defer.
+
+    Revisions in force never decrease, unless both the operator's disk and the registry are lost.
+    """
+    reports, decided_after = history.by_operator[operator], history.get_earliest_decision(epoch)
     earlier = {
         number: report.in_force.revision
         for number, report in reports.items()
@@ -34,14 +57,13 @@ def list_possible_documents(
     }
     lost_at, covered = _bound_lost_state(history, operator, epoch, decided_by)
     lowest, highest = max(earlier.values(), default=0), min(*later.values(), covered, math.inf)
-    documents = [
-        version.document
+    versions = [
+        version
         for version in history.logs[operator].versions
         if lowest <= version.revision <= highest and version.invoked_at <= min(decided_by, lost_at)
     ]
     around = filter(None, (max(earlier, default=0), min(later, default=0)))
-    deferred = {name for number in around for name in reports[number].deferred}
-    return documents + [remove_neighbours(document, deferred) for document in documents if deferred]
+    return versions, {name for number in around for name in reports[number].deferred}
 
 
 def _may_have_restarted(history: HistoryIndex, operator: str, since: float, until: float) -> bool:

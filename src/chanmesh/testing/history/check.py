@@ -73,6 +73,7 @@ def check_epochs(history: HistoryIndex, refutations: RefutationChecker) -> Itera
         results = [report.result for report in reports.values()]
         for message in check_refuted_counts(results, len(history.logs)):
             yield Violation("P2", f"epoch {epoch}: {message}")
+        yield from _check_decision(history, epoch, reports)
         if not is_global_refutation(results):
             problem = build_problem(filter(None, (report.document for report in reports.values())))
             history.counts[
@@ -95,6 +96,20 @@ def check_epochs(history: HistoryIndex, refutations: RefutationChecker) -> Itera
                 yield Violation("P1", f"epoch {epoch}: {message}")
         if any(report.refuted for report in reports.values()):
             yield from _check_refutations(history, refutations, epoch, reports)
+
+
+def _check_decision(history: HistoryIndex, epoch: int, reports: dict[str, Report]) -> Iterator[Violation]:
+    if not history.decisions.has_epoch(epoch):
+        return
+    history.counts["decision_count"] += 1
+    for operator, report in reports.items():
+        decided = history.decisions.find_in_force(operator, epoch)
+        if report.in_force and report.in_force.revision != (decided.revision if decided else None):
+            yield Violation(
+                "P2",
+                f"{operator}: epoch {epoch} has revision {report.in_force.revision} in force, "
+                f"but the leader decided {decided}",
+            )
 
 
 def _check_refutations(

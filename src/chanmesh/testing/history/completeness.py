@@ -7,8 +7,9 @@ from itertools import product
 
 from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import JsonObject, merge_patch
+from chanmesh.testing.history.documents import Version
 from chanmesh.testing.history.epochs import Report
-from chanmesh.testing.history.format import Blocked, Fault, Healed, Violation
+from chanmesh.testing.history.format import Blocked, Fault, Healed, StoredVote, Violation
 from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.protection import get_channels
 from chanmesh.testing.history.refutations import RefutationChecker
@@ -77,11 +78,14 @@ def _check_blocked_change(
         }
         return next(status for status in ("solved", "undecided", "unsatisfiable") if status in statuses)
 
-    states = {name: _list_lost_states(history, name, report) for name, report in lost.items()}
+    votes = {name: _list_lost_votes(history, name, report) for name, report in lost.items()}
+    states = {
+        name: _list_lost_states(history, name, report, votes[name], event.epoch)
+        for name, report in lost.items()
+    }
     statuses = {solve_beside(dict(zip(states, each, strict=True))) for each in product(*states.values())}
     is_exhaustive = all(
-        report and (len(states[name]) > 1 or history.is_last_before_loss(name, report))
-        for name, report in lost.items()
+        report and (votes[name] or history.is_last_before_loss(name, report)) for name, report in lost.items()
     )
     if statuses == {"solved"} and is_exhaustive:
         yield Violation("P6", f"{prefix}, but it fits the channels of {sorted(lost)}, which are fixed")
@@ -89,20 +93,47 @@ def _check_blocked_change(
         history.counts[f"{'confirmed' if statuses == {'unsatisfiable'} else 'undecided'}_blocked_count"] += 1
 
 
-def _list_lost_states(history: HistoryIndex, operator: str, report: Report | None) -> list[list[JsonObject]]:
-    """Return the state of `report`, which is the last with channels, and those of the votes lost after it.
-
-    Each state is the list of its possible documents, with every cell locked on its channel.
-    """
-    documents = [report.document or {}, report.in_force.document] if report and report.in_force else []
-    states = [(documents if report and report.deferred else documents[:1], get_channels(report))]
-    states += [
-        ([remove_neighbours(version.document, vote.deferred)], vote.channels)
+def _list_lost_votes(
+    history: HistoryIndex, operator: str, report: Report | None
+) -> list[tuple[StoredVote, Version]]:
+    """Return the votes that were lost after `report`, each with its version."""
+    return [
+        (vote, version)
         for event in history.events
         if isinstance(event, Fault) and (report is None or event.at >= report.invoked_at)
         for vote in event.votes.get(operator, ())
         if (version := history.logs[operator].find_version(vote.revision, event.at))
     ]
+
+
+def _list_lost_states(
+    history: HistoryIndex,
+    operator: str,
+    report: Report | None,
+    votes: list[tuple[StoredVote, Version]],
+    epoch: int,
+) -> list[list[JsonObject]]:
+    """Return the state of `report`, which is the last with channels, and those of the later `votes`.
+
+    Each state is the list of its possible documents, with every cell locked on its channel. If the decisions
+    are recorded, only the last committed vote counts, with the earlier states if a registry has lost it.
+    """
+    decisions, reported_epoch = history.decisions, report.result["epoch"] if report else 0
+    documents = [report.document or {}, report.in_force.document] if report and report.in_force else []
+    if report and report.in_force and (decided := decisions.find_in_force(operator, reported_epoch)):
+        documents = [remove_neighbours(report.in_force.document, decided.deferred)]
+    states = [(documents if report and report.deferred else documents[:1], get_channels(report))]
+    if decisions.has_epoch(epoch):
+        commits = {
+            decision.epoch: (decision.at, vote, version)
+            for vote, version in votes
+            if (decision := decisions.vote_decisions.get(vote.identifier)) and decision.epoch > reported_epoch
+        }
+        for _, (at, vote, version) in sorted(commits.items()):
+            states = states if history.has_lost_registry(at, math.inf) else []
+            states.append(([remove_neighbours(version.document, vote.deferred)], vote.channels))
+    else:
+        states += [([remove_neighbours(each.document, vote.deferred)], vote.channels) for vote, each in votes]
     return [[_lock_cells(document, channels) for document in each] for each, channels in states]
 
 

@@ -82,6 +82,26 @@ class StoredVote(Struct, gc=False):
     revision: int
     deferred: tuple[str, ...]
     channels: dict[str, int]
+    identifier: str = ""
+
+
+class InForce(Struct, frozen=True, array_like=True, gc=False):
+    revision: int
+    identifier: str
+    """Distinguishes the revisions that have one number because a disk was lost."""
+    deferred: tuple[str, ...] = ()
+    vote: str = ""
+    """The identifier of the vote that holds its channels. Empty if the registry copied the state."""
+
+
+class Decision(Struct, tag="decision", omit_defaults=True, gc=False):
+    """A leader was about to commit `epoch`. Its decisions are consecutive events, from `is_first` on."""
+
+    at: float
+    epoch: int
+    members: dict[str, InForce | None]
+    """Those that changed since this leader's previous decision, or all. None: nothing is in force."""
+    is_first: bool = False
 
 
 class Fault(Struct, tag="fault", omit_defaults=True, gc=False):
@@ -142,6 +162,7 @@ Event = (
     | Listing
     | Audit
     | Fault
+    | Decision
     | Withdrawal
     | Healed
     | Blocked

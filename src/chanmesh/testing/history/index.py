@@ -12,10 +12,12 @@ from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.checkers.refuted import check_fields, get_in_force
 from chanmesh.errors import InputError
+from chanmesh.testing.history.decisions import DecisionIndex
 from chanmesh.testing.history.documents import DocumentLog
 from chanmesh.testing.history.epochs import Report
 from chanmesh.testing.history.format import (
     AssignmentRead,
+    Decision,
     Event,
     Fault,
     Initial,
@@ -73,6 +75,7 @@ class HistoryIndex:
         self._registry_loss_times = [
             event.at for event in events if isinstance(event, Fault) and event.is_registry_lost
         ]
+        self.decisions = DecisionIndex(event for event in events if isinstance(event, Decision))
         self.withdrawals = [event for event in events if isinstance(event, Withdrawal)]
         self.final_epoch = min(
             (each.epoch for each in events if isinstance(each, QuietNightly)), default=math.inf

@@ -11,6 +11,9 @@ import psutil
 
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.testing import decision_log
+from chanmesh.testing.decision_log import DECISION_DIRECTORY
+from chanmesh.testing.history.format import Decision
 from chanmesh.testing.launcher.chaos.relays import RelayProcess, Route
 from chanmesh.testing.launcher.local import LocalCluster
 from chanmesh.testing.launcher.machine import STUCK_DIRECTORY
@@ -34,6 +37,7 @@ class ChaosCluster(LocalCluster):
 
     async def __aenter__(self) -> Self:
         (self.directory / STUCK_DIRECTORY).mkdir()
+        (self.directory / DECISION_DIRECTORY).mkdir()
         await self.relays.start(self.routes)
         return await super().__aenter__()
 
@@ -53,7 +57,12 @@ class ChaosCluster(LocalCluster):
                 prefix, _, port = argument.rpartition(":")
                 argument = f"{prefix}:{ports[port]}"
             command.append(argument)
+        if self.processes[name].role == "coordinator":
+            command[command.index("-m") + 1] = decision_log.__name__
         return command
+
+    def read_decisions(self) -> Iterator[Decision]:
+        return decision_log.read_decisions(self.directory / DECISION_DIRECTORY)
 
     @contextlib.contextmanager
     def fill_disk(self, name: str) -> Iterator[None]:

@@ -19,6 +19,7 @@ from chanmesh.testing.history.format import (
     AssignmentRead,
     Audit,
     Blocked,
+    Decision,
     DocumentRead,
     Event,
     Fault,
@@ -96,6 +97,11 @@ class Recorder:
 
     def record_registry_loss(self) -> None:
         self._append_event(Fault(self.get_time(), "registry_loss", is_registry_lost=True))
+
+    def record_decisions(self, decisions: Iterable[Decision]) -> None:
+        """Their times are those of this machine's monotonic clock."""
+        for decision in decisions:
+            self._append_event(msgspec.structs.replace(decision, at=decision.at - self._started_at))
 
     def record_healing(self, timeout_s: float) -> None:
         self._append_event(Healed(self.get_time(), timeout_s))

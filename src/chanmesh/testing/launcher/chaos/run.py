@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -16,6 +16,7 @@ from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
 from chanmesh.net.descriptors import get_open_file_limit
 from chanmesh.net.http_client import create_session
+from chanmesh.testing.history.format import Decision
 from chanmesh.testing.launcher.chaos.clients import ChangeTiming, ClientLoad
 from chanmesh.testing.launcher.chaos.cluster import ChaosCluster
 from chanmesh.testing.launcher.chaos.faults import FAULT_WEIGHTS, FaultInjector, plan_faults, plan_losses
@@ -64,6 +65,7 @@ async def record_history(
     inject_faults: Callable[[Recorder, ClientLoad], Awaitable[None]] | None = None,
     on_progress: ProgressCallback = ignore_progress,
     earlier_changes: Sequence[Change] = (),
+    read_decisions: Callable[[], Iterable[Decision]] = tuple,
 ) -> list[ChangeTiming]:
     """Run the clients on a cluster that has a verdict on `documents` after `earlier_changes`.
 
@@ -130,6 +132,7 @@ async def record_history(
         finally:
             async with session:
                 await load.close()
+        recorder.record_decisions(read_decisions())
     return load.timings
 
 
@@ -180,7 +183,14 @@ async def run_chaos(
         await cluster.supervise(cluster.driver.solve("cold", hubs))
         timings = await cluster.supervise(
             record_history(
-                cluster.driver, documents, changes, load_options, history_path, inject_faults, on_progress
+                cluster.driver,
+                documents,
+                changes,
+                load_options,
+                history_path,
+                inject_faults,
+                on_progress,
+                read_decisions=cluster.read_decisions,
             )
         )
         await _write_statuses(cluster.driver, directory / STATUS_FILE)
