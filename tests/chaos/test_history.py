@@ -13,9 +13,11 @@ from chanmesh.testing.history.format import (
     AssignmentRead,
     Audit,
     Blocked,
+    Decision,
     DocumentRead,
     Fault,
     Healed,
+    InForce,
     Initial,
     Listing,
     QuietNightly,
@@ -326,6 +328,68 @@ def test_blocked_change_is_checked_against_each_lost_vote(lost_history, channel,
     assert [name for name in report.counts if "blocked" in name] == [f"{outcome}_blocked_count"] * bool(
         outcome
     )
+
+
+@pytest.mark.parametrize(
+    ("is_committed", "is_registry_lost", "outcome"),
+    [(False, False, None), (True, False, "confirmed"), (True, True, "undecided")],
+)
+def test_blocked_change_is_checked_against_the_committed_vote(
+    lost_history, is_committed, is_registry_lost, outcome
+):
+    lost_history["restriction"].body = {"cells": {"x": {"channels": [2]}}}
+    lost_history["b2"] = build_read("b", 5, 3, 1, status="pending", saved_revision=2)
+    loss = lost_history["disk_loss"]
+    loss.last_epochs, loss.votes = {}, {"b": [StoredVote(1, (), {"x": 2}, "lost")]}
+    loss.is_registry_lost = is_registry_lost
+    decisions = [
+        Decision(0, 1, {"a": InForce(1, "a1"), "b": InForce(1, "b1", vote="first")}, is_first=True),
+        Decision(1.4, 2, {"b": InForce(1, "b1", vote="lost")} if is_committed else {}),
+        Decision(3, 3, {}),
+    ]
+    report = check_history(
+        [*lost_history.values(), *decisions, Healed(4, 10), Blocked(12, "a", 3, 2, ("b",))]
+    )
+    assert any("fits the channels" in each.message for each in report.violations) == (not outcome)
+    assert [name for name in report.counts if "blocked" in name] == [f"{outcome}_blocked_count"] * bool(
+        outcome
+    )
+
+
+@pytest.mark.parametrize(
+    ("members", "outcome"),
+    [
+        (None, "undecided"),
+        ({"b": InForce(2, "b2")}, "confirmed"),
+        ({}, "false"),
+        ({"b": None}, "false"),
+        ({"b": InForce(2, "b2", deferred=("a",))}, "false"),
+        ({"b": InForce(3, "never written")}, "false"),
+    ],
+)
+def test_refutation_beside_a_lost_disk_is_decided_by_the_revision_in_force(history, members, outcome):
+    """Only revision 2 of `b` contradicts `a`, and no client learns whether it came into force."""
+    in_force = {"revision": 1, "assignment": {"x": 2, "y": 3}}
+    events = [history[name] for name in ("initial_a", "initial_b", "a1", "b1")]
+    events += [
+        build_write("b", 2, "lost", ONLY_ONE, 2),
+        build_write("a", 2, "refuted", ONLY_ONE, 2),
+        Fault(3, "disk_loss", lost_disks=("b",)),
+        build_read("a", 4, 2, 2, in_force=in_force, refuted_count=1),
+    ]
+    if members is not None:
+        first = Decision(0, 1, {"a": InForce(1, "a1"), "b": InForce(1, "b1")}, is_first=True)
+        events += [first, Decision(2.9, 2, members)]
+    report = check_history(events)
+    assert [name for name in report.counts if "refutation" in name] == [f"{outcome}_refutation_count"]
+    assert ("P3" in {each.promise for each in report.violations}) == (outcome == "false")
+
+
+def test_decision_must_agree_with_the_reads(history):
+    history["decision"] = Decision(7, 3, {"a": InForce(2, "a2"), "b": InForce(1, "b1")}, is_first=True)
+    assert check_history(history.values()).violations == []
+    history["decision"].members["a"] = InForce(1, "a1")
+    assert_violation(history, "P2", "but the leader decided")
 
 
 def test_channel_of_an_offline_member_is_protected_after_a_lost_registry(history):
