@@ -33,7 +33,9 @@
 #define HAS(mask, n) (((mask) >> (n)) & 1)
 #define UP_TO(n) ((2 << (n)) - 2)
 #define LINK_UPDATE 0
+#ifndef GLOBAL_VOTES
 #define GLOBAL_VOTES (1 << 1)
+#endif
 
 typedef Store {
     unsigned applied_epoch : 2;

@@ -12,7 +12,7 @@ BOUNDS = {
     "leadership": [""],
     "recovery": ["", "MAX_DISK_LOSSES=2 MAX_EPOCH=3"],
     "refutation": [""],
-    "session": [""],
+    "session": ["", "GLOBAL_VOTES=0"],
 }
 SAFEGUARDS = {
     "commit": {

@@ -149,6 +149,8 @@ class Snapshot(NamedTuple):
     is_registry_lost: bool
     removed: frozenset[str] = frozenset()
     """The names that the cooperative has revoked."""
+    is_first_solve: bool = False
+    """The last epoch refutes all members of a test cluster together."""
 
     def has_lost_end(self, *ends: str) -> bool:
         """Return whether one of `ends` may have lost its channels, and so cannot verify a link.

@@ -55,6 +55,14 @@ def convert_document(document: Document) -> JsonObject:
     return converted
 
 
+def _decode_records(rows: Mapping[str, bytes]) -> dict[str, MemberRecord]:
+    return {
+        key.removeprefix("member/"): msgpack.decode(data, type=MemberRecord)
+        for key, data in rows.items()
+        if key.startswith("member/")
+    }
+
+
 def _add_codebook(attempt: Attempt, codebook: Codebook) -> None:
     key = (codebook.owner, codebook.handle)
     if len(codebook.channels) >= len(attempt.codebooks.get(key, codebook).channels):
@@ -264,8 +272,12 @@ class Recorder(Observer):
         if header.epoch != self._last_epoch:
             self._record_epoch(header, rows)
         self._last_epoch = header.epoch
-        is_refuted = header.is_held and any(key.startswith("proof/") for key in rows)
-        self.is_awaiting_first_solve = header.is_held and not (header.is_cold_due or is_refuted)
+        # After a refuted first solve, the leader has to start the next one by itself.
+        self.is_awaiting_first_solve = (
+            header.is_held
+            and not header.is_cold_due
+            and not any(record.refuted.number for record in _decode_records(rows).values())
+        )
 
     def _find_in_force(self, revision: Revision) -> SavedRevision:
         whole, deferred = self._revisions[Revision(revision.number, revision.identifier)], revision.deferred
@@ -274,11 +286,7 @@ class Recorder(Observer):
         return SavedRevision(whole.number, remove_neighbours(whole.document, deferred), deferred, whole)
 
     def _record_epoch(self, header: RegistryHeader, rows: Mapping[str, bytes]) -> None:
-        records = {
-            key.removeprefix("member/"): msgpack.decode(data, type=MemberRecord)
-            for key, data in rows.items()
-            if key.startswith("member/")
-        }
+        records = _decode_records(rows)
         in_force = {
             name: self._find_in_force(row.in_force)
             for name, row in records.items()

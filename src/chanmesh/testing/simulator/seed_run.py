@@ -106,22 +106,26 @@ class SeedRun:
                 "nightly", None, snapshot, partial(self._events.request_solve, False), may_retune=False
             )
             snapshot = self._wait_for_quiescence()
-        is_lossy = self.network.loss_probability or self.network.late_probability
+        is_lossy = self._is_network_lossy()
         if not (self._faults or is_lossy or self.cluster.removed_operators):
             self.history.unexplained_stall_count = self.cluster.leader.leader.counters["stall_count"]
         if snapshot is not None and _is_solved(snapshot):
             self._probe_offline_operator(snapshot)
             if (snapshot := self._wait_for_quiescence()) is not None:
-                self._probe_what_if(snapshot, may_time_out=bool(is_lossy))
+                self._probe_what_if(snapshot, may_time_out=is_lossy)
         if snapshot is not None and self.history.registry_losses:
             self._events.remove_unknown_names()
-            self._wait_for_quiescence()
+            if (snapshot := self._wait_for_quiescence()) is not None and _is_solved(snapshot):
+                self._probe_what_if(snapshot, may_time_out=self._is_network_lossy())
         for driver in self.cluster.agents.values():
             self.recorder.read_past_epochs(driver)
         counters = collect_counters(self.cluster, self.history)
         if not (self.history.has_lost_disk or counters["fault.lose_registry_count"]):
             rejoin_count = 0 if counters["fault.revoke_and_enrol_count"] else counters["agent.rejoin_count"]
             self.history.unexplained_recovery_count = rejoin_count + counters["leader.new_history_count"]
+
+    def _is_network_lossy(self) -> bool:
+        return bool(self.network.loss_probability or self.network.late_probability)
 
     def _run_for(self, duration_s: float, is_done: Callable[[], bool] = lambda: False) -> None:
         scheduler = self._scheduler
