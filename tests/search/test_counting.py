@@ -102,7 +102,7 @@ def assert_claims_hold(network, claims):
 @pytest.mark.parametrize("build_instance", COUNTABLE_BUILDERS + TRANSLATABLE_BUILDERS)
 def test_overfull_clique_is_refuted_by_counting_and_passes_the_audit(build_instance):
     network = SearchNetwork(build_documents(*build_instance(12, Random(1)))).start()
-    assert network.run(60) == "unsatisfiable"
+    assert network.run(30) == "unsatisfiable"
     assert network.get_total("counting_nogood_count")
     check_derivations(network)
 

@@ -94,7 +94,7 @@ def test_a_premise_counts_only_if_the_conclusion_implies_its_unreadable_literals
 def test_spaces_refute_a_clique_several_times_faster_than_one_search():
     network = SearchNetwork(CLIQUE, SPACES).start()
     assert network.run() == "unsatisfiable"
-    assert SearchNetwork(CLIQUE, BACKTRACKING_ONLY).start().run(3 * network.now) == "timeout"
+    assert SearchNetwork(CLIQUE, BACKTRACKING_ONLY).start().run(4 * network.now) == "timeout"
 
 
 @pytest.mark.parametrize("kind", [kind for kind in CONTRADICTION_KINDS if kind != "clique"])
@@ -180,11 +180,11 @@ def test_a_follower_decodes_about_the_same_share_of_its_literals_as_under_plain_
     shares = []
     for options in (SPACES, BACKTRACKING_ONLY):
         observers = [
-            Observer(SearchNetwork(build_mycielski_graph(), options, seed).start()) for seed in range(3)
+            Observer(SearchNetwork(build_mycielski_graph(), options, seed).start()) for seed in range(8)
         ]
-        assert [observer.run(600) for observer in observers] == ["unsatisfiable"] * 3
-        shares.append(sum(observer.compute_decoded_share() for observer in observers) / 3)
-    assert 0 < shares[0] <= shares[1] + 0.05
+        assert [observer.run(600) for observer in observers] == ["unsatisfiable"] * 8
+        shares.append(sum(observer.compute_decoded_share() for observer in observers) / 8)
+    assert 0 < shares[0] <= shares[1] + 0.03
 
 
 def test_an_invited_cell_without_dead_ends_shows_one_value():
