@@ -115,21 +115,16 @@ def _check_decision(history: HistoryIndex, epoch: int, reports: dict[str, Report
 def _check_refutations(
     history: HistoryIndex, refutations: RefutationChecker, epoch: int, reports: dict[str, Report]
 ) -> Iterator[Violation]:
-    """Each refuted revision contradicts those in force by itself. Only a first solve judges all together."""
+    """Each refuted revision contradicts those in force by itself."""
     decided_by = history.get_latest_decision(epoch)
     list_in_force = cache(partial(list_restricted_documents, history, epoch=epoch, decided_by=decided_by))
-    owners = {
-        operator: remove_withdrawn(history, report.refuted.document, decided_by)
-        for operator, report in reports.items()
-        if report.refuted
-    }
-    is_first_solve = len(owners) == len(history.logs) and not any(each.in_force for each in reports.values())
-    for group in [owners] if is_first_solve else [{owner: owners[owner]} for owner in owners]:
-        status = refutations.solve_revisions(group, list_in_force)
-        history.counts[f"{_REFUTATION_OUTCOMES[status]}_refutation_count"] += len(group)
-        if status == "solved":
-            names = ", ".join(group)
-            yield Violation("P3", f"epoch {epoch} refutes {names}, but a central solver found a solution")
+    for owner, report in reports.items():
+        if report.refuted:
+            document = remove_withdrawn(history, report.refuted.document, decided_by)
+            status = refutations.solve_revisions({owner: document}, list_in_force)
+            history.counts[f"{_REFUTATION_OUTCOMES[status]}_refutation_count"] += 1
+            if status == "solved":
+                yield Violation("P3", f"epoch {epoch} refutes {owner}, but a central solver found a solution")
 
 
 def check_listings(history: HistoryIndex) -> Iterator[Violation]:

@@ -40,8 +40,6 @@ class Epoch(NamedTuple):
     refuted: dict[str, SavedRevision]
     committed: dict[str, dict[str, int]]
     """The channels of the votes that it commits. Their agents may lose them before they report them."""
-    is_first_solve: bool
-    """The first solve of a test cluster is refuted, and every member's revision with it."""
 
 
 class OperatorState(NamedTuple):
@@ -149,8 +147,6 @@ class Snapshot(NamedTuple):
     is_registry_lost: bool
     removed: frozenset[str] = frozenset()
     """The names that the cooperative has revoked."""
-    is_first_solve: bool = False
-    """The last epoch refutes all members of a test cluster together."""
 
     def has_lost_end(self, *ends: str) -> bool:
         """Return whether one of `ends` may have lost its channels, and so cannot verify a link.

@@ -55,14 +55,6 @@ def convert_document(document: Document) -> JsonObject:
     return converted
 
 
-def _decode_records(rows: Mapping[str, bytes]) -> dict[str, MemberRecord]:
-    return {
-        key.removeprefix("member/"): msgpack.decode(data, type=MemberRecord)
-        for key, data in rows.items()
-        if key.startswith("member/")
-    }
-
-
 def _add_codebook(attempt: Attempt, codebook: Codebook) -> None:
     key = (codebook.owner, codebook.handle)
     if len(codebook.channels) >= len(attempt.codebooks.get(key, codebook).channels):
@@ -272,12 +264,7 @@ class Recorder(Observer):
         if header.epoch != self._last_epoch:
             self._record_epoch(header, rows)
         self._last_epoch = header.epoch
-        # After a refuted first solve, the leader has to start the next one by itself.
-        self.is_awaiting_first_solve = (
-            header.is_held
-            and not header.is_cold_due
-            and not any(record.refuted.number for record in _decode_records(rows).values())
-        )
+        self.is_awaiting_first_solve = header.is_held and not header.is_cold_due
 
     def _find_in_force(self, revision: Revision) -> SavedRevision:
         whole, deferred = self._revisions[Revision(revision.number, revision.identifier)], revision.deferred
@@ -286,7 +273,11 @@ class Recorder(Observer):
         return SavedRevision(whole.number, remove_neighbours(whole.document, deferred), deferred, whole)
 
     def _record_epoch(self, header: RegistryHeader, rows: Mapping[str, bytes]) -> None:
-        records = _decode_records(rows)
+        records = {
+            key.removeprefix("member/"): msgpack.decode(data, type=MemberRecord)
+            for key, data in rows.items()
+            if key.startswith("member/")
+        }
         in_force = {
             name: self._find_in_force(row.in_force)
             for name, row in records.items()
@@ -312,7 +303,6 @@ class Recorder(Observer):
                 in_force,
                 refuted,
                 committed,
-                header.is_held,
             )
         )
         numbers = [{name: revision.number for name, revision in each.items()} for each in (in_force, refuted)]

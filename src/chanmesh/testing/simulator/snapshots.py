@@ -43,7 +43,6 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         history.band_plans[-1][1],
         bool(history.registry_losses),
         frozenset(cluster.removed_operators),
-        any(epoch.is_first_solve for epoch in history.epochs[-1:]),
     )
 
 

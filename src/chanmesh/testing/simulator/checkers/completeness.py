@@ -132,8 +132,7 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
         yield f"{left_out} are refuted or blocked, but a central solver disagrees about the saved revisions"
     in_force = _list_documents_in_force(snapshot)
     for operator, result in snapshot.results.items():
-        is_refuted = result.status == "unsatisfiable" and (in_force or not snapshot.is_first_solve)
-        if is_refuted and is_satisfiable(
+        if result.status == "unsatisfiable" and is_satisfiable(
             (in_force | {operator: _restrict_saved(snapshot, operator)}).values()
         ):
             yield f"{operator} stays refuted, although its revision fits those in force"

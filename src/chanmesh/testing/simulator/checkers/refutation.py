@@ -43,7 +43,7 @@ def _check_epoch(history: History, epoch: Epoch) -> Iterator[str]:
         yield f"epoch {epoch.number} refutes {sorted(refuted)}, whose revisions are satisfiable"
     elif _are_saves_satisfiable(history, epoch, withdrawn):
         yield f"epoch {epoch.number} refutes {sorted(refuted)}, but the saves are satisfiable"
-    for owner in () if epoch.is_first_solve else refuted:
+    for owner in refuted:
         if is_satisfiable((in_force | {owner: refuted[owner]}).values()):
             yield f"epoch {epoch.number} refutes {owner}, whose revision fits those in force"
 
