@@ -32,8 +32,7 @@ def _check_documents(snapshot: Snapshot, history: History) -> Iterator[str]:
             yield f"epoch {result.epoch} does not cover the saved document of {operator}"
         elif absent := sorted(
             name
-            for name in {*revision.deferred, *(result.unverified if result.assignment else ())}
-            - snapshot.saved.keys()
+            for name in {*revision.deferred, *result.unverified} - snapshot.saved.keys()
             if name in snapshot.removed or not snapshot.is_registry_lost
         ):
             yield f"{operator} still waits for {absent}, which the registry knows not to be members"
