@@ -4,9 +4,11 @@ from itertools import product
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.link.state import UNKNOWN_END, LinkState
 from chanmesh.core.leader.joint import find_cycles
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.recorder import decode_message
@@ -203,3 +205,16 @@ def test_repeated_audit_opens_a_literal_about_a_cell_that_is_no_longer_shared():
         verifier = ProofStepVerifier(index, proof.core.declarations, proof.attempt.tag, core_cells)
         verifier.start_step(root, premises)
         assert verifier.continue_step() == bool(core_cells)
+
+
+def test_neighbour_that_lacks_the_other_end_of_the_link_learns_the_excluded_constraints():
+    cooperative = Cooperative(
+        create_document("a", [1], "b"), create_document("b", [2], "a", differs_from="a")
+    )
+    cooperative.hold_messages(message_type=Frame)
+    committed = cooperative.agents["a"].agent._committed
+    committed.set_link("b", replace(committed.links["b"], peer=UNKNOWN_END, state=LinkState.UNVERIFIED))
+    cooperative.patch_document("b", CONTRADICTION | {"constraints": {"new": create_separation("p", "a/x")}})
+    cooperative.run_for(5)
+    result = cooperative.read_latest("a")
+    assert (result.excluded, result.unverified) == (("b/new",), ("b",))

@@ -9,7 +9,7 @@ from math import inf
 
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.sealing import seal_exclusion
+from chanmesh.core.agent.link.sealing import Exclusion, seal_exclusion
 from chanmesh.core.io import AgentOutput
 from chanmesh.wire.control import NO_REVISION, Presence
 from chanmesh.wire.peer import NonceMessage, PeerMessage
@@ -52,7 +52,7 @@ class ExclusionSealer:
 
     def _offer_nonces(self, now: float) -> float:
         """Return when to offer them again."""
-        owners = [peer for peer, (each,) in self._context.committed.exclusions.items() if each is None]
+        owners = [peer for peer, each in self._context.committed.exclusions.items() if not each.refuted]
         if owners and now >= self._offer_at:
             self._offer_at = now + OFFER_INTERVAL_S
             for owner in owners:
@@ -106,6 +106,13 @@ class ExclusionSealer:
         self._exclusions, self._sealed_for = None, self._get_versions()
         if not may_wait or all(peer in nonces for peer in self._awaited):
             self._exclusions = {
-                peer: seal_exclusion(index.get_declaration(peer), nonces.get(peer), context.operator)
+                peer: seal_exclusion(
+                    Exclusion(
+                        index.get_declaration(peer),
+                        base.get_declaration(peer) if committed.is_in_force else None,
+                    ),
+                    nonces.get(peer),
+                    context.operator,
+                )
                 for peer in peers
             }

@@ -30,6 +30,14 @@ class _EndUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     recovery_key: Digest = b""
 
 
+class Exclusion(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A neighbour's declarations, each of which is None if it is unknown."""
+
+    refuted: Declaration | None
+    in_force: Declaration | None = None
+    """The receiver's link may lack it after a loss."""
+
+
 def _seal_content(key: bytes, context: object, content: object) -> bytes:
     data = encode(content) + b"\x80"
     return AESSIV(key).encrypt(data + bytes(-len(data) % BLOCK_BYTES), [encode(context)])
@@ -72,19 +80,20 @@ def _derive_exclusion_key(receiver_nonce: bytes) -> bytes:
     return blake2b(b"exclusion", key=receiver_nonce, digest_size=32).digest()
 
 
-def seal_exclusion(refuted: Declaration, receiver_nonce: bytes | None, sender: str) -> bytes:
-    suffix = b"" if refuted.constraints else UNSEALED_WITHOUT_CONSTRAINTS
+def seal_exclusion(exclusion: Exclusion, receiver_nonce: bytes | None, sender: str) -> bytes:
+    suffix = b"" if exclusion.refuted and exclusion.refuted.constraints else UNSEALED_WITHOUT_CONSTRAINTS
     if receiver_nonce is None:
         return suffix
-    return _seal_content(_derive_exclusion_key(receiver_nonce), sender, refuted) + suffix
+    return _seal_content(_derive_exclusion_key(receiver_nonce), sender, exclusion) + suffix
 
 
-def open_exclusion(sealed: bytes, own: Declaration, sender: str, receiver: str) -> Declaration | None:
-    """Return the refuted declaration of `sender`, or None if the sender or this agent lacked the key."""
+def open_exclusion(sealed: bytes, own: Declaration, sender: str, receiver: str) -> Exclusion:
+    """The declarations of `sender` are unknown if the sender or this agent lacked the key."""
     length = len(sealed) - len(sealed) % 2  # Only the suffix makes it odd.
     try:
-        declaration = _open_content(_derive_exclusion_key(own.nonce), sender, sealed[:length], Declaration)
-        validate_declaration(declaration, receiver)
+        exclusion = _open_content(_derive_exclusion_key(own.nonce), sender, sealed[:length], Exclusion)
+        for declaration in filter(None, (exclusion.refuted, exclusion.in_force)):
+            validate_declaration(declaration, receiver)
     except PeerProtocolError:
-        return UNKNOWN_CONSENT if sealed[length:] == UNSEALED_WITHOUT_CONSTRAINTS else None
-    return declaration
+        return Exclusion(UNKNOWN_CONSENT if sealed[length:] == UNSEALED_WITHOUT_CONSTRAINTS else None)
+    return exclusion

@@ -12,7 +12,7 @@ from chanmesh.core.agent.link.binding import bind_constraints, find_unbound
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
-from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT
+from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkState, build_end, compute_link_digest
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header
@@ -39,7 +39,7 @@ class CommittedState:
             self.save_header()
         self.links = Table(transaction, "link/", str, Link)
         self.candidates = Table(transaction, "vote/", bytes.fromhex, Candidate)
-        self.exclusions = Table(transaction, "exclusion/", str, tuple[Declaration | None])
+        self.exclusions = Table(transaction, "exclusion/", str, Exclusion)
         """The declarations of neighbours' refuted revisions. None if this agent could not read one."""
         self.recovery_key = derive_recovery_key(self.header.secret)
         self.restrictions = Restrictions()
@@ -157,13 +157,14 @@ class CommittedState:
     def list_excluded(self) -> tuple[str, ...]:
         """Return the constraints that would bind if the neighbours' refuted revisions were in force."""
         excluded = []
-        for peer, (refuted,) in self.exclusions.items():
-            own, link = self.index.get_declaration(peer), self.links.get(peer)
-            needs_terms = refuted == UNKNOWN_CONSENT or (link is not None and link.peer == UNKNOWN_END)
+        for peer, exclusion in self.exclusions.items():
+            own, link, refuted = self.index.get_declaration(peer), self.links.get(peer), exclusion.refuted
+            linked = link and (exclusion.in_force if link.peer == UNKNOWN_END else link.peer.declaration)
+            needs_terms = refuted == UNKNOWN_CONSENT or (link is not None and linked is None)
             if refuted is None or (needs_terms and (own.constraints or refuted.constraints)):
                 excluded += [f"{peer}/*"] if own.cells else []
                 continue
-            bound = bind_constraints(own, link.peer.declaration) if link else ()
+            bound = bind_constraints(own, linked) if linked else ()
             in_force = {(each.name, each.is_own, get_terms(each.constraint)) for each in bound}
             excluded += [
                 each.name if each.is_own else f"{peer}/{each.name}"

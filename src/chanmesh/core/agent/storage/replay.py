@@ -114,7 +114,7 @@ class LogReplayer:
                 committed.exclusions.remove(peer)
             elif header.state_epoch:
                 own = committed.index.get_declaration(peer)
-                committed.exclusions.put(peer, (open_exclusion(exclusion, own, peer, self._operator),))
+                committed.exclusions.put(peer, open_exclusion(exclusion, own, peer, self._operator))
         if entry.refuted is not None:
             header.refuted = entry.refuted
         if header.standing is not Standing.UNREPORTED:
