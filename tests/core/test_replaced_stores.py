@@ -1,5 +1,6 @@
 """A store that was replaced, or whose member was revoked, blocks no change and needs its document once."""
 
+from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.wire.control import Sync
 from tests.core.cooperative import (
     CONTRADICTION,
@@ -127,3 +128,51 @@ def test_changes_whose_joint_attempt_needs_a_lost_member_name_it():
     for operator in "ab":
         assert "c" in cooperative.agents[operator].agent.get_status().waiting_for
     cooperative.check_promises()
+
+
+def fill_disk(cooperative, operator):
+    driver = cooperative.agents[operator]
+    store = driver.store
+
+    def lose_all_unsynced(_):
+        return len([store.roll_back() for _ in range(store.unsynced_count)])
+
+    store.lose_unsynced = lose_all_unsynced
+    driver.disk_full_until = cooperative.cluster.scheduler.now + 60
+    driver.agent.metadata.put("key", b"")
+    driver.request_step()
+    assert cooperative.run_until(lambda: driver.epoch_on_full_disk is not None, 5)
+
+
+def test_epoch_that_a_full_disk_reported_outlasts_the_revocation():
+    cooperative = Cooperative(create_document("a", [1], differs_from="b"), create_document("b", [2], "a"))
+    fill_disk(cooperative, "a")
+    cooperative.patch_document("b", {"cells": {"x": {"shared_with": []}}})
+    assert cooperative.wait_for_commit("b", 5)
+    result = cooperative.read_latest("a")
+    assert result.unbound == ("b",)
+    cooperative.stop_agent("a")
+    cooperative.cluster.leader.remove_member("a")
+    cooperative.agents["a"].disk_full_until = 0
+    cooperative.start_agent("a")
+    assert cooperative.agents["a"].agent.get_result(result.epoch) == result
+
+
+def test_restarted_agent_replays_the_answer_to_its_report():
+    cooperative = Cooperative(create_document("a", [1]))
+    cooperative.replace_registry({RESTORED_KEY: b""})
+    driver = cooperative.agents["a"]
+    assert cooperative.run_until(lambda: driver.agent.get_status().state == "recovering", 5)
+    reports = cooperative.hold_messages("a", LEADER)
+    cooperative.run_for(0.1)
+    fill_disk(cooperative, "a")
+    reports.discard()
+    results = []
+    cooperative.run_for(0.5)
+    cooperative.clients.read_latest("a", results.append)
+    assert cooperative.run_until(lambda: bool(results), 2)
+    (result,) = results
+    cooperative.stop_agent("a")
+    driver.disk_full_until = 0
+    cooperative.start_agent("a")
+    assert driver.agent.get_result(result.epoch) == result

@@ -263,6 +263,16 @@ class Closure(Struct, frozen=True, array_like=True, gc=False):
     """For a proof on revisions in force: the peers of the unverified links that the receiver may suspend."""
 
 
+class ReportAnswer(Struct, frozen=True, array_like=True, gc=False):
+    """The leader's comparison of a report with its record. A restarted agent replays it like any entry."""
+
+    reported: tuple[int, int, Revision]
+    """The state epoch, held epoch and revision in force of the store that it applies to."""
+    standing: Standing
+    state_epoch: int
+    in_force: Revision
+
+
 class LogEntry(Struct, array_like=True, gc=False):
     """What one epoch did to one member."""
 
@@ -277,12 +287,14 @@ class LogEntry(Struct, array_like=True, gc=False):
     """The member's refuted revision from now on, which is `NO_REVISION` when the refutation ends."""
     is_migrated: bool = False
     """A registry of format 1 held the link updates."""
-    answers_report: bool = False
-    """The leader has compared the member's summary with its record. The member's results resume here."""
+    answer: ReportAnswer | None = None
+    """The member's results resume here."""
     possible_links: dict[str, bool] = {}
     """The neighbours that may hold a link, each with whether the member's end of it may have a cell."""
     verified_links: dict[str, bytes] = {}
     """Neighbour to the digest that both ends have sent. Empty: the neighbour holds no link."""
+    complete_after: int | None = None
+    """In the epoch that removes the member, if its log is kept: that has all entries after this epoch."""
 
 
 ALL_MEMBERS = ""

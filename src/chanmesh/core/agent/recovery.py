@@ -21,7 +21,7 @@ from chanmesh.core.io import AgentOutput
 from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.model.consent import restore_accepted
 from chanmesh.model.document import Document
-from chanmesh.wire.control import NO_REVISION, Standing, StateSummary, Update
+from chanmesh.wire.control import NO_REVISION, ReportAnswer, Standing, StateSummary, Update
 from chanmesh.wire.declaration import NamedConstraints
 from chanmesh.wire.peer import CopyReply
 
@@ -34,13 +34,9 @@ class Contact(Enum):
     STARTED = auto()
     CHECKED = auto()
     """The saved revisions have been compared with those that the registry names."""
-    REPORTED = auto()
-    """A report has left since the last gap and is unanswered, so an answer can be to this store."""
 
 
 class Event(Enum):
-    UPDATE = auto()
-    REPORT = auto()
     GAP = auto()
     """The store or the registry has missed epochs."""
     STATE_MATCHES = auto()
@@ -54,12 +50,6 @@ TRANSITIONS = {
     _CURRENT: {Event.GAP: _UNREPORTED},
     _UNREPORTED: {Event.STATE_MATCHES: _CURRENT, Event.STATE_DIFFERS: _LOST},
     _LOST: {Event.GAP: _UNREPORTED, Event.NEW_STATE: _CURRENT},
-}
-CONTACT_TRANSITIONS = {
-    Contact.RESTORED: {Event.UPDATE: Contact.CHECKED},
-    Contact.STARTED: {Event.UPDATE: Contact.CHECKED},
-    Contact.CHECKED: {Event.REPORT: Contact.REPORTED},
-    Contact.REPORTED: dict.fromkeys((Event.GAP, Event.STATE_MATCHES, Event.STATE_DIFFERS), Contact.CHECKED),
 }
 """An event that a state does not list leaves it unchanged."""
 
@@ -79,14 +69,12 @@ class StoreRecovery:
         """The `accepted` entries in each neighbour's copy, or None if there is nothing more to take."""
 
     def _apply_event(self, event: Event) -> None:
-        self._contact = CONTACT_TRANSITIONS[self._contact].get(event, self._contact)
         self._header.standing = TRANSITIONS[self._header.standing].get(event, self._header.standing)
-        if event not in (Event.UPDATE, Event.REPORT):
-            self._committed.save_header()
+        self._committed.save_header()
 
     @property
-    def has_reported(self) -> bool:
-        return self._contact is Contact.REPORTED
+    def is_report_due(self) -> bool:
+        return self._header.standing is _UNREPORTED and self._contact is Contact.CHECKED
 
     # The log
 
@@ -104,14 +92,16 @@ class StoreRecovery:
         for candidate in committed.candidates.values():  # One of the missed epochs may have committed it.
             self.add_links({peer: True for peer, each in candidate.links.items() if each and each.peer})
 
-    def on_report_answered(self, update: Update) -> None:
+    def on_report_answered(self, answer: ReportAnswer, epoch: int) -> None:
         committed, header = self._committed, self._header
-        if update.standing is _CURRENT and update.state_epoch not in (0, header.state_epoch):
-            return  # The answer is to a delayed report of another disk.
-        self._apply_event(Event.STATE_MATCHES if update.standing is _CURRENT else Event.STATE_DIFFERS)
-        header.state_epoch = update.state_epoch
+        reported = (header.state_epoch, header.held_epoch, header.in_force)
+        if header.standing is not _UNREPORTED or answer.reported != reported:
+            self.on_foreign_entry(epoch)
+            return
+        self._apply_event(Event.STATE_MATCHES if answer.standing is _CURRENT else Event.STATE_DIFFERS)
+        header.state_epoch = answer.state_epoch
         self._copier, self._returned_consent = LinkCopier(self._context), {}
-        if committed.held_revision.number and not update.state_epoch:
+        if committed.held_revision.number and not answer.state_epoch:
             header.unrecorded_states += ((committed.held_revision, None),)
         links = {
             peer: Link(
@@ -124,7 +114,12 @@ class StoreRecovery:
             if not link.is_assumed
         }
         is_absent = header.standing is _CURRENT and not header.state_epoch
-        committed.reset_state(update.in_force, {} if is_absent else links)
+        committed.reset_state(answer.in_force, {} if is_absent else links)
+
+    def on_foreign_entry(self, epoch: int) -> None:
+        """Another disk of this member has sent the report or the vote that `epoch` refers to."""
+        self._context.counters["rejoin_count"] += self._header.standing is not _UNREPORTED
+        self.on_gap(epoch)
 
     def add_links(self, peers: dict[str, bool]) -> None:
         """Add an unverified link to each of `peers` that has none. With False, the own end has no cell."""
@@ -163,9 +158,7 @@ class StoreRecovery:
     def build_summary(self) -> StateSummary | None:
         """Return the summary for the next sync, if the leader needs one."""
         committed, header = self._committed, self._header
-        if header.standing is _UNREPORTED and self._contact in (Contact.CHECKED, Contact.REPORTED):
-            self._apply_event(Event.REPORT)
-        elif not (committed.is_in_force and committed.fingerprint == b""):
+        if not (self.is_report_due or (committed.is_in_force and committed.fingerprint == b"")):
             return None
         summary = committed.build_summary(header.in_force, committed.index, header.values, is_whole=True)
         return replace(summary, held_epoch=header.held_epoch)
@@ -195,7 +188,7 @@ class StoreRecovery:
             header.has_unchecked_replacement = False
             self._context.transaction.delete(RESTORED_KEY)
             self._committed.save_header()
-        self._apply_event(Event.UPDATE)
+        self._contact = Contact.CHECKED
 
     def describe_loss(self) -> str:
         return (

@@ -54,6 +54,7 @@ class StateReporter:
             context.committed.restrictions.plan_version,
             self._was_outside_band_plan and header.state_epoch,
             (header.standing, context.revisions.saved, is_available, self._history.unbound_count),
+            header.applied_epoch if self._recovery.is_report_due else None,
             header.state_epoch if context.committed.link_digests else None,
             (
                 is_stopped and self._change.state,

@@ -344,7 +344,7 @@ class Agent:
 
     def _apply_update(self, update: Update, now: float, output: AgentOutput) -> None:
         attempts, committed = self._attempts, self._committed
-        applied_epoch, was_reported = self.applied_epoch, self._is_reported
+        was_reported = self._is_reported
         is_base_lost = self._replayer.apply_update(update)
         for vote_id in self._session.accept_update(update):
             if self._is_reported:  # Otherwise a restored registry may still name it in `state_vote`.
@@ -352,8 +352,6 @@ class Agent:
         if not attempts.incarnation:
             attempts.incarnation = update.session_id
             self._resume_at = now + self._context.options.presence_timeout_s
-        if not self._is_reported and (self.applied_epoch > applied_epoch or not self._recovery.has_reported):
-            self._session.request_sync()
         if not was_reported:
             self._read_deadline = now + MAX_READ_DELAY_S
             self._change.delay_repair(now)

@@ -14,7 +14,7 @@ from chanmesh.core.leader.changes import ChangeTable
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import SessionTable
-from chanmesh.wire.control import SkipReason, Standing, StateSummary, Sync
+from chanmesh.wire.control import ReportAnswer, SkipReason, Standing, StateSummary, Sync
 
 BATCH_INTERVAL_S = 0.25
 """Each batch is an epoch, and changes the result of every hub whose neighbours it holds."""
@@ -135,7 +135,10 @@ class RegistryRecovery:
         entry = registry.open_entry(operator)
         registry.update_record(operator, report_epoch=entry.epoch, held_epoch=summary.held_epoch * is_held)
         registry.resend_exclusions(operator)
-        entry.answers_report, named = True, registry.find_neighbours(operator)
+        record, named = registry.get_record(operator), registry.find_neighbours(operator)
+        reported = (state_epoch, summary.held_epoch, summary.in_force)
+        entry.answer = ReportAnswer(reported, record.standing, record.state_epoch, record.in_force)
+        entry.refuted = record.refuted
         if not (is_held or is_lost):
             return  # It is known to have no state, so a neighbour's copy of a link is from before a reset.
         if not (is_held and was_unreported):

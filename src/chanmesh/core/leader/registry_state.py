@@ -4,7 +4,7 @@ Everything that one step decides forms one epoch. Each member has a log of what 
 is truncated once the member has applied it durably, or when it exceeds `LeaderOptions.max_log_bytes`.
 """
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from itertools import takewhile
@@ -130,6 +130,11 @@ class RegistryState:
         index = bisect_right(self._skipped, epoch, key=lambda bounds: bounds[0]) if self._skipped else 0
         return epoch <= self.header.epoch and not (index and epoch <= self._skipped[index - 1][1])
 
+    def find_term_start(self, epoch: int) -> int | None:
+        """Return the first epoch after `epoch` that follows skipped numbers, which a rollback can hide."""
+        index = bisect_left(self._skipped, epoch, key=lambda bounds: bounds[1])
+        return self._skipped[index][1] + 1 if index < len(self._skipped) else None
+
     @property
     def verdict(self) -> Verdict | None:
         """None before the first epoch, and while a recovering registry has no member's report."""
@@ -212,7 +217,10 @@ class RegistryState:
         if self.header.epoch or self.has_open_epoch:
             self._add_reset(operator)
         self._open_entries.pop(operator, None)
-        self.truncate_log(operator, self.header.epoch)
+        if (record := self.get_record(operator)).volatile_epoch:
+            self.open_entry(operator).complete_after = record.truncated_epoch
+        else:
+            self.truncate_log(operator, self.header.epoch)
         self.records.remove(operator)
         self._neighbours.remove(operator)
 
@@ -264,6 +272,12 @@ class RegistryState:
     def _append_entry(self, operator: str, entry: LogEntry) -> None:
         self._logs[operator].append(entry)
         self._log_bytes[operator] += len(encode(entry)) + _LOG_ROW_OVERHEAD_BYTES
+
+    def mark_volatile(self, operator: str) -> None:
+        """An agent whose disk fails reports epochs from memory, so it must be able to replay them."""
+        epoch = self.get_record(operator).volatile_epoch
+        if not epoch or self.find_term_start(epoch):
+            self.update_record(operator, volatile_epoch=self.header.epoch)
 
     def truncate_log(self, operator: str, durable_epoch: int) -> None:
         """Delete the entries up to `durable_epoch`, and more until the rest fit in `max_log_bytes`."""

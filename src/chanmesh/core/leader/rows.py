@@ -47,6 +47,8 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     """From that report, or 0 if the state was lost."""
     vote_id: bytes = b""
     """That of the vote which `state_epoch` committed. Empty if the state was copied."""
+    volatile_epoch: int = 0
+    """An epoch of the last term in which the member may have reported epochs that it could not store."""
 
 
 class PendingChange(Struct, frozen=True, array_like=True, gc=False):

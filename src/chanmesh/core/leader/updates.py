@@ -60,6 +60,8 @@ class UpdateQueue:
                 continue
             previous, self._sent_epochs[operator] = self._sent_epochs[operator], header.epoch
             record, votes = registry.get_record(operator), self._attempts.get_votes(operator)
+            if not session.sync.is_available and operator in registry.records:
+                registry.mark_volatile(operator)
             vote = votes.get(global_attempt) if global_attempt else None
             update = Update(
                 header.cluster_id,

@@ -67,10 +67,11 @@ class LogReplayer:
         for epoch, operator in update.resets:
             resets.setdefault(epoch, []).append(operator)
         for epoch in sorted(each for each in entries.keys() | resets.keys() if each > applied):
-            operators = resets.get(epoch, [])
+            operators, entry = resets.get(epoch, []), entries.get(epoch) or LogEntry(epoch)
             if self._operator in operators:
                 is_removed = True
-                self._drop_state(applied + 1)
+                is_replayed = entry.complete_after is not None and entry.complete_after <= applied
+                self._drop_state(epoch if is_replayed else applied + 1)
             if ALL_MEMBERS in operators:
                 self._counters["new_history_count"] += bool(applied)
                 self._recovery.on_gap(epoch)
@@ -79,24 +80,23 @@ class LogReplayer:
                 self._counters["link_reset_count"] += 1
                 committed.set_link(peer, None)
             if dropped or epoch in entries:
-                self._apply_entry(entries.get(epoch) or LogEntry(epoch), update)
+                self._apply_entry(entry)
         return is_removed
 
     def _drop_state(self, first_epoch: int) -> None:
-        """The removal has deleted this member's log, so the results from `first_epoch` on are unknown."""
+        """This member was removed, and has no results from `first_epoch` on."""
         committed = self._committed
         self._history.append(Entry(first_epoch))
         self._recovery.on_new_state(0)
         committed.reset_state(NO_REVISION, {})
         committed.header.refuted = NO_REVISION
 
-    def _apply_entry(self, entry: LogEntry, update: Update) -> None:
+    def _apply_entry(self, entry: LogEntry) -> None:
         committed, header, recovery = self._committed, self._committed.header, self._recovery
-        if entry.answers_report and recovery.has_reported and update.standing is not Standing.UNREPORTED:
-            recovery.on_report_answered(update)
-        elif entry.answers_report or not entry.votes.keys() <= committed.candidates.keys():
-            self._counters["rejoin_count"] += header.standing is not Standing.UNREPORTED
-            recovery.on_gap(entry.epoch)  # Another disk of this member has sent the report or the vote.
+        if entry.answer is not None:
+            recovery.on_report_answered(entry.answer, entry.epoch)
+        if not entry.votes.keys() <= committed.candidates.keys():
+            recovery.on_foreign_entry(entry.epoch)
         if header.standing is not Standing.UNREPORTED:
             recovery.add_links(entry.possible_links)
             for peer, digest in entry.verified_links.items():
