@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
 
 from chanmesh.core.agent.attempt.pacing import LoadMeter
 from chanmesh.core.agent.attempt.search_pool import SearchPool
@@ -12,24 +11,34 @@ from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.revisions import RevisionLog
+from chanmesh.core.io import StoreReader
 from chanmesh.core.options import AgentOptions
 from chanmesh.core.transaction import Transaction
 
 
-@dataclass(frozen=True, slots=True)
 class AgentContext:
-    operator: str
-    options: AgentOptions
-    transaction: Transaction
-    revisions: RevisionLog
-    committed: CommittedState
-    history: History
-    rows: AttemptRows
-    disclosure: DisclosureLog
-    peers: PeerDirectory
-    searches: SearchPool
-    load: LoadMeter
-    counters: Counter[str]
-    random_bytes: Callable[[int], bytes]
-    request_vote: Callable[[], bool]
-    wall_clock: Callable[[], float | None]
+    def __init__(
+        self,
+        operator: str,
+        store: StoreReader,
+        random_bytes: Callable[[int], bytes],
+        options: AgentOptions,
+        request_vote: Callable[[], bool],
+        wall_clock: Callable[[], float | None],
+    ) -> None:
+        self.operator = operator
+        self.random_bytes = random_bytes
+        self.options = options
+        self.request_vote = request_vote
+        self.wall_clock = wall_clock
+        self.counters: Counter[str] = Counter()
+        self.vote_count = 0
+        self.transaction = transaction = Transaction(store)
+        self.revisions = RevisionLog(operator, transaction, random_bytes)
+        self.committed = CommittedState(transaction, self.revisions, random_bytes)
+        self.history = History(operator, transaction, options.history_length)
+        self.rows = AttemptRows(transaction)
+        self.disclosure = DisclosureLog(transaction)
+        self.peers = PeerDirectory()
+        self.searches = SearchPool(operator, options, self.counters, random_bytes)
+        self.load = LoadMeter(options.max_frame_rate)

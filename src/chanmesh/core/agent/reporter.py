@@ -131,7 +131,7 @@ class StateReporter:
             header.standing,
             session.is_following,
             attempts.list_ids(),
-            attempts.vote_count,
+            context.vote_count,
             tuple(votes.values()),
             self._auditor.list_reports() if self._auditor.proofs else (),
             None if is_published else self._auditor.sealer.exclusions,

@@ -7,12 +7,10 @@ the leader refuses its vote, and its refutation fails the audit.
 """
 
 import os
-from collections import Counter
 from collections.abc import Callable, Mapping
 from math import inf
 
-from chanmesh.core.agent.attempt.pacing import LoadMeter
-from chanmesh.core.agent.attempt.search_pool import SearchPool
+from chanmesh.core.agent import status
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.change import ChangeScheduler
@@ -21,20 +19,13 @@ from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.link.copies import build_copy
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
-from chanmesh.core.agent.peers import PeerDirectory
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.reporter import StateReporter
-from chanmesh.core.agent.status import OperatorView
-from chanmesh.core.agent.storage.attempt_rows import AttemptRows
-from chanmesh.core.agent.storage.committed import CommittedState
-from chanmesh.core.agent.storage.disclosure import DisclosureLog
-from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.replay import LogReplayer
-from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.what_if import WhatIf, WhatIfTable
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
-from chanmesh.core.transaction import Table, Transaction
+from chanmesh.core.transaction import Table
 from chanmesh.errors import ConflictError, PeerProtocolError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
@@ -68,30 +59,14 @@ class Agent:
         """
         self.operator = operator
         self.completed_read = 0
-        counters: Counter[str] = Counter()
-        transaction = Transaction(store)
-        self.metadata = Table(transaction, "metadata/", str, bytes)
-        """Rows that the core stores for its driver, and never reads."""
-        self._revisions = revisions = RevisionLog(operator, transaction, random_bytes)
-        self._committed = committed = CommittedState(transaction, revisions, random_bytes)
-        self.history = History(operator, transaction, options.history_length)
         self._context = context = AgentContext(
-            operator,
-            options,
-            transaction,
-            revisions,
-            committed,
-            self.history,
-            AttemptRows(transaction),
-            DisclosureLog(transaction),
-            PeerDirectory(),
-            SearchPool(operator, options, counters, random_bytes),
-            LoadMeter(options.max_frame_rate),
-            counters,
-            random_bytes,
-            request_vote,
-            wall_clock,
+            operator, store, random_bytes, options, request_vote, wall_clock
         )
+        self.metadata = Table(context.transaction, "metadata/", str, bytes)
+        """Rows that the core stores for its driver, and never reads."""
+        self.history = context.history
+        self._revisions = context.revisions
+        self._committed = context.committed
         self._recovery = recovery = StoreRecovery(context)
         self._replayer = LogReplayer(context, recovery)
         self._attempts = attempts = AttemptTable(context)
@@ -102,7 +77,6 @@ class Agent:
         self._reporter = StateReporter(
             context, self._session, attempts, self._auditor, self._change, recovery
         )
-        self._view = OperatorView(context, attempts, self._auditor, self._change)
         self._read_deadline = -inf
         self._is_writable = not has_failed_write
         self._write_probe_at: float | None = None
@@ -114,7 +88,7 @@ class Agent:
         self._copy_messages: dict[tuple[str, type], CopyMessage] = {}
         self._presence_changes: dict[str, Presence | None] = {}
         """None stands for a reconnection."""
-        context.peers.watch_peers(committed.get_index(revisions.saved).declarations)
+        context.peers.watch_peers(self.declarations.declarations)
         self._change.update_state(self._auditor.list_owned_notices())
 
     # Events
@@ -181,7 +155,7 @@ class Agent:
 
     @property
     def in_force(self) -> InForce | None:
-        return self._view.get_in_force()
+        return status.get_in_force(self._context)
 
     @property
     def links(self) -> Mapping[str, Link]:
@@ -250,18 +224,18 @@ class Agent:
 
     def get_result(self, epoch: int | None = None) -> Result:
         if epoch is not None:
-            return self._view.get_past_result(epoch)
+            return status.get_past_result(self._context, epoch)
         if self._committed.header.lost_revision:
             raise UndecidedError(self._recovery.describe_loss())
         if not self._is_reported:
             raise UndecidedError("the store or the registry has missed epochs, and they are being compared")
-        return self._view.get_latest_result()
+        return status.get_latest_result(self._context)
 
     def get_disclosure(self) -> dict[str, dict[str, int]]:
         return self._context.disclosure.count_channels(self.document, self._committed.links)
 
     def get_explanation(self) -> Explanation:
-        return self._view.get_explanation()
+        return status.get_explanation(self._context, self._auditor.list_standing_cores())
 
     def start_what_if(self, document: Document) -> WhatIf:
         """A later step sets its `result`. `cancel_what_if` must release it."""
@@ -280,7 +254,7 @@ class Agent:
             state = "unavailable"
         elif not self._session.is_answered:
             state = "connecting"
-        return self._view.build_status(state, self.counters)
+        return status.build_status(self._context, self._attempts, self._change, state)
 
     # Stepping
 

@@ -1,6 +1,6 @@
 """The frames of one attempt: a reliable stream to each peer, which carries link state and search items."""
 
-from collections.abc import Container, Hashable, Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from math import inf
 
 from msgspec import field
@@ -8,10 +8,10 @@ from msgspec import field
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.overlay import NO_HANDSHAKE, LinkOverlay, TentativeLink
 from chanmesh.core.agent.attempt.stream import ReliableStream
-from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.state import map_values
+from chanmesh.core.options import scale_offline_timeout
 from chanmesh.search.interface import Priority
-from chanmesh.wire.peer import AttemptId, Frame, LinkHandshake, PeerMessage
+from chanmesh.wire.peer import Frame, LinkHandshake, PeerMessage
 from chanmesh.wire.search import SearchItem
 
 # Stream keys of the link state. They cannot equal a key that the search chooses.
@@ -30,18 +30,16 @@ class PeerSession(ReliableStream, eq=False, gc=False):
 
 
 class Exchange:
-    def __init__(
-        self, context: AgentContext, attempt: AttemptId, incarnation: int, overlay: LinkOverlay, now: float
-    ) -> None:
+    def __init__(self, overlay: LinkOverlay, incarnation: int, now: float) -> None:
         self.sessions: dict[str, PeerSession] = {}
         self.wake_at = inf
         """When `take_frames` has a paced frame to send."""
-        self._context = context
-        self._attempt = attempt
+        self._context = overlay.context
+        self._attempt = overlay.attempt
         self._incarnation = incarnation
         self._overlay = overlay
-        self._outgoing: dict[str, None] = {}
-        self._is_announcement_deferred = attempt.initiators == (context.operator,)
+        self.outgoing: dict[str, None] = {}
+        self._is_announcement_deferred = overlay.attempt.initiators == (overlay.context.operator,)
         """While a change fits the committed links, their other ends hear of it only through the registry."""
         self._started_at = now
 
@@ -54,37 +52,30 @@ class Exchange:
             self._attempt.is_global and now < self._started_at + max_age_s
         )
 
-    @property
-    def has_outgoing(self) -> bool:
-        return bool(self._outgoing)
-
     def open_session(self, peer: str) -> PeerSession:
         session = self.sessions.get(peer)
         if session is None:
             session = self.sessions[peer] = PeerSession()
         return session
 
-    def on_links_changed(self, peers: dict[str, None]) -> None:
-        self._outgoing.update(peers)
-
     def announce_changes(self) -> None:
         """Send the own end of every changed link from now on, because other agents take part."""
         if self._is_announcement_deferred:
             self._is_announcement_deferred = False
-            self._outgoing.update(dict.fromkeys(self._overlay.links))
+            self.outgoing.update(dict.fromkeys(self._overlay.links))
 
     def resend_ends(self, peers: Iterable[str]) -> None:
         """Send the own end to `peers` also if it is the committed one, in case they hold another."""
         for peer in peers:
             self._overlay.open_link(peer)
             self.open_session(peer).sent_handshake = None
-            self._outgoing[peer] = None
+            self.outgoing[peer] = None
 
     def retransmit_frames(self, peer: str) -> None:
         """Resend what `peer` may have lost. A restarted peer answers with its new incarnation."""
         if (session := self.sessions.get(peer)) is not None:
             session.retransmit()
-            self._outgoing[peer] = None
+            self.outgoing[peer] = None
 
     def send_item(self, peer: str, key: Hashable, item: SearchItem) -> None:
         session = self.sessions.get(peer)
@@ -93,7 +84,7 @@ class Exchange:
             session = self.open_session(peer)
         session.enqueue(key, item)
         session.has_items = True
-        self._outgoing[peer] = None
+        self.outgoing[peer] = None
 
     def receive_frame(self, peer: str, frame: Frame, now: float) -> tuple[bool, list[Frame]]:
         """Apply `frame`. Return whether the peer restarted, and the frames that it made deliverable."""
@@ -120,12 +111,15 @@ class Exchange:
         if frames and session.is_paced != (load.pace_ms > 0):
             session.is_frame_due = True
         if session.is_frame_due or session.has_queued:
-            self._outgoing[peer] = None
+            self.outgoing[peer] = None
         return has_restarted, frames
 
-    def check_timers(self, now: float) -> float:
-        """Queue overdue acknowledgements and retransmissions. Return the earliest remaining deadline."""
-        deadline, options, ack_delay_s = inf, self._context.options, self.get_ack_delay_s(now)
+    def check_timers(self, started_at: float, now: float) -> tuple[list[str], float]:
+        """Queue overdue acknowledgements and retransmissions of the attempt that began at `started_at`.
+
+        Return the peers that have timed out, and the earliest deadline.
+        """
+        silent, deadline, options, ack_delay_s = [], inf, self._context.options, self.get_ack_delay_s(now)
         # A peer may have joined later, and may still delay its acknowledgements.
         timeout_s = options.retransmit_timeout_s * self._get_timer_factor(now, 2 * _LONG_TIMER_AGE_S)
         backoff, max_load_s = Backoff(timeout_s, options.max_retry_interval_s), (now - self._started_at) / 8
@@ -143,21 +137,43 @@ class Exchange:
                 due_at = session.received_at + ack_delay_s
                 if now >= due_at:
                     session.is_frame_due = True
-                    self._outgoing[peer] = None
+                    self.outgoing[peer] = None
                 else:
                     deadline = min(deadline, due_at)
-        return deadline
+            deadline = min(deadline, expires_at := self._get_peer_deadline(peer, session, started_at))
+            if now >= expires_at:
+                silent.append(peer)
+        return silent, deadline
 
-    def take_frames(
-        self, now: float, priority: Priority, fixed: Container[str]
-    ) -> list[tuple[str, PeerMessage]]:
-        """Return the frames that are due. The peers in `fixed` get none."""
+    def _get_peer_deadline(self, peer: str, session: PeerSession, started_at: float) -> float:
+        """Return when `peer` times out, if it stays offline or acknowledges nothing.
+
+        The longer the attempt had run, the more a retry loses, and the longer a peer gets to return. The own
+        inbox's delay does not count, because the acknowledgement may be waiting there.
+        """
+        options, peers, attempt = self._context.options, self._context.peers, self._attempt
+        least_s = (
+            options.peer_timeout_s * options.get_timer_factor(attempt.is_global) * (1 << attempt.retry_count)
+        )
+        since = session.silent_since if session.awaits_ack else inf
+        expires_at = since + max(least_s, since - started_at) + self._context.load.inbox_delay_s
+        if peers.is_reachable(peer, attempt):
+            return expires_at
+        offline_at = max(peers.unreachable.get(peer, started_at), session.received_at, started_at)
+        age_s = offline_at - started_at
+        timeout_s = (
+            scale_offline_timeout(options.peer_timeout_s, age_s) if attempt.is_global else max(least_s, age_s)
+        )
+        return min(expires_at, offline_at + timeout_s)
+
+    def take_frames(self, now: float, priority: Priority) -> list[tuple[str, PeerMessage]]:
+        """Return the frames that are due."""
         frames: list[tuple[str, PeerMessage]] = []
         paced: dict[str, float] = {}
         overlay, pace_ms = self._overlay, self._context.load.pace_ms
-        for peer in self._outgoing:
+        for peer in self.outgoing:
             link, session = overlay.links[peer], self.sessions.get(peer)
-            if peer in fixed or (session is None and not self._needs_session(peer, link)):
+            if peer in overlay.fixed or (session is None and not self._needs_session(peer, link)):
                 continue
             session = session or self.open_session(peer)
             self._enqueue_end(peer, link, session)
@@ -174,7 +190,7 @@ class Exchange:
             numbers = (self._incarnation, session.peer_incarnation, base, sequence, session.received)
             frames.append((peer, Frame(self._attempt, *numbers, priority, handshake, values, items, pace_ms)))
             session.is_paced = pace_ms > 0
-        self._outgoing = dict.fromkeys(paced)
+        self.outgoing = dict.fromkeys(paced)
         self.wake_at = min(paced.values()) if paced else inf
         return frames
 
@@ -204,9 +220,8 @@ class Exchange:
         links = self._context.committed.links
         for peer, session in self.sessions.items():
             if session.sent_values:
-                self._record_shown(
-                    peer, session.sent_values, map_values(links[peer].own) if peer in links else {}
-                )
+                committed = map_values(links[peer].own) if peer in links else {}
+                self._record_shown(peer, session.sent_values, committed)
 
     def _record_shown(self, peer: str, shown: Mapping[str, int], current: Mapping[str, int]) -> None:
         for cell, channel in shown.items():

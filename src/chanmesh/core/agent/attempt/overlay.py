@@ -5,7 +5,7 @@ agent's degree. Each end sends its difference from the committed link. When an e
 differences apply to the new one. Without a verified link the ends send everything: the link is then *full*.
 """
 
-from collections.abc import Collection, Container, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec import Struct
 from msgspec.msgpack import encode
@@ -50,12 +50,11 @@ class LinkOverlay:
         self.links: dict[str, TentativeLink] = {}
         self.awaited: dict[str, None] = {}
         """The links whose other end is needed and not known yet."""
-        self.fixed: Container[str] = ()
+        self.fixed: Collection[str] = ()
         """The peers that the running search has fixed. They get no frame, even if they have returned."""
-        self._context = context
+        self.context = context
         self._committed = context.committed
-        self._attempt = attempt
-        self._is_global = attempt.is_global
+        self.attempt = attempt
         self._is_initiator = attempt.has_initiator(context.operator)
         self._verifies_links = self._is_initiator
         self._changed: dict[str, None] = {}
@@ -68,13 +67,13 @@ class LinkOverlay:
     def open_changed_links(self) -> None:
         """Add the links that the initiator's document changes, and those that it has to verify."""
         committed, index = self._committed, self.index
-        if self._is_global or not committed.is_in_force:
+        if self.attempt.is_global or not committed.is_in_force:
             self.update_links(index.declarations | committed.links)
             return
-        relayed_bytes, peers = 0, self._context.peers
+        relayed_bytes, peers = 0, self.context.peers
         peers.watch_peers(changed := index.find_changed_peers(committed.index))
         is_unbound = committed.link_digests and changed and all(map(peers.is_absent, changed))
-        is_alone = len(self._attempt.initiators) == 1
+        is_alone = len(self.attempt.initiators) == 1
         if is_unbound and is_alone and satisfies_document(index.document, committed.header.values):
             self.fixed = set(committed.link_digests)  # Nothing moves, so a blocked repair must not delay it.
         for peer in changed:
@@ -89,10 +88,10 @@ class LinkOverlay:
             self._verifies_links = True
             self.update_links(filter(self._is_reachable, self._committed.link_digests))
 
-    def reset_links(self, peers: Collection[str]) -> None:
-        """Forget what `peers` have sent, for a new search."""
-        self.fixed = ()
-        self.update_links([peer for peer in sorted(peers) if self.links.pop(peer, None) is not None])
+    def reset_links(self, detached: frozenset[str]) -> None:
+        """Forget what the `detached` and the fixed peers have sent, for a new search."""
+        peers, self.fixed = sorted(detached.union(self.fixed)), ()
+        self.update_links([peer for peer in peers if self.links.pop(peer, None) is not None])
 
     def open_link(self, peer: str) -> TentativeLink:
         if peer not in self.links:
@@ -116,11 +115,11 @@ class LinkOverlay:
             self._resolve_end(peer, link)
 
     def _is_reachable(self, peer: str) -> bool:
-        return peer not in self.fixed and self._context.peers.is_reachable(peer, self._attempt)
+        return peer not in self.fixed and self.context.peers.is_reachable(peer, self.attempt)
 
     def _needs_full_link(self, peer: str, link: TentativeLink) -> bool:
         if link.is_verified:
-            return self._is_global or link.is_oversized
+            return self.attempt.is_global or link.is_oversized
         if link.handshake.declaration is not None or link.received_values:
             return True
         return self._is_initiator and bool(link.own.cells) if link.base is None else self._verifies_links
@@ -152,7 +151,7 @@ class LinkOverlay:
         link = self.open_link(peer)
         is_first, link.has_received_frame = not link.has_received_frame, True
         if handshake is not None:
-            validate_handshake(handshake, peer, self._context.operator)
+            validate_handshake(handshake, peer, self.context.operator)
             link.handshake, link.received_values = handshake, None
         if values is not None:
             link.received_values = values

@@ -3,10 +3,11 @@
 from collections import Counter
 from collections.abc import Callable, Iterable
 
+from msgspec import Struct
+
 from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.state import Link, derive_literal_key, map_values
 from chanmesh.core.options import AgentOptions
-from chanmesh.model.document import Document
 from chanmesh.model.rules import Allowed
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import BoundConstraint, Search
@@ -20,11 +21,10 @@ _PLACEHOLDER_CELL = "(unknown)"
 class SearchAdapter:
     """Translates links for one engine, and skips those that it already has."""
 
-    __slots__ = ("_links", "document", "outdated", "search")
+    __slots__ = ("_links", "outdated", "search")
 
     def __init__(self, search: Search, peers: Iterable[str]) -> None:
         self.search = search
-        self.document: Document | None = None
         self.outdated = dict.fromkeys(peers)
         """While idle: the peers whose link may differ from the committed one."""
         self._links: dict[str, tuple[object, object, tuple[int, ...] | None]] = {}
@@ -69,22 +69,13 @@ class SearchAdapter:
         self.search.set_view(peer, {_PLACEHOLDER_CELL: 0} | map_values(link.peer))
 
 
-class SearchPool:
-    __slots__ = ("_busy_count", "_counters", "_idle", "_operator", "_options", "_random_bytes")
-
-    def __init__(
-        self,
-        operator: str,
-        options: AgentOptions,
-        counters: Counter[str],
-        random_bytes: Callable[[int], bytes],
-    ) -> None:
-        self._operator = operator
-        self._options = options
-        self._counters = counters
-        self._random_bytes = random_bytes
-        self._idle: list[SearchAdapter] = []
-        self._busy_count = 0
+class SearchPool(Struct):
+    _operator: str
+    _options: AgentOptions
+    _counters: Counter[str]
+    _random_bytes: Callable[[int], bytes]
+    _idle: list[SearchAdapter] = []
+    _busy_count: int = 0
 
     def acquire_adapter(self, linked_peers: Iterable[str]) -> SearchAdapter | None:
         """Return an engine that no attempt uses, or None while `max_search_count` are in use."""

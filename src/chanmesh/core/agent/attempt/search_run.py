@@ -8,12 +8,11 @@ from msgspec.msgpack import encode
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
-from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.state import map_values
 from chanmesh.model.what_if import WhatIfBudget
 from chanmesh.search.interface import AttemptContext, SearchOutput
 from chanmesh.wire.control import Revision
-from chanmesh.wire.peer import AttemptId, AttemptKind
+from chanmesh.wire.peer import AttemptKind
 from chanmesh.wire.search.abt import PriorityUpdate
 
 SYNC_INTERVAL_S = 1.0
@@ -22,63 +21,45 @@ SYNC_INTERVAL_S = 1.0
 
 class SearchRun:
     def __init__(
-        self,
-        context: AgentContext,
-        attempt: AttemptId,
-        overlay: LinkOverlay,
-        adapter: SearchAdapter,
-        now: float,
-        start_values: Mapping[str, int] | None,
-        is_resumed: bool,
+        self, overlay: LinkOverlay, adapter: SearchAdapter, start_values: Mapping[str, int] | None
     ) -> None:
-        """`start_values` replace the committed channels. With `is_resumed`, the stored rows are loaded."""
-        self._start_values = start_values
+        """`start_values` replace the committed channels."""
         self.search = adapter.search
-        self.wake_at = now
+        self.wake_at = -inf
         self.is_batching = False
-        self._context = context
-        self._attempt = attempt
+        self._context = overlay.context
+        self._attempt = overlay.attempt
         self._overlay = overlay
         self._adapter = adapter
+        self._start_values = start_values
         self._unwritten: dict[str, bytes | None] = {}
-        self._factor = context.options.get_timer_factor(attempt.is_global)
+        self._factor = overlay.context.options.get_timer_factor(overlay.attempt.is_global)
+        self._write_at = inf
+
+    def start(self, now: float, may_resume: bool) -> None:
+        """With `may_resume`, the stored rows are loaded, unless they may name a detached peer."""
+        context, attempt, overlay = self._context, self._attempt, self._overlay
+        committed, detached = context.committed, context.peers.get_detached(attempt)
         self._write_at = now + context.options.row_delay_s * self._factor
-        committed, links = context.committed, overlay.links
-        self.fixed = {
-            peer
-            for peer in (*context.peers.unreachable, *committed.unverified)
-            if not (peer in links and (links[peer].has_received_frame or links[peer].is_full))
-            and self._is_fixed(peer)
-        }
-        """The peers whose committed ends hold for the whole run."""
-        self.fixed |= context.peers.get_detached(attempt)
-        overlay.fixed = self.fixed
-        if adapter.document is not overlay.index.document:
-            adapter.document = overlay.index.document
-            self.search.set_document(adapter.document)
-        self.install_links({**adapter.outdated, **links, **committed.link_digests})
-        saved = context.rows.load_state(attempt.number) if is_resumed else {}
-        preferred = self._get_preferred()
-        clock_offset_s = (context.wall_clock() or now) - now
-        self.search.begin_attempt(
-            AttemptContext(
-                attempt.tag,
-                attempt.is_global,
-                preferred,
-                self.fixed,
-                saved,
-                self._has_peer_moved,
-                clock_offset_s,
-            ),
-            now,
+        overlay.fixed = fixed = {
+            *filter(self._is_fixed, (*context.peers.unreachable, *committed.unverified))
+        } | detached
+        self.search.set_document(overlay.index.document)
+        self.install_links({**self._adapter.outdated, **overlay.links, **committed.link_digests})
+        saved = context.rows.load_state(attempt.number) if may_resume and not detached else {}
+        preferred, offset_s = self._get_preferred(), (context.wall_clock() or now) - now
+        search_context = AttemptContext(
+            attempt.tag, attempt.is_global, preferred, fixed, saved, self._has_peer_moved, offset_s
         )
+        self.search.begin_attempt(search_context, now)
 
     def _is_fixed(self, peer: str) -> bool:
+        """Return whether the committed end of `peer` holds for the whole run."""
         tentative = self._overlay.links.get(peer)
         link = tentative.base if tentative else self._context.committed.links.get(peer)
-        return link is not None and bool(
-            link.state or not self._context.peers.is_reachable(peer, self._attempt)
-        )
+        if link is None or (tentative and (tentative.has_received_frame or tentative.is_full)):
+            return False
+        return bool(link.state) or not self._context.peers.is_reachable(peer, self._attempt)
 
     def _has_peer_moved(self, peer: str, cell: str, channel: int | None) -> bool:
         link = self._context.committed.links.get(peer)
@@ -105,8 +86,7 @@ class SearchRun:
                 adapter.set_committed_link(peer, own, base, is_pinned)
 
     def rebase_state(self) -> None:
-        self._adapter.document = self._overlay.index.document
-        self.search.rebase(self._adapter.document, self._get_preferred())
+        self.search.rebase(self._overlay.index.document, self._get_preferred())
 
     def step(self, now: float) -> SearchOutput | None:
         """Return None if neither the output nor the new values may be sent."""

@@ -4,14 +4,13 @@ An agent that is not an initiator starts with its committed values and no search
 neighbours' tentative ends, until one violates a constraint or a search item arrives.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from math import inf
 
 from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.exchange import Exchange
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
-from chanmesh.core.agent.attempt.peer_timeouts import find_silent_peers
 from chanmesh.core.agent.attempt.search_run import SearchRun
 from chanmesh.core.agent.attempt.vote_builder import VoteBuilder
 from chanmesh.core.agent.context import AgentContext
@@ -49,7 +48,6 @@ class AttemptState:
         attempt: AttemptId,
         incarnation: int,
         revision: Revision,
-        take_vote_number: Callable[[], int],
         now: float,
         unsaved_index: DeclarationIndex | None = None,
     ) -> None:
@@ -66,12 +64,11 @@ class AttemptState:
         self.abort: Abort | None = None
         self.empty_nogood_id: bytes | None = None
         self._context = context
-        self._take_vote_number = take_vote_number
         self._is_initiator = attempt.has_initiator(context.operator)
         self._is_unsaved = unsaved_index is not None
         self._overlay = LinkOverlay(context, attempt, unsaved_index or context.committed.get_index(revision))
-        self._exchange = Exchange(context, attempt, incarnation, self._overlay, now)
-        self._builder = VoteBuilder(context, attempt, self._overlay)
+        self._exchange = Exchange(self._overlay, incarnation, now)
+        self._builder = VoteBuilder(self._overlay)
         self._run: SearchRun | None = None
         self.start_values: Mapping[str, int] | None = None
         """The candidate before a restart of the process or of the search."""
@@ -118,7 +115,7 @@ class AttemptState:
 
     def receive_frame(self, peer: str, frame: Frame, now: float) -> None:
         run, self.wake_at = self._run, now
-        if run is not None and peer in run.fixed:
+        if run is not None and peer in self._overlay.fixed:
             if frame.base != frame.sequence:
                 self._give_up_on_peer(peer)  # Only a new attempt can include it.
             return
@@ -147,7 +144,7 @@ class AttemptState:
         if peer not in self._overlay.links:
             return
         self.wake_at = now
-        if self._run is None or peer not in self._run.fixed:
+        if peer not in self._overlay.fixed:
             self._overlay.update_links((peer,))
             if peers.is_reachable(peer, self.id):
                 self._exchange.retransmit_frames(peer)
@@ -190,7 +187,7 @@ class AttemptState:
 
     def is_searching_with(self, peers: Iterable[str]) -> bool:
         """Return whether one of `peers` takes part in this agent's search, and is not fixed."""
-        links, fixed = self._overlay.links, self._run.fixed if self._run else ()
+        links, fixed = self._overlay.links, self._overlay.fixed
         return not self._is_refuted and any(peer in links and peer not in fixed for peer in peers)
 
     def restart_search(self, incarnation: int, now: float) -> None:
@@ -202,11 +199,11 @@ class AttemptState:
         overlay, detached = self._overlay, self._context.peers.get_detached(self.id)
         if self._run is not None:
             self._run.write_rows(self.revision)
-        overlay.reset_links(detached.union(self._run.fixed if self._run else ()))
+        overlay.reset_links(detached)
         self.close()
         self._context.searches.retire_idle_engines()  # Their seeds number the items that are in flight.
         peers = [peer for peer in self._exchange.sessions if peer not in detached]
-        self._exchange = Exchange(self._context, self.id, incarnation, overlay, now)
+        self._exchange = Exchange(overlay, incarnation, now)
         self._exchange.resend_ends(peers)
         self.start_values, self._is_resumed = overlay.values or self.start_values, False
         self._run, self._postponed, self.wake_at = None, [], now
@@ -249,8 +246,8 @@ class AttemptState:
         self.is_batching = is_delayed or (has_timer and run is not None and run.is_batching)
         if is_delayed:
             return  # The search delays its first values, and the handshakes wait for them.
-        if exchange.has_outgoing:
-            frames = exchange.take_frames(now, run.search.priority if run else (), run.fixed if run else ())
+        if exchange.outgoing:
+            frames = exchange.take_frames(now, run.search.priority if run else ())
             if frames:
                 self._context.counters["message_count"] += len(frames)
                 output.peer_messages += frames
@@ -267,8 +264,8 @@ class AttemptState:
 
     def _propagate_changes(self, is_own_move: bool = False) -> None:
         if changed := self._overlay.take_changed():
-            self._builder.on_links_changed(changed)
-            self._exchange.on_links_changed(changed)
+            self._builder.unchecked.update(changed)
+            self._exchange.outgoing.update(changed)
             if self._run is not None and not is_own_move:
                 self._run.install_links(changed)
                 self._run.wake_at = -inf
@@ -296,18 +293,14 @@ class AttemptState:
                 if peer in context.committed.links and not overlay.open_link(peer).has_received_frame:
                     overlay.request_reply(peer)
                     self._exchange.open_session(peer)
-        if self.id.is_global or overlay.has_handshakes:
-            adapter = context.searches.acquire_adapter(context.committed.links)
-            loads_rows = self._is_resumed and not context.peers.get_detached(self.id)
-            self._run = (
-                None
-                if adapter is None
-                else SearchRun(context, self.id, overlay, adapter, now, self.start_values, loads_rows)
-            )
+        is_ready = self.id.is_global or overlay.has_handshakes
+        if is_ready and (adapter := context.searches.acquire_adapter(context.committed.links)):
+            self._run = SearchRun(overlay, adapter, self.start_values)
+            self._run.start(now, self._is_resumed)
         self._propagate_changes(is_own_move=True)
         if self._run is not None:
             if self._is_resumed and self.start_values is not None:
-                self._blocking_peers = dict.fromkeys(sorted(self._run.fixed))  # Their votes are now outdated.
+                self._blocking_peers = dict.fromkeys(sorted(overlay.fixed))  # Their votes are now outdated.
             postponed, self._postponed = self._postponed, []
             for peer, frame in postponed:
                 try:
@@ -353,7 +346,7 @@ class AttemptState:
             self._request_abort(tuple(peer for peer in blockers if peer in context.peers.unreachable))
         elif builder.is_revised and (self._is_initiator or builder.has_joint_link):
             self._vote_count, self.voted_values = self._vote_count + 1, overlay.values
-            self.vote = builder.cast_vote(self.revision, self._take_vote_number())
+            self.vote = builder.cast_vote(self.revision)
         return inf
 
     def _get_vote_delay(self) -> float:
@@ -368,9 +361,8 @@ class AttemptState:
         self._timer_at = min(self._timer_at, now + self._exchange.get_ack_delay_s(now))
 
     def _check_timers(self, now: float) -> None:
-        deadline = self._exchange.check_timers(now)
-        silent, silent_at = find_silent_peers(self._context, self.id, self._exchange, self.started_at, now)
-        self._timer_at = max(min(deadline, silent_at), now + MIN_TIMER_INTERVAL_S)
+        silent, deadline = self._exchange.check_timers(self.started_at, now)
+        self._timer_at = max(deadline, now + MIN_TIMER_INTERVAL_S)
         for peer in silent:
             link = self._overlay.links[peer]
             if self._is_refuted or not self._is_needed(peer):
@@ -402,7 +394,7 @@ class AttemptState:
         needs_vote = self._builder.needs_peer(peer) and not may_have_voted
         if self._needs_search and (peer in self._overlay.awaited or needs_vote):
             return True
-        if run is None or peer in run.fixed:
+        if run is None or peer in self._overlay.fixed:
             return False
         session = self._exchange.sessions[peer]
         if run.search.is_consistent:

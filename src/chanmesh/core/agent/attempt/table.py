@@ -27,7 +27,6 @@ class AttemptTable:
         """The attempts that were open before a restart, until they are resumed."""
         self.incarnation = 0
         self.is_held = False
-        self.vote_count = 0
         self.what_ifs: deque[NeighbourWhatIf] | tuple[()] = ()
         self._closed: dict[int, None] = {}
         self._kept_values: dict[int, dict[str, int]] = {}
@@ -117,15 +116,9 @@ class AttemptTable:
     def _add_attempt(
         self, attempt: AttemptId, revision: Revision, now: float, index: DeclarationIndex | None = None
     ) -> AttemptState:
-        state = AttemptState(
-            self._context, attempt, self.incarnation, revision, self._take_vote_number, now, index
-        )
+        state = AttemptState(self._context, attempt, self.incarnation, revision, now, index)
         self.open[attempt.number], state.start_values = state, self._kept_values.pop(attempt.number, None)
         return state
-
-    def _take_vote_number(self) -> int:
-        self.vote_count += 1
-        return self.vote_count
 
     def follow_global_attempt(self, attempt: AttemptId, update: Update, now: float) -> Abort | None:
         """Go on without the detached members. Return an abort if this agent has left, and is not listed."""

@@ -9,22 +9,21 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay, TentativeLink
-from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import seal_link_update
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, build_end, compute_link_digest
 from chanmesh.core.agent.storage.rows import Candidate, LinkChange
 from chanmesh.wire.control import LinkVote, Revision, SkipReason, Vote
-from chanmesh.wire.peer import DIGEST_MODULUS, AttemptId, AttemptKind
+from chanmesh.wire.peer import DIGEST_MODULUS, AttemptKind
 
 
 class VoteBuilder:
-    def __init__(self, context: AgentContext, attempt: AttemptId, overlay: LinkOverlay) -> None:
-        self._context = context
-        self._attempt = attempt
-        self._tag = attempt.tag
+    def __init__(self, overlay: LinkOverlay) -> None:
+        self._context = overlay.context
+        self._attempt = overlay.attempt
+        self._tag = overlay.attempt.tag
         self._overlay = overlay
-        self._unchecked: dict[str, None] = {}
+        self.unchecked: dict[str, None] = {}
         self._changes: dict[str, LinkChange] = {}
         self._link_votes: dict[str, LinkVote] = {}
         """Those that were built for the present `_changes`."""
@@ -32,9 +31,6 @@ class VoteBuilder:
         self._checked_values: Mapping[str, int] | None = None
         self.is_revised = True
         """The checked state differs from that of the last vote."""
-
-    def on_links_changed(self, peers: dict[str, None]) -> None:
-        self._unchecked.update(peers)
 
     def invalidate_vote(self, peers: dict[str, None]) -> None:
         """An epoch has changed the own state, or the committed links to `peers`."""
@@ -49,7 +45,7 @@ class VoteBuilder:
 
     def has_work(self, values: Mapping[str, int]) -> bool:
         """Return whether anything may have changed since the last vote."""
-        return self.is_revised or bool(self._unchecked) or values is not self._checked_values
+        return self.is_revised or bool(self.unchecked) or values is not self._checked_values
 
     def needs_peer(self, peer: str) -> bool:
         return peer in self._changes and self._changes[peer].needs_peer
@@ -74,10 +70,10 @@ class VoteBuilder:
                 return False
             self.is_revised = self.is_revised or values != self._checked_values
             self._checked_values = values
-        while self._unchecked:
-            peer, _ = self._unchecked.popitem()
+        while self.unchecked:
+            peer, _ = self.unchecked.popitem()
             if not self._check_link(peer, overlay.links[peer], values):
-                self._unchecked[peer] = None
+                self.unchecked[peer] = None
                 return False
         return True
 
@@ -129,17 +125,12 @@ class VoteBuilder:
         if change.peer is not None:
             digest = compute_link_digest(operator, peer, change.own, change.peer, self._tag)
         if not change.needs_peer and link.is_verified and link.base is not None:
-            is_what_if = self._attempt.kind is AttemptKind.WHAT_IF
-            sealed = (
-                b""
-                if is_what_if
-                else seal_link_update(
-                    link.base, change.own, operator, self._context.committed.recovery_key, self._tag
-                )
-            )
+            sealed, key = b"", self._context.committed.recovery_key
+            if self._attempt.kind is not AttemptKind.WHAT_IF:
+                sealed = seal_link_update(link.base, change.own, operator, key, self._tag)
         return LinkVote(digest, sealed, self._skipped.get(peer, SkipReason.NONE))
 
-    def cast_vote(self, revision: Revision, number: int) -> Vote:
+    def cast_vote(self, revision: Revision) -> Vote:
         """Store the checked candidate and return its vote, which waits for the write to be durable."""
         assert self._checked_values is not None
         context, header, values = self._context, self._context.committed.header, self._checked_values
@@ -162,6 +153,6 @@ class VoteBuilder:
             context.committed.add_candidate(vote_id, candidate)
         arguments = (revision, self._overlay.index, values, not context.committed.is_in_force)
         summary = context.committed.build_summary(*arguments) if is_locking else None
-        context.counters["vote_count"] += 1
+        context.counters["vote_count"] = context.vote_count = context.vote_count + 1
         digest = (digest_sum % DIGEST_MODULUS).to_bytes(16) if digest_sum else b""
-        return Vote(0, 0, self._attempt, number, vote_id, revision, links, digest, summary)
+        return Vote(0, 0, self._attempt, context.vote_count, vote_id, revision, links, digest, summary)
