@@ -46,7 +46,10 @@ def ignore_saved_locks(monkeypatch):
 
 
 def refute_every_owner_of_a_joint_proof(monkeypatch):
-    monkeypatch.setattr(verdicts, "find_failing_alone", lambda proofs: {"a", "b"})
+    def find_owners(proofs):
+        return {name: proof.members[name][1] for proof in proofs for name in verdicts.list_owners(proof)}
+
+    monkeypatch.setattr(verdicts, "find_failing_alone", find_owners)
 
 
 def omit_the_channels_of_a_refuted_owner(monkeypatch):

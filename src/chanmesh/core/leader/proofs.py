@@ -1,5 +1,6 @@
 """The audited proofs with their participants' roles. `verdicts` derives the refuted revisions from them."""
 
+from collections import defaultdict
 from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
@@ -27,7 +28,7 @@ class ProofTable:
         self._sessions = sessions
         self.proofs = Table(registry.transaction, "proof/", int, ProofRecord)
         self.notices: dict[int, ProofNotice] = {}
-        self._by_member: dict[str, dict[int, None]] = {}
+        self._by_member: defaultdict[str, dict[int, None]] = defaultdict(dict)
         self._notified: dict[str, None] = {}
         self.is_changed = True
         for proof in self.proofs.values():
@@ -48,20 +49,16 @@ class ProofTable:
         dependencies: dict[str, list[str]] = {}
         for proof in self.proofs.values():
             if relaxations := verdicts.list_relaxations(proof, self._registry.refuted):
-                for owner in self._list_unrefuted_owners(proof):
+                for owner in verdicts.list_owners(proof, self._registry.refuted):
                     dependencies.setdefault(owner, []).extend(relaxations)
         return dependencies
-
-    def _list_unrefuted_owners(self, proof: ProofRecord) -> list[str]:
-        owners = verdicts.list_members(proof, ProofRole.OWNER)
-        return [owner for owner in owners if owner not in self._registry.refuted]
 
     def is_contradictory(self, operators: Collection[str]) -> bool:
         """Return whether a proof holds on the saved revisions of `operators` and the others' in force."""
         unrefuted = set(operators).difference(self._registry.refuted)
         return any(
-            unrefuted.issuperset(verdicts.list_members(proof, ProofRole.OWNER))
-            and unrefuted.isdisjoint(verdicts.list_members(proof, ProofRole.PENDING_RELAXATION))
+            unrefuted.issuperset(verdicts.list_owners(proof))
+            and unrefuted.isdisjoint(verdicts.list_relaxations(proof))
             for proof in self.proofs.values()
         )
 
@@ -82,11 +79,8 @@ class ProofTable:
         if attempt.number in self.proofs:
             return True  # An earlier leader accepted it, and some participants have stored that core.
         proof = self.build_proof(attempt, digests, depth)
-        if verdicts.is_void(proof):
-            return False
         self._index_proof(proof)
-        self._save_proof(proof)
-        return True
+        return self._save_proof(proof)
 
     def _get_role(self, operator: str, proof: ProofRecord) -> tuple[ProofRole, Revision]:
         if (sync := self._sessions.find_sync(operator)) is None:
@@ -105,16 +99,13 @@ class ProofTable:
             if proof.members[operator] != (role := self._get_role(operator, proof)):
                 proof.members[operator] = role
                 self._save_proof(proof)
-                if verdicts.is_void(proof):
-                    self.remove_proof(number)
         sync = self._sessions.find_sync(operator)
         if self.proofs and sync is not None and sync.exclusions is not None:
             self.is_changed = True
 
     def remove_proof(self, number: int) -> None:
-        proof = self.proofs[number]
         self.notices.pop(number, None)
-        for operator in proof.members:
+        for operator in self.proofs[number].members:
             del self._by_member[operator][number]
             self._notified[operator] = None
         self.proofs.remove(number)
@@ -122,28 +113,30 @@ class ProofTable:
 
     def _index_proof(self, proof: ProofRecord) -> None:
         for operator in proof.members:
-            self._by_member.setdefault(operator, {})[proof.attempt.number] = None
+            self._by_member[operator][proof.attempt.number] = None
 
-    def _save_proof(self, proof: ProofRecord) -> None:
+    def _save_proof(self, proof: ProofRecord) -> bool:
+        """Return False, and remove it, if it is void."""
         self.proofs.put(proof.attempt.number, proof)
         self.is_changed = True
+        if is_void := verdicts.is_void(proof):
+            self.remove_proof(proof.attempt.number)
+        return not is_void
 
     def publish_refuted(self) -> list[str]:
         """Give the registry the revisions that are refuted now. Return the members whose proofs changed."""
-        registry, refuted, self.is_changed = self._registry, self._find_refuted(), False
+        registry, refuted, self.is_changed = self._registry, self.find_refuted(), False
         for operator in [name for name in registry.refuted if name not in refuted]:
             registry.set_refuted(operator, NO_REVISION, {})
         for operator, revision in refuted.items():
-            exclusions = self._find_exclusions(operator)
-            if registry.refuted.get(operator) != revision:
-                registry.set_refuted(operator, revision, exclusions or {})
-            elif exclusions is not None:
-                self._publish_resealed(operator, exclusions)
+            self._publish_exclusions(operator, revision)
         for number, proof in self.proofs.items():
-            owners = self._list_unrefuted_owners(proof)
+            owners = verdicts.list_owners(proof, refuted)
             waiting_for = owners and (verdicts.list_relaxations(proof, refuted) or owners)
-            is_joint = len(verdicts.list_members(proof, ProofRole.OWNER)) > 1
-            is_relaxed = bool(verdicts.list_relaxations(proof, ()))
+            is_joint, is_relaxed = (
+                len(verdicts.list_owners(proof)) > 1,
+                bool(verdicts.list_relaxations(proof)),
+            )
             notice = ProofNotice(
                 number, 0, tuple(waiting_for[:MAX_WAITING_FOR_COUNT]), is_joint, b"", is_relaxed
             )
@@ -153,25 +146,25 @@ class ProofTable:
         notified, self._notified = self._notified, {}
         return list(notified)
 
-    def _publish_resealed(self, owner: str, exclusions: dict[str, bytes]) -> None:
-        """The refuted `owner` has learnt further keys, forgotten some in a restart, or regained its state."""
-        unsealed, published = (b"", UNSEALED_WITHOUT_CONSTRAINTS), self._registry.get_exclusions(owner)
+    def _publish_exclusions(self, owner: str, revision: Revision) -> None:
+        """A refuted `owner` can learn further keys, forget some in a restart, or regain its state."""
+        is_new, exclusions = self._registry.refuted.get(owner) != revision, self._find_exclusions(owner)
+        published = {} if is_new else self._registry.get_exclusions(owner)
         merged = {
-            peer: published.get(peer, each) if each in unsealed else each for peer, each in exclusions.items()
+            peer: published.get(peer, each) if each in (b"", UNSEALED_WITHOUT_CONSTRAINTS) else each
+            for peer, each in (published if exclusions is None else exclusions).items()
         }
-        if merged != published:
-            self._registry.set_refuted(owner, self._registry.refuted[owner], merged)
+        if is_new or merged != published:
+            self._registry.set_refuted(owner, revision, merged)
 
-    def _find_refuted(self) -> dict[str, Revision]:
-        proofs, announced = self.proofs.values(), self._registry.refuted
-        # A refutation waits until the owner's neighbours can be told what it leaves out.
-        publishable = {
-            name
-            for proof in proofs
-            for name, (_, revision) in proof.members.items()
-            if announced.get(name) == revision or self._find_exclusions(name) is not None
+    def find_refuted(self) -> dict[str, Revision]:
+        """A refutation waits until the owner's neighbours can be told what it leaves out."""
+        failing = {
+            owner: revision
+            for owner, revision in verdicts.find_failing_alone(self.proofs.values()).items()
+            if self._registry.refuted.get(owner) == revision or self._find_exclusions(owner) is not None
         }
-        return verdicts.find_refuted(proofs, verdicts.find_failing_alone(proofs) & publishable)
+        return verdicts.find_refuted(self.proofs.values(), failing)
 
     def _find_exclusions(self, owner: str) -> dict[str, bytes] | None:
         """They are a difference from the revision that `owner` believes to be in force."""

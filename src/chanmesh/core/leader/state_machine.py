@@ -36,15 +36,7 @@ from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import ConflictError
-from chanmesh.wire.control import (
-    AgentMessage,
-    ChangeState,
-    Closure,
-    Outcome,
-    Presence,
-    Rechecked,
-    Sync,
-)
+from chanmesh.wire.control import AgentMessage, ChangeState, Closure, Outcome, Presence, Rechecked, Sync
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND
 
 MAINTENANCE_INTERVAL_S = 0.5
@@ -197,7 +189,9 @@ class Leader:
         for attempt, closure in self._decider.take_closed():
             self._joint.on_attempt_closed(attempt, closure, now)
             self._on_attempt_closed(attempt, closure.outcome, now)
-        self._decide_refutations(now)
+        if self._proofs.is_changed:
+            updates.add_recipients(self._proofs.publish_refuted())
+            self._joint.open_joint_attempts(now)
         self._solves.open_global_attempt(now)
         wake_at = min(wake_at, self._advance_nightly(now))
         if registry.has_open_epoch:
@@ -297,12 +291,6 @@ class Leader:
 
     def _on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome, now: float) -> None:
         self._solves.on_attempt_closed(attempt, outcome)
-
-    def _decide_refutations(self, now: float) -> None:
-        if not self._proofs.is_changed:
-            return
-        self._updates.add_recipients(self._proofs.publish_refuted())
-        self._joint.open_joint_attempts(now)
 
     def _advance_nightly(self, now: float) -> float:
         """Start or finish the nightly run. Return when it times out."""

@@ -6,7 +6,7 @@ if it fails alone and owns a standing proof. That definition is a least fixed po
 rests on a proof that holds on the latest saved revisions. `models/refutation.pml` checks it.
 """
 
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Mapping
 
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.wire.control import ProofReport, Revision
@@ -22,30 +22,34 @@ def derive_role(report: ProofReport | None, in_force: Revision, saved: Revision)
     return ProofRole.OWNER if is_owner else ProofRole.VOID
 
 
-def list_members(proof: ProofRecord, role: ProofRole) -> list[str]:
-    return [operator for operator, (each, _) in proof.members.items() if each is role]
+def _list_members(proof: ProofRecord, role: ProofRole, refuted: Container[str] = ()) -> list[str]:
+    return [name for name, (each, _) in proof.members.items() if each is role and name not in refuted]
+
+
+def list_owners(proof: ProofRecord, refuted: Container[str] = ()) -> list[str]:
+    return _list_members(proof, ProofRole.OWNER, refuted)
+
+
+def list_relaxations(proof: ProofRecord, refuted: Container[str] = ()) -> list[str]:
+    """Return the participants that keep `proof` from standing."""
+    return _list_members(proof, ProofRole.PENDING_RELAXATION, refuted)
 
 
 def is_void(proof: ProofRecord) -> bool:
-    return bool(list_members(proof, ProofRole.VOID)) or not list_members(proof, ProofRole.OWNER)
+    return bool(_list_members(proof, ProofRole.VOID)) or not list_owners(proof)
 
 
-def list_relaxations(proof: ProofRecord, refuted: Container[str]) -> list[str]:
-    """Return the participants that keep `proof` from standing."""
-    return [name for name in list_members(proof, ProofRole.PENDING_RELAXATION) if name not in refuted]
+def find_failing_alone(proofs: Iterable[ProofRecord]) -> dict[str, Revision]:
+    sole_owners = ((proof, owners[0]) for proof in proofs if len(owners := list_owners(proof)) == 1)
+    return {owner: proof.members[owner][1] for proof, owner in sole_owners}
 
 
-def find_failing_alone(proofs: Iterable[ProofRecord]) -> set[str]:
-    return {owners[0] for proof in proofs if len(owners := list_members(proof, ProofRole.OWNER)) == 1}
-
-
-def find_refuted(proofs: Iterable[ProofRecord], failing: Container[str]) -> dict[str, Revision]:
-    """Return the saved revisions of the operators in `failing` that own a standing proof."""
+def find_refuted(proofs: Iterable[ProofRecord], failing: Mapping[str, Revision]) -> dict[str, Revision]:
+    """Return the items of `failing` whose operators own a standing proof."""
     refuted: dict[str, Revision] = {}
     remaining = {proof.attempt.number: proof for proof in proofs}
     while standing := [proof for proof in remaining.values() if not list_relaxations(proof, refuted)]:
         for proof in standing:
             del remaining[proof.attempt.number]
-            owners = [name for name in list_members(proof, ProofRole.OWNER) if name in failing]
-            refuted |= {owner: proof.members[owner][1] for owner in owners}
+            refuted |= {owner: failing[owner] for owner in list_owners(proof) if owner in failing}
     return refuted
