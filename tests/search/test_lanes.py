@@ -1,5 +1,6 @@
 """The parts of the local search: moves, selection and the validation of items."""
 
+from itertools import combinations, product
 from random import Random
 
 import msgspec
@@ -8,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from chanmesh.search.local_search.lanes import Lanes, MoveRules
+from chanmesh.search.local_search.population import Population
 from chanmesh.search.local_search.selection import (
     decode_integers,
     encode_integers,
@@ -15,7 +17,7 @@ from chanmesh.search.local_search.selection import (
     select_lanes,
     sum_integers,
 )
-from chanmesh.search.options import LaneOptions
+from chanmesh.search.options import LaneOptions, SearchOptions
 from chanmesh.wire.search import SearchItem
 from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe
@@ -62,6 +64,29 @@ def test_weights_move_a_cell_out_of_a_local_minimum():
 def test_a_cell_without_a_conflict_moves_only_to_its_free_initial_channel():
     assert run_lanes([0b010]) == run_lanes([0b010], initial=1) == {0}
     assert run_lanes([0b010], initial=2) == {2}
+
+
+def get_tuple_weight(member, channel, other, other_channel):
+    (edge_index,) = member.edge_indices["owner", other.cell.name]
+    row = member._rows.get_row(edge_index, (other_channel,))
+    return member.lanes._table[row, member.cell.channels.index(channel)]
+
+
+def test_both_ends_of_a_rule_learn_about_the_same_tuple_weights():
+    """Channels 1 to 3 of c0 exclude the same channel of c1, and own cells react within one tick."""
+    edges = [(*pair, {"type": "separation", "distance": 3}) for pair in combinations(range(3), 2)]
+    documents = build_documents(["owner"] * 3, [(1, 2, 3, 9), (2, 9), (2, 9)], edges)
+    options = SearchOptions(lanes=LaneOptions(tuple_weight_increment=0.2))  # Below `max_tuple_weight_rate`.
+    scope = SearchNetwork(documents, options).start().engines["owner"]._attempt.scope
+    population = Population(scope, 1, 0)
+    members = [population.add_cell(cell, 1) for cell in scope.problem.cells.values()]
+    population.enter_wave(1, bytes(4 * 256), {})
+    for _ in range(200):
+        population.run_tick(1.0)
+    for first, second in combinations(members, 2):
+        for channel, other_channel in product(first.cell.channels, second.cell.channels):
+            expected = get_tuple_weight(second, other_channel, first, channel)
+            assert get_tuple_weight(first, channel, second, other_channel) == pytest.approx(expected, rel=0.3)
 
 
 def start_receiver(seed=0, **cell_fields):

@@ -72,21 +72,22 @@ class CellLanes:
         indices: Iterable[int] = range(len(self.edges)) if self._rows.evict_rows() else self.outdated_edges
         for index in indices:
             neighbours = self.edges[index].neighbours
-            if len(neighbours) == 1 and (item := values.get(neighbours[0])) is not None:
-                items = [item]
+            if len(neighbours) == 1 and (item := values.get(neighbours[0])) is not None and item.indices:
                 self.frozen_edges.discard(index)
-            else:
-                items = [values.get(each) or self._read_candidate(each) for each in neighbours]
-                is_frozen = not all(each in values for each in neighbours)
-                (self.frozen_edges.add if is_frozen else self.frozen_edges.discard)(index)
+                if item.wave == wave:
+                    self.lanes.set_rows(index, self._rows.get_item_rows(index, item))
+                elif item.wave == wave - 1:
+                    self.lanes.set_rows(
+                        index, self._rows.get_item_rows(index, item).take(sources, mode="wrap")
+                    )
+                continue
+            items = [values.get(each) or self._read_candidate(each) for each in neighbours]
+            is_frozen = not all(each in values for each in neighbours)
+            (self.frozen_edges.add if is_frozen else self.frozen_edges.discard)(index)
             if not (items and all(item.channels for item in items)):  # A rule on one cell has no items.
                 self.lanes.set_rows(index, self._rows.get_row(index, (None,) * len(items)))
             elif all(item.wave == wave for item in items if item.indices):
-                self.lanes.set_rows(index, self._rows.get_lane_rows(index, items))
-            elif len(items) == 1 and items[0].wave == wave - 1:
-                self.lanes.set_rows(
-                    index, np.take(self._rows.get_lane_rows(index, items), sources, mode="wrap")
-                )
+                self.lanes.set_rows(index, self._rows.get_joint_rows(index, items))
         self.outdated_edges = set()
 
     def _read_candidate(self, neighbour: CellId) -> LaneValues:
@@ -108,8 +109,7 @@ class CellLanes:
         """Return, by lane, the violated edges. A frozen one counts twice, as its other end counts none."""
         factors = np.ones(len(self.edges), np.float32)
         factors[list(self.frozen_edges)] = 2
-        counts: Costs = factors @ self.lanes.find_violations()
-        return counts
+        return self.lanes.count_violations(factors)
 
     def count_retunings(self) -> Indices:
         values, initial = self.lanes.values, self.rules.initial

@@ -5,9 +5,12 @@ Gumbel noise is least, and raises the weights of what that channel still violate
 product of two weights. That of the edge in the lane ends local minima within seconds. That of the tuple of
 channels is shared by all lanes and lasts for minutes, which drives them out of the near-solutions that they
 have in common.
+
+Each end of an edge keeps its own copy of a tuple's weight, and both must count the same violations. If the
+copies differ, one cell keeps causing a conflict that the other keeps escaping, and the weights diverge.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +19,9 @@ from numpy.typing import NDArray
 from chanmesh.search.options import LaneOptions
 
 Indices = NDArray[np.intp]
+Rows = NDArray[np.int32]
 Costs = NDArray[np.float32]
+Flags = NDArray[np.bool_]
 
 FREE_ROW = 0
 """The row of an edge that no channel violates."""
@@ -33,7 +38,7 @@ class MoveRules(NamedTuple):
     channel_costs: Costs
     initial: int | None
     """The index of a channel that the cell returns to wherever that is free."""
-    allow_values: Callable[[Indices], NDArray[np.bool_] | bool]
+    allow_values: Callable[[Indices], Flags | bool]
     """Returns which of the given values it may take."""
 
 
@@ -65,11 +70,13 @@ class Lanes:
         self.values: Indices = np.full(1, value, np.intp)
         self._table: Costs = np.zeros((2 * edge_count + 1, channel_count), np.float32)
         """The tuple weights, by row and channel index. 0 is no violation."""
-        self.row_ids: dict[tuple[int, int], int] = {}
-        """The row for an edge index and the mask of the channels that violate the edge."""
-        self._rows: Indices = np.zeros((edge_count, 1), np.intp)
+        self._masks = np.zeros((len(self._table), (channel_count + 7) // 8), np.uint8)
+        """By row: the channels that violate it, as bits. Only these are read in a lane without a conflict."""
+        self.row_ids: dict[Hashable, int] = {}
+        self._rows = np.zeros((edge_count, 1), np.int32)
         """By edge and lane: the row for the neighbours' values."""
-        self._weights: Costs = np.ones((edge_count, 1), np.float32)
+        self._weights: Costs = np.ones((1, edge_count), np.float32)
+        """By lane and edge."""
         self._is_waiting = np.zeros(1, np.bool_)
         """By lane: whether the cell has just moved, and leaves its conflict to the neighbour for one tick."""
         self.costs: Costs = np.zeros(1, np.float32)
@@ -82,19 +89,19 @@ class Lanes:
     def __len__(self) -> int:
         return len(self.values)
 
-    def get_row(self, edge_index: int, mask: int) -> int:
-        """Return the row in which the channels of `mask` violate an edge, and add it if it is new."""
-        row = self.row_ids.get((edge_index, mask)) if mask else FREE_ROW
+    def get_row(self, key: Hashable, mask: int) -> int:
+        """Return the row of `key`. If it is new, add one that the channels of `mask` violate."""
+        row = self.row_ids.get(key) if mask else FREE_ROW
         if row is None:
-            row = self.row_ids[edge_index, mask] = len(self.row_ids) + 1
+            row = self.row_ids[key] = len(self.row_ids) + 1
             if row == len(self._table):
                 self._table = np.concatenate((self._table, np.zeros_like(self._table)))
-            count = self._channel_count
-            bitmap = np.frombuffer(mask.to_bytes(count // 8 + 1, "little"), np.uint8)
-            self._table[row] = np.unpackbits(bitmap, count=count, bitorder="little")
+                self._masks = np.concatenate((self._masks, np.zeros_like(self._masks)))
+            self._masks[row] = np.frombuffer(mask.to_bytes(self._masks.shape[1], "little"), np.uint8)
+            self._table[row] = np.unpackbits(self._masks[row], count=self._channel_count, bitorder="little")
         return row
 
-    def set_rows(self, edge_index: int, rows: Indices | int) -> None:
+    def set_rows(self, edge_index: int, rows: Rows | int) -> None:
         """Set an edge's row in each lane. Too few `rows` are repeated."""
         if not isinstance(rows, int) and len(rows) != len(self.values):
             rows = np.resize(rows, len(self.values))
@@ -106,68 +113,91 @@ class Lanes:
         sources = sources % len(self.values)
         self.values = self.values.take(sources)
         self._rows = self._rows.take(sources, axis=1)
-        self._weights = self._weights.take(sources, axis=1)
+        self._weights = self._weights.take(sources, axis=0)
         self._is_waiting = self._is_waiting.take(sources)
         self.costs = self.costs.take(sources)
         self.has_work = True
 
-    def find_violations(self) -> NDArray[np.bool_]:
-        """Return, by edge and lane, whether the values violate the edge."""
-        return self._table.take(self._rows * self._channel_count + self.values) > 0
+    def decay_tuple_weights(self) -> None:
+        self._table += (np.sign(self._table) - self._table) * self._options.tuple_weight_decay
+
+    def count_violations(self, factors: Costs) -> Costs:
+        """Return, by lane, the sum of the `factors` of the edges that the values violate."""
+        lanes = self._find_conflicts(self._find_blocked_channels()).nonzero()[0]
+        counts = np.zeros(len(self.values), np.float32)
+        counts[lanes] = (self._table.take(self._get_tuples(lanes)) > 0) @ factors
+        return counts
+
+    def _find_blocked_channels(self) -> Flags:
+        """Return, by lane and channel index, whether the channel violates an edge."""
+        masks = np.bitwise_or.reduce(self._masks.take(self._rows, axis=0))
+        return np.unpackbits(masks, bitorder="little").view(np.bool_).reshape(len(self.values), -1)
+
+    def _find_conflicts(self, is_blocked: Flags) -> Flags:
+        return is_blocked.take(np.arange(0, is_blocked.size, is_blocked.shape[1]) + self.values)
+
+    def _get_rows(self, lanes: Indices) -> Indices:
+        return self._rows.take(lanes, axis=1).T.astype(np.intp, order="C")
+
+    def _get_tuples(self, lanes: Indices) -> Indices:
+        """Return, for each of `lanes` and each edge, the flat table index of the present channels."""
+        return self._get_rows(lanes) * self._channel_count + self.values.take(lanes)[:, None]
 
     def step(self, rules: MoveRules, partner: Partner | None) -> None:
         """Move in the lanes with a conflict. Afterwards `has_work` says whether there were any."""
-        values, tuples = self.values, self._rows * self._channel_count + self.values
-        is_violated = self._table.take(tuples) > 0
-        is_conflicted = np.logical_or.reduce(is_violated)
+        is_blocked = self._find_blocked_channels()
+        is_conflicted = self._find_conflicts(is_blocked)
+        self.has_work = bool(is_conflicted.any())
+        self.costs += is_conflicted
+        lanes = (is_conflicted > self._is_waiting).nonzero()[0]
+        self._is_waiting[:] = False
+        violated_tuples = self._get_tuples(lanes)
         if rules.initial is not None:
-            values[~self._table[:, rules.initial].astype(np.bool_).take(self._rows).any(axis=0)] = (
-                rules.initial
-            )
-        self._is_waiting, was_waiting = np.zeros(len(values), np.bool_), self._is_waiting
-        self.has_work = bool(np.count_nonzero(is_conflicted))
-        if self.has_work:
-            self.costs += is_conflicted
-            self._raise_tuple_weights(tuples[is_violated])
-            lanes = (is_conflicted > was_waiting).nonzero()[0]
-            lanes = lanes[self._random.random(len(lanes)) < self._options.move_probability]
-            if len(lanes):
-                self._move_lanes(lanes, rules, partner)
+            self.values[~is_blocked[:, rules.initial]] = rules.initial
+        lanes = lanes[self._random.random(len(lanes)) < self._options.move_probability]
+        if len(lanes):
+            violated_tuples = np.concatenate((violated_tuples, self._move_lanes(lanes, rules, partner)))
+        self._raise_tuple_weights(violated_tuples)
 
     def _compute_costs(self, lanes: Indices, ignored_edge_index: int | None) -> tuple[Indices, Costs]:
         """Return the rows of `lanes`, and the weight of the violations by lane and channel index."""
-        rows = self._rows.take(lanes, axis=1)
+        rows = self._get_rows(lanes)
         if ignored_edge_index is not None:
-            rows[ignored_edge_index] = FREE_ROW
-        return rows, np.einsum(
-            "elc,el->lc", self._table.take(rows, axis=0), self._weights.take(lanes, axis=1)
-        )
+            rows[:, ignored_edge_index] = FREE_ROW
+        weights = self._weights.take(lanes, axis=0)[:, None]
+        return rows, (weights @ self._table.take(rows, axis=0))[:, 0]
 
-    def _move_lanes(self, lanes: Indices, rules: MoveRules, partner: Partner | None) -> None:
+    def _move_lanes(self, lanes: Indices, rules: MoveRules, partner: Partner | None) -> Indices:
+        """Choose a channel in each of `lanes`. Return the tuples of those in which the cell moved."""
         rows, costs = self._compute_costs(lanes, partner.edge_index if partner else None)
         channel_costs, positions = rules.channel_costs, np.arange(len(lanes))
         if partner is not None:
-            _, partner_costs = partner.lanes._compute_costs(lanes, partner.reverse_edge_index)
+            partner_rows, partner_costs = partner.lanes._compute_costs(lanes, partner.reverse_edge_index)
             choices = (partner_costs + partner.rules.channel_costs)[:, partner.supports].argmin(axis=2)
             answers = partner.supports[np.arange(self._channel_count), choices]
             costs += np.take_along_axis(partner_costs, answers, axis=1)
             channel_costs = channel_costs + partner.rules.channel_costs.take(answers)
-        is_blocked = costs.min(axis=1) > 0
+        is_blocked = costs[positions, costs.argmin(axis=1)] > 0
         chosen = (costs + channel_costs + self._draw_noise(costs, is_blocked)).argmin(axis=1)
-        self._raise_weights(lanes, rows * self._channel_count + chosen, is_blocked)
+        self._raise_weights(lanes, rows * self._channel_count + chosen[:, None], is_blocked)
         is_accepted = np.full(len(lanes), rules.allow_values(chosen))
         if partner is not None:
-            is_accepted &= partner.rules.allow_values(answers[positions, chosen])
-            partner.lanes._assign_values(lanes, answers[positions, chosen], is_accepted)
-        self._assign_values(lanes, chosen, is_accepted)
+            answers = answers[positions, chosen]
+            is_accepted &= partner.rules.allow_values(answers)
+            tuples = partner.lanes._assign_values(lanes, partner_rows, answers, is_accepted)
+            partner.lanes._raise_tuple_weights(tuples)
+        return self._assign_values(lanes, rows, chosen, is_accepted)
 
-    def _assign_values(self, lanes: Indices, values: Indices, is_accepted: NDArray[np.bool_]) -> None:
+    def _assign_values(self, lanes: Indices, rows: Indices, values: Indices, is_accepted: Flags) -> Indices:
+        """Return the new tuples of the lanes that moved. They count now: a neighbour may end them unseen."""
         has_moved = is_accepted & (self.values.take(lanes) != values)
-        lanes = lanes[has_moved]
-        self.values[lanes] = values[has_moved]
+        lanes, values = lanes[has_moved], values[has_moved]
+        self.values[lanes] = values
         self._is_waiting[lanes] = True
+        tuples: Indices = rows[has_moved] * self._channel_count + values[:, None]
+        return tuples
 
-    def _draw_noise(self, costs: Costs, is_blocked: NDArray[np.bool_]) -> Costs:
+    def _draw_noise(self, costs: Costs, is_blocked: Flags) -> Costs:
         """A lane with a free channel gets little noise, or it would spread conflicts over light edges."""
         options = self._options
         noise: Costs = np.log(self._random.standard_exponential(costs.shape, np.float32) + _MIN_NOISE)
@@ -175,25 +205,22 @@ class Lanes:
         noise *= options.temperature + options.relative_temperature / self._channel_count * total_costs
         return noise
 
-    def _raise_weights(self, lanes: Indices, tuples: Indices, is_blocked: NDArray[np.bool_]) -> None:
+    def _raise_weights(self, lanes: Indices, tuples: Indices, is_blocked: Flags) -> None:
         """For each of `lanes`: a flat table index for each edge, and whether no channel is free."""
-        options, weights = self._options, self._weights.take(lanes, axis=1)
+        options, weights = self._options, self._weights.take(lanes, axis=0)
         violations = self._table.take(tuples)
-        is_violated = violations > 0
-        self.costs[lanes] += np.add.reduce(violations)
-        is_near = is_blocked & (np.add.reduce(is_violated) <= _MAX_BLOCKER_COUNT)
-        self.violation_rates += np.add.reduce(is_violated & is_near, axis=1) / len(self.values)
-        weights += (1 - weights) * options.weight_decay + is_violated * np.float32(options.weight_increment)
-        self._weights[:, lanes] = weights
+        is_violated, ones = np.sign(violations), np.ones(tuples.shape[1], np.float32)
+        self.costs[lanes] += violations @ ones
+        is_near = is_blocked & (is_violated @ ones <= _MAX_BLOCKER_COUNT)
+        self.violation_rates += is_near @ is_violated / len(self.values)
+        weights += (1 - weights) * options.weight_decay + is_violated * options.weight_increment
+        self._weights[lanes] = weights
 
     def _raise_tuple_weights(self, tuples: Indices) -> None:
-        """`tuples` has a flat index into the table for each lane that violates it."""
-        options, table = self._options, self._table[: len(self.row_ids) + 1].reshape(-1)
+        """`tuples` has a flat index into the table for each edge of the lanes that count."""
+        options, table = self._options, self._table.reshape(-1)
+        tuples = tuples[table.take(tuples) > 0]
         rates = np.bincount(tuples).take(tuples) * (options.tuple_weight_increment / len(self.values))
         weights = table.take(tuples)
-        table[tuples] = (
-            weights
-            + np.minimum(rates, options.max_tuple_weight_rate) * weights**options.tuple_weight_exponent
-        )
-        table += (np.sign(table) - table) * options.tuple_weight_decay
-        np.minimum(table, _MAX_TUPLE_WEIGHT, out=table)
+        weights += np.minimum(rates, options.max_tuple_weight_rate) * weights**options.tuple_weight_exponent
+        table[tuples] = np.minimum(weights, _MAX_TUPLE_WEIGHT)

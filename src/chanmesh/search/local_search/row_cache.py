@@ -6,7 +6,7 @@ from itertools import islice, repeat
 import numpy as np
 
 from chanmesh.search.local_search.edges import LaneEdge
-from chanmesh.search.local_search.lanes import Indices, Lanes
+from chanmesh.search.local_search.lanes import Lanes, Rows
 from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.problem import Cell
 from chanmesh.wire.search.local_search import LaneValues
@@ -19,7 +19,7 @@ class RowCache:
         self._edges = edges
         self._lanes = lanes
         self._rows: dict[tuple[int, tuple[int | None, ...]], int] = {}
-        self._item_rows: dict[int, tuple[tuple[int, ...], Indices]] = {}
+        self._item_rows: dict[int, tuple[tuple[int, ...], Rows]] = {}
         """By edge index: the channels of the neighbour's last item, and their rows."""
 
     def evict_rows(self) -> bool:
@@ -36,22 +36,26 @@ class RowCache:
             if len(self._rows) >= MAX_CACHE_SIZE:
                 self._rows.clear()
             mask = self._edges[edge_index].compute_mask(self._cell, channels)
-            row = self._rows[edge_index, channels] = self._lanes.get_row(edge_index, mask)
+            # Channels of one neighbour that shared a row would raise its weights faster than the other end's.
+            key = edge_index, channels if len(channels) == 1 else mask
+            row = self._rows[edge_index, channels] = self._lanes.get_row(key, mask)
         return row
 
-    def get_lane_rows(self, edge_index: int, items: Sequence[LaneValues]) -> Indices | int:
+    def get_joint_rows(self, edge_index: int, items: Sequence[LaneValues]) -> Rows | int:
         """Return the row of each lane, or one for all. `items` has the values of the edge's neighbours."""
         if not any(item.indices for item in items):
             return self.get_row(edge_index, tuple([item.channels[0] for item in items]))
-        if len(items) > 1:
-            columns = [
-                map(item.channels.__getitem__, item.indices) if item.indices else repeat(item.channels[0])
-                for item in items
-            ]
-            tuples = islice(zip(*columns, strict=False), len(self._lanes))
-            return np.array([self.get_row(edge_index, channels) for channels in tuples])
-        channels, cached = items[0].channels, self._item_rows.get(edge_index)
-        if cached is None or cached[0] != channels:
-            rows = np.array([self.get_row(edge_index, (channel,)) for channel in channels])
-            cached = self._item_rows[edge_index] = (channels, rows)
-        return cached[1].take(np.frombuffer(items[0].indices, np.uint8))
+        columns = [
+            map(item.channels.__getitem__, item.indices) if item.indices else repeat(item.channels[0])
+            for item in items
+        ]
+        tuples = islice(zip(*columns, strict=False), len(self._lanes))
+        return np.array([self.get_row(edge_index, channels) for channels in tuples], np.int32)
+
+    def get_item_rows(self, edge_index: int, item: LaneValues) -> Rows:
+        """Return the row of each lane of `item`, which has `indices` and is of the edge's only neighbour."""
+        cached = self._item_rows.get(edge_index)
+        if cached is None or cached[0] != item.channels:
+            rows = np.array([self.get_row(edge_index, (channel,)) for channel in item.channels], np.int32)
+            cached = self._item_rows[edge_index] = (item.channels, rows)
+        return cached[1].take(np.frombuffer(item.indices, np.uint8))
