@@ -6,10 +6,12 @@ the run has ended, and report that they have stopped. Bundles hold keys, so use 
 
 import asyncio
 import contextlib
+import errno
 import itertools
 import math
 import subprocess
 import tempfile
+import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
@@ -20,15 +22,33 @@ from aiohttp import web
 
 from chanmesh.errors import ChanmeshError
 from chanmesh.model.document import Document
-from chanmesh.net.connection import format_address
+from chanmesh.net.connection import format_address, translate_bind_errors
 from chanmesh.net.descriptors import get_open_file_limit
 from chanmesh.testing.launcher.driver import RETRY_INTERVAL_S, ClusterDriver
-from chanmesh.testing.launcher.etcd import reserve_loopback_port
+from chanmesh.testing.launcher.etcd import reserve_loopback_port, reserve_port
 from chanmesh.testing.launcher.layout import ClusterOptions, choose_process_count, count_cores, plan_processes
-from chanmesh.testing.launcher.machine import Machine, get_listen_host
+from chanmesh.testing.launcher.local import LOOPBACK_HOST
+from chanmesh.testing.launcher.machine import STOP_GRACE_S, Machine, get_listen_host
+from chanmesh.testing.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.testing.launcher.provisioning import provision_cluster
 
 PEER_TIMEOUT_S = 120.0
+PORT_TIMEOUT_S = 70.0
+"""Longer than the 60 s for which a closed outgoing connection keeps its port."""
+
+
+async def wait_for_port(stack: contextlib.ExitStack, host: str, port: int) -> None:
+    """Reserve `port`, which an earlier run's process or any program's outgoing connection may still hold."""
+    deadline, listen_host = time.monotonic() + PORT_TIMEOUT_S, get_listen_host(host)
+    with translate_bind_errors(format_address(listen_host, port)):
+        while True:
+            try:
+                reserve_port(stack, listen_host, port)
+                return
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE or time.monotonic() >= deadline:
+                    raise
+            await asyncio.sleep(1)
 
 
 class HostGroup(NamedTuple):
@@ -45,6 +65,18 @@ class SourceMachine(Machine):
     def __init__(self, directory: Path, source: str | None) -> None:
         super().__init__(directory)
         self._prefix = ["env", f"PYTHONPATH={source}"] if source else []
+        self._reservations = contextlib.ExitStack()
+
+    async def start(self, on_progress: ProgressCallback = ignore_progress) -> None:
+        """Reserve every port first, so that no process's connection takes that of a later process."""
+        for process in self.processes.values():
+            for port in filter(None, (process.port, process.api_port, self.get_replica_port(process))):
+                await wait_for_port(self._reservations, process.host, port)
+        await super().start(on_progress)
+
+    async def stop(self, grace_s: float = STOP_GRACE_S) -> None:
+        with self._reservations:
+            await super().stop(grace_s)
 
     def build_command(self, name: str) -> list[str]:
         return [*self._prefix, *super().build_command(name)]
@@ -74,7 +106,10 @@ class FirstHost:
         await runner.setup()
         try:
             if len(self._group.hosts) > 1:
-                await web.TCPSite(runner, get_listen_host(self._group.hosts[0]), self._group.port).start()
+                host, port = self._group.hosts[0], self._group.port
+                with contextlib.ExitStack() as reservation:
+                    await wait_for_port(reservation, host, port)
+                    await web.TCPSite(runner, get_listen_host(host), port).start()
             yield
         finally:
             await runner.cleanup()
@@ -103,7 +138,9 @@ class FirstHost:
                 hosts,
                 process_count,
                 1,
-                lambda host: next(ports[host]) if len(hosts) > 1 else reserve_loopback_port(stack),
+                lambda host: (
+                    reserve_loopback_port(stack) if list(hosts) == [LOOPBACK_HOST] else next(ports[host])
+                ),
                 [[operator] for operator in isolated],
                 hosts[0],
             )

@@ -74,6 +74,20 @@ def test_two_hosts_measure_a_solve_and_a_refutation(tmp_path):
     assert min(record["counters"]["message_count"] for record in records) > 0
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="needs the loopback address 127.0.0.2")
+def test_start_waits_for_a_port_that_another_socket_holds():
+    async def start_cluster():
+        first_port = find_free_port_range(5)
+        host = FirstHost(HostGroup(["127.0.0.2"], first_port, ""), ClusterOptions(process_count=1))
+        with socket.create_server(("127.0.0.2", first_port + 3)) as previous_listener:
+            asyncio.get_running_loop().call_later(4, previous_listener.close)
+            async with host.open_cluster(0, [Document("a", {"c": Cell((1,))})], None) as driver:
+                return driver.agent_processes[0].port - first_port, await driver.solve("cold")
+
+    port_offset, outcome = asyncio.run(start_cluster())
+    assert (port_offset, outcome.results[0].status) == (3, "solved")
+
+
 def test_change_without_a_verdict_reports_its_progress_and_the_additions_beside_it(tmp_path):
     pytest.importorskip("ortools")
     with start_matrix("chains/chain-shift.change --scale=0.015 --timeout=4", tmp_path) as process:

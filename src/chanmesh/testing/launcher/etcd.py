@@ -73,15 +73,19 @@ def build_etcd_command(
     return [executable, *(f"--{name}={value}" for name, value in options.items())]
 
 
-def reserve_loopback_port(stack: ExitStack) -> int:
+def reserve_port(stack: ExitStack, host: str, port: int) -> int:
     """Keep a port until `stack` closes. On Linux, a server with SO_REUSEADDR can still listen on it."""
-    reservation = stack.enter_context(socket.socket())
+    reservation = stack.enter_context(socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET))
     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("127.0.0.1", 0))
-    port: int = reservation.getsockname()[1]
+    reservation.bind((host, port))
+    bound_port: int = reservation.getsockname()[1]
     if sys.platform != "linux":
         reservation.close()
-    return port
+    return bound_port
+
+
+def reserve_loopback_port(stack: ExitStack) -> int:
+    return reserve_port(stack, "127.0.0.1", 0)
 
 
 class LocalEtcdCluster:

@@ -71,6 +71,13 @@ class Machine:
     def is_running(self, name: str) -> bool:
         return self.table.find_process(name) is not None
 
+    def get_replica_port(self, process: ProcessSpec) -> int | None:
+        """Return None unless a free port would be outside the range that the hosts open to each other."""
+        if process.role != "coordinator" or is_loopback_host(get_listen_host(process.host)):
+            return None
+        last_port = max(other.api_port for other in self.processes.values())
+        return last_port + 1 + self.list_names("coordinator").index(process.name)
+
     def build_command(self, name: str) -> list[str]:
         process, options = self.processes[name], self.bundle.options
         directory = self.directory / name
@@ -86,10 +93,8 @@ class Machine:
         command += [f"--api-listen={format_address(listen_host, process.api_port)}"]
         command += [] if is_loopback_host(listen_host) else ["--insecure-api"]
         if process.role == "coordinator":
-            if not is_loopback_host(listen_host):
-                # A free port would be outside the range that the hosts open to each other.
-                last_port = max(other.api_port for other in self.processes.values())
-                command += [f"--replica-port={last_port + 1 + self.list_names('coordinator').index(name)}"]
+            if replica_port := self.get_replica_port(process):
+                command += [f"--replica-port={replica_port}"]
             command += ["--hold", "--no-nightly", *(f"--etcd={member.client_url}" for member in members)]
             return command + ([f"--etcd-tls-dir={directory / ETCD_TLS_DIRECTORY}"] if members else [])
         conditions = dataclasses.asdict(options.conditions)
