@@ -61,6 +61,17 @@ def test_weights_move_a_cell_out_of_a_local_minimum():
     assert run_lanes(masks) > {0}
 
 
+def test_violations_of_one_tuple_raise_the_cost_of_the_other_tuples_of_their_edge():
+    lanes = Lanes(2, 2, 0, OPTIONS, np.random.default_rng(0))
+    lanes.set_rows(0, lanes.get_row("first", 0b01))
+    for _ in range(100):
+        lanes.step(MoveRules(np.zeros(2, np.float32), None, lambda values: values == 0), None)
+    lanes.set_rows(0, lanes.get_row("second", 0b10))
+    lanes.set_rows(1, lanes.get_row("third", 0b01))
+    _, costs = lanes._compute_costs(np.zeros(1, np.intp), None)
+    assert costs[0, 1] > 100 * costs[0, 0]
+
+
 def test_a_cell_without_a_conflict_moves_only_to_its_free_initial_channel():
     assert run_lanes([0b010]) == run_lanes([0b010], initial=1) == {0}
     assert run_lanes([0b010], initial=2) == {2}
@@ -76,7 +87,8 @@ def test_both_ends_of_a_rule_learn_about_the_same_tuple_weights():
     """Channels 1 to 3 of c0 exclude the same channel of c1, and own cells react within one tick."""
     edges = [(*pair, {"type": "separation", "distance": 3}) for pair in combinations(range(3), 2)]
     documents = build_documents(["owner"] * 3, [(1, 2, 3, 9), (2, 9), (2, 9)], edges)
-    options = SearchOptions(lanes=LaneOptions(tuple_weight_increment=0.2))  # Below `max_tuple_weight_rate`.
+    # The rates stay below `max_weight_rate`, which would hide a difference.
+    options = SearchOptions(lanes=LaneOptions(tuple_weight_increment=0.2, edge_weight_increment=0))
     scope = SearchNetwork(documents, options).start().engines["owner"]._attempt.scope
     population = Population(scope, 1, 0)
     members = [population.add_cell(cell, 1) for cell in scope.problem.cells.values()]

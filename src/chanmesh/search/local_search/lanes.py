@@ -2,11 +2,11 @@
 
 A lane is one local search. In each lane where the cell is in conflict, it takes the channel whose cost plus
 Gumbel noise is least, and raises the weights of what that channel still violates. A violation costs the
-product of two weights. That of the edge in the lane ends local minima within seconds. That of the tuple of
-channels is shared by all lanes and lasts for minutes, which drives them out of the near-solutions that they
-have in common.
+product of three weights. That of the edge in the lane ends local minima within seconds. Two are shared by all
+lanes and last for minutes: that of the edge marks the hard part of the region, and that of the tuple of
+channels drives the lanes out of the near-solutions that they have in common.
 
-Each end of an edge keeps its own copy of a tuple's weight, and both must count the same violations. If the
+Each end of an edge keeps its own copy of the shared weights, and both must count the same violations. If the
 copies differ, one cell keeps causing a conflict that the other keeps escaping, and the weights diverge.
 """
 
@@ -28,8 +28,8 @@ FREE_ROW = 0
 _MIN_NOISE = np.float32(1e-30)
 _MAX_BLOCKER_COUNT = 2
 """A channel that more cells block is no reason to invite them. A hub's cell would invite hundreds."""
-_MAX_TUPLE_WEIGHT = 1e5
-"""It keeps the sums of an echo within 32 bits."""
+_MAX_TUPLE_WEIGHT, _MAX_EDGE_WEIGHT = 1e5, 300
+"""They keep the sums of an echo within 32 bits."""
 
 
 class MoveRules(NamedTuple):
@@ -77,6 +77,7 @@ class Lanes:
         """By edge and lane: the row for the neighbours' values."""
         self._weights: Costs = np.ones((1, edge_count), np.float32)
         """By lane and edge."""
+        self._edge_weights: Costs = np.ones(edge_count, np.float32)
         self._is_waiting = np.zeros(1, np.bool_)
         """By lane: whether the cell has just moved, and leaves its conflict to the neighbour for one tick."""
         self.costs: Costs = np.zeros(1, np.float32)
@@ -118,8 +119,9 @@ class Lanes:
         self.costs = self.costs.take(sources)
         self.has_work = True
 
-    def decay_tuple_weights(self) -> None:
-        self._table += (np.sign(self._table) - self._table) * self._options.tuple_weight_decay
+    def decay_shared_weights(self) -> None:
+        for weights in (self._table, self._edge_weights):
+            weights += (np.sign(weights) - weights) * self._options.shared_weight_decay
 
     def count_violations(self, factors: Costs) -> Costs:
         """Return, by lane, the sum of the `factors` of the edges that the values violate."""
@@ -157,14 +159,14 @@ class Lanes:
         lanes = lanes[self._random.random(len(lanes)) < self._options.move_probability]
         if len(lanes):
             violated_tuples = np.concatenate((violated_tuples, self._move_lanes(lanes, rules, partner)))
-        self._raise_tuple_weights(violated_tuples)
+        self._raise_shared_weights(violated_tuples)
 
     def _compute_costs(self, lanes: Indices, ignored_edge_index: int | None) -> tuple[Indices, Costs]:
         """Return the rows of `lanes`, and the weight of the violations by lane and channel index."""
         rows = self._get_rows(lanes)
         if ignored_edge_index is not None:
             rows[:, ignored_edge_index] = FREE_ROW
-        weights = self._weights.take(lanes, axis=0)[:, None]
+        weights = (self._weights.take(lanes, axis=0) * self._edge_weights)[:, None]
         return rows, (weights @ self._table.take(rows, axis=0))[:, 0]
 
     def _move_lanes(self, lanes: Indices, rules: MoveRules, partner: Partner | None) -> Indices:
@@ -179,13 +181,13 @@ class Lanes:
             channel_costs = channel_costs + partner.rules.channel_costs.take(answers)
         is_blocked = costs[positions, costs.argmin(axis=1)] > 0
         chosen = (costs + channel_costs + self._draw_noise(costs, is_blocked)).argmin(axis=1)
-        self._raise_weights(lanes, rows * self._channel_count + chosen[:, None], is_blocked)
+        self._raise_lane_weights(lanes, rows * self._channel_count + chosen[:, None], is_blocked)
         is_accepted = np.full(len(lanes), rules.allow_values(chosen))
         if partner is not None:
             answers = answers[positions, chosen]
             is_accepted &= partner.rules.allow_values(answers)
             tuples = partner.lanes._assign_values(lanes, partner_rows, answers, is_accepted)
-            partner.lanes._raise_tuple_weights(tuples)
+            partner.lanes._raise_shared_weights(tuples)
         return self._assign_values(lanes, rows, chosen, is_accepted)
 
     def _assign_values(self, lanes: Indices, rows: Indices, values: Indices, is_accepted: Flags) -> Indices:
@@ -205,22 +207,28 @@ class Lanes:
         noise *= options.temperature + options.relative_temperature / self._channel_count * total_costs
         return noise
 
-    def _raise_weights(self, lanes: Indices, tuples: Indices, is_blocked: Flags) -> None:
+    def _raise_lane_weights(self, lanes: Indices, tuples: Indices, is_blocked: Flags) -> None:
         """For each of `lanes`: a flat table index for each edge, and whether no channel is free."""
         options, weights = self._options, self._weights.take(lanes, axis=0)
         violations = self._table.take(tuples)
         is_violated, ones = np.sign(violations), np.ones(tuples.shape[1], np.float32)
-        self.costs[lanes] += violations @ ones
+        self.costs[lanes] += violations @ self._edge_weights
         is_near = is_blocked & (is_violated @ ones <= _MAX_BLOCKER_COUNT)
         self.violation_rates += is_near @ is_violated / len(self.values)
         weights += (1 - weights) * options.weight_decay + is_violated * options.weight_increment
         self._weights[lanes] = weights
 
-    def _raise_tuple_weights(self, tuples: Indices) -> None:
+    def _raise_shared_weights(self, tuples: Indices) -> None:
         """`tuples` has a flat index into the table for each edge of the lanes that count."""
-        options, table = self._options, self._table.reshape(-1)
-        tuples = tuples[table.take(tuples) > 0]
-        rates = np.bincount(tuples).take(tuples) * (options.tuple_weight_increment / len(self.values))
-        weights = table.take(tuples)
-        weights += np.minimum(rates, options.max_tuple_weight_rate) * weights**options.tuple_weight_exponent
-        table[tuples] = np.minimum(weights, _MAX_TUPLE_WEIGHT)
+        options, table, lane_count = self._options, self._table.reshape(-1), len(self.values)
+        is_violated = table.take(tuples) > 0
+        rates = np.add.reduce(is_violated, dtype=np.float32) * (options.edge_weight_increment / lane_count)
+        self._edge_weights = self._grow_weights(self._edge_weights, rates, _MAX_EDGE_WEIGHT)
+        tuples = tuples[is_violated]
+        rates = np.bincount(tuples).take(tuples) * (options.tuple_weight_increment / lane_count)
+        table[tuples] = self._grow_weights(table.take(tuples), rates, _MAX_TUPLE_WEIGHT)
+
+    def _grow_weights(self, weights: Costs, rates: Costs, max_weight: float) -> Costs:
+        increments = np.minimum(rates, self._options.max_weight_rate) * weights**self._options.weight_exponent
+        grown: Costs = np.minimum(weights + increments, max_weight)
+        return grown

@@ -104,7 +104,7 @@ class Population:
         self._wave, self._lane_count = wave, len(indices) or self._lane_count
         self._has_imported, self._sources = bool(imported), indices
         for cell, member in self.cells.items():
-            member.lanes.decay_tuple_weights()
+            member.lanes.decay_shared_weights()
             if len(indices):
                 member.lanes.resample(indices)
             if value := imported.get(cell):
