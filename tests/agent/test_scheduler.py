@@ -1,7 +1,7 @@
 import asyncio
 import time
 
-from chanmesh.agent.scheduler import TIME_SLICE_S, Job, Scheduler
+from chanmesh.agent.scheduler import LOAD_WINDOW_S, TIME_SLICE_S, Job, Scheduler
 from tests.net.helpers import run_async, wait_until
 
 
@@ -95,3 +95,14 @@ async def test_urgent_job_repeats_within_a_slice_before_waiting_jobs(monkeypatch
     scheduler.enqueue(receive_job, is_urgent=True)
     await wait_until(lambda: len(order) == 4)
     assert order == ["receive", "receive", "receive", "search"]
+
+
+@run_async
+async def test_scheduler_is_busy_only_while_its_jobs_take_much_of_the_time():
+    scheduler = Scheduler()
+    assert not scheduler.is_busy(time.monotonic())
+    scheduler.enqueue(Job(lambda: time.sleep(LOAD_WINDOW_S / 2)))
+    await asyncio.sleep(0)
+    now = time.monotonic()
+    assert scheduler.is_busy(now)
+    assert not scheduler.is_busy(now + 3 * LOAD_WINDOW_S)

@@ -13,7 +13,7 @@ from chanmesh.search.abt.exchange import NogoodExchange
 from chanmesh.search.abt.store import NogoodStore
 from chanmesh.search.abt.subscriptions import Subscriber
 from chanmesh.search.interface import BoundConstraint
-from chanmesh.search.options import GUESS_DELAY_S
+from chanmesh.search.options import SchedulerOptions
 from chanmesh.search.priority import MAX_GENERATION, MAX_HOP_COUNT, Generation, build_priority, get_generation
 from chanmesh.search.sealing import LiteralCipher
 from chanmesh.wire.fields import Nogood
@@ -132,7 +132,7 @@ def test_the_delay_of_a_guess_ends_while_a_lower_neighbour_keeps_moving():
     channels = []
     for index in range(8):
         engine.set_view("low", {"x": 10 + index % 3})
-        engine.step(index * 0.6 * GUESS_DELAY_S)
+        engine.step(index * 0.6 * SchedulerOptions().tick_s)
         channels.append(engine.values["x"])
     assert channels == [1] * 4 + [10] * 4
 

@@ -4,6 +4,7 @@ from dataclasses import replace
 from itertools import groupby
 from math import inf
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
@@ -34,6 +35,31 @@ def test_the_default_is_never_much_slower_than_backtracking_alone(kind):
     assert network.run(60) == "unsatisfiable"
     plain = SearchNetwork(documents, BACKTRACKING_ONLY).start()
     assert plain.run(max(0, network.now - 5) / 1.5) == "timeout"
+
+
+def start_overfull_change(operator_count, is_cpu_busy):
+    """The last of a clique's operators adds its cell, for which no channel is left."""
+    names = [f"op{index}" for index in range(operator_count)]
+    documents = build_clique(names, operator_count - 1)
+    committed = {
+        document.operator: dict.fromkeys(document.cells, index)
+        for index, document in enumerate(documents[:-1])
+    }
+    network = SearchNetwork(documents, LANES, committed=committed | {names[-1]: {}})
+    for fields in network.context_fields.values():
+        fields["load"] = SimpleNamespace(is_cpu_busy=is_cpu_busy)
+    return network.start(names[-1:])
+
+
+@pytest.mark.parametrize(
+    ("operator_count", "is_cpu_busy", "is_deferred"), [(9, False, False), (9, True, True), (14, True, False)]
+)
+def test_a_busy_cpu_defers_the_regions_of_sparse_cells_for_a_while(operator_count, is_cpu_busy, is_deferred):
+    network = start_overfull_change(operator_count, is_cpu_busy)
+    network.run(LANES.regions.failure_timeout_s - 1)
+    assert (network.get_total("region_count") == 0) == is_deferred
+    network.run(LANES.regions.failure_timeout_s + 5)
+    assert network.get_total("region_count") > 0
 
 
 def test_the_candidate_is_at_rest_in_a_dense_region():

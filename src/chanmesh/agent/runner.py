@@ -262,6 +262,7 @@ class AgentRunner:
                 return
             self._drain_inbox(core)
             core.set_inbox_delay(now - self.inbox[0][2] if self.inbox else 0.0)
+            core.set_cpu_busy(runtime.scheduler.is_busy(now))
             has_backlog = not may_search or (bool(self.inbox) and now < self._drain_deadline)
             output = core.step(now, has_backlog)
             self._apply_output(output, now)

@@ -3,6 +3,7 @@
 import asyncio
 import heapq
 import itertools
+import math
 import time
 from collections import deque
 from collections.abc import Callable
@@ -14,6 +15,8 @@ Messages to one host share a write per slice. Only urgent jobs repeat in one, wh
 """
 MAX_BACKGROUND_INTERVAL_S = 0.1
 """An overloaded event loop still runs one background job this often."""
+LOAD_WINDOW_S = 1.0
+"""The time constant of the moving average behind `Scheduler.is_busy`."""
 
 _IDLE, _BACKGROUND, _QUEUED, _URGENT = range(4)
 
@@ -45,7 +48,7 @@ class Scheduler:
         self._queued: deque[Job] = deque()
         self._background: deque[Job] = deque()
         self._is_slice_scheduled = self._is_overloaded = self._is_background_paused = False
-        self._background_due_at = 0.0
+        self._background_due_at = self._load_updated_at = self._busy_s = 0.0
         self._heap: list[tuple[float, int, Job]] = []
         self._sequence = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
@@ -58,6 +61,13 @@ class Scheduler:
     def has_spare_capacity(self) -> bool:
         """Whether a new background job would run without waiting."""
         return not (self._background or self._is_overloaded or self._is_background_paused)
+
+    def is_busy(self, now: float) -> bool:
+        """Return whether jobs took over a third of the recent time. Their sockets take about as much."""
+        return self._get_busy_time(now) > LOAD_WINDOW_S / 3
+
+    def _get_busy_time(self, now: float) -> float:
+        return self._busy_s * math.exp((self._load_updated_at - now) / LOAD_WINDOW_S)
 
     def set_background_paused(self, is_paused: bool) -> None:
         self._is_background_paused = is_paused
@@ -89,7 +99,8 @@ class Scheduler:
             self._loop.call_soon(self._run_slice)
 
     def _run_slice(self) -> None:
-        deadline = time.monotonic() + TIME_SLICE_S
+        started_at = time.monotonic()
+        deadline = started_at + TIME_SLICE_S
         try:
             remaining_count = self._run_jobs(self._urgent, _URGENT, deadline)
             while self._urgent and self._queued and time.monotonic() < deadline:
@@ -102,6 +113,8 @@ class Scheduler:
                 self._background_due_at = deadline + MAX_BACKGROUND_INTERVAL_S
                 self._run_jobs(self._background, _BACKGROUND, deadline)
         finally:
+            now = time.monotonic()
+            self._busy_s, self._load_updated_at = self._get_busy_time(now) + now - started_at, now
             self._is_slice_scheduled = False
             self._schedule_slice()
 

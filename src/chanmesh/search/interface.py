@@ -27,6 +27,11 @@ class BoundConstraint(NamedTuple):
     """True when this agent declared it, so that `own_cell` is the constraint's first cell."""
 
 
+class Load(Protocol):
+    is_cpu_busy: bool
+    """Whether the CPU, and not the network, limits this agent's searches now."""
+
+
 @dataclass(frozen=True, slots=True)
 class AttemptContext:
     tag: bytes
@@ -43,6 +48,7 @@ class AttemptContext:
     """Whether the committed link gives that cell of `peer` another channel."""
     clock_offset_s: float = 0.0
     """The wall clock minus the time of the steps. It aligns the agents' ticks, and affects only speed."""
+    load: Load | None = None
 
 
 class Refutation(NamedTuple):

@@ -7,7 +7,7 @@ agent's constraints, or a cell's dead ends persist. Only then the others start, 
 2. In a global attempt, min-conflicts on the candidate, in place of backtracking.
 3. A region (see `regions`) around each cell whose conflict outlasts that.
 
-Backtracking goes on beside a small or sparse region, and is suspended in a dense one, so that the candidate
+Backtracking goes on beside a small region, and is suspended in a dense or large one, so that the candidate
 is at rest there. It resumes when the region ends, and when min-conflicts has no conflict left.
 
 Backtracking stays complete: the suggestions are finitely many, and no suspension exceeds `max_suspension_s`.
@@ -21,6 +21,7 @@ from typing import TYPE_CHECKING
 
 from chanmesh.search.abt.backtracking import Backtracking
 from chanmesh.search.local_search.min_conflicts import MinConflicts
+from chanmesh.search.options import SPARSE_ARC_COUNT
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.regions.joining import list_joining_cells
 from chanmesh.search.scope import AttemptScope
@@ -28,7 +29,7 @@ from chanmesh.search.stall import StallDetector
 from chanmesh.search.ticker import Ticker
 from chanmesh.wire.search import RegionItem, SearchItem
 from chanmesh.wire.search.abt import BacktrackingItem, Divergence
-from chanmesh.wire.search.regions import Probe
+from chanmesh.wire.search.regions import Plan, Probe
 
 if TYPE_CHECKING:
     from chanmesh.search.counting.counter import CliqueCounter
@@ -55,6 +56,8 @@ class Scheduler:
         self._adopting_until = -inf
         """Until then, the neighbours' adopted values are under way, and conflicts mean nothing."""
         self._suspended_at = inf
+        self._is_deferring = False
+        """Whether the sparse cells stay with backtracking, unless a dense region needs them."""
 
     def _get_random(self) -> Random:
         if self._random is None:
@@ -73,7 +76,7 @@ class Scheduler:
         if self._table is None:
             from chanmesh.search.regions.table import RegionTable  # It imports NumPy.
 
-            self._table = RegionTable(self.scope, self._get_random())
+            self._table = RegionTable(self.scope, self._get_random(), self._may_join)
         return self._table
 
     def _list_regions(self) -> list["Region"]:
@@ -133,6 +136,26 @@ class Scheduler:
         """Return whether the network is assumed to have too many conflicts for counting and regions."""
         return self._stall.has_diverged and now < self.scope.started_at + self._options.divergence_duration_s
 
+    def _may_join(self, cell: Cell, plan: Plan) -> bool:
+        return plan.is_dense or not self._is_deferred(cell)
+
+    def _is_deferred(self, cell: Cell) -> bool:
+        return self._is_deferring and len(cell.arcs) < SPARSE_ARC_COUNT
+
+    def _should_defer(self, now: float) -> bool:
+        """Among sparse cells a region saves round trips, but takes twice the CPU of backtracking.
+
+        So on a busy CPU, backtracking keeps a change for as long as a region would before it counts as
+        failed (journal/sparse-changes.md).
+        """
+        scope, context = self.scope, self.scope.context
+        return (
+            context.load is not None
+            and context.load.is_cpu_busy
+            and now < scope.started_at + scope.options.regions.failure_timeout_s
+            and not (context.is_cold or self._suspended_at < inf)
+        )
+
     def _is_invitation(self, sender: Peer, item: RegionItem) -> bool:
         return isinstance(item, Probe) and bool(
             list_joining_cells(self.scope, sender, item, self._get_random())
@@ -143,6 +166,7 @@ class Scheduler:
     def step(self, now: float) -> None:
         scope, problem = self.scope, self.scope.problem
         scope.started_at = min(scope.started_at, now)
+        self._is_deferring = self._should_defer(now)
         if self._stall.is_diverging(now):
             self._record_divergence()
         is_tick = self._ticker.take_tick(now)
@@ -278,7 +302,8 @@ class Scheduler:
         self.scope.counters["stall_count"] += self._stall.is_stalled > was_stalled
         self._start_counting(list(filter(self._stall.should_count, failed_cells)), now)
         for cell in failed_cells + moved_cells if self._stall.is_stalled else ():
-            if cell.arcs and not (self._find_region(cell) or self._may_run_min_conflicts(cell)):
+            is_taken = self._may_run_min_conflicts(cell) or self._is_deferred(cell)
+            if cell.arcs and not (is_taken or self._find_region(cell)):
                 self._start_region(cell, now)
                 break
 

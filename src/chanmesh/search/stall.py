@@ -8,16 +8,13 @@ from collections.abc import Sequence
 from math import inf
 
 from chanmesh.model.rules import Separation
-from chanmesh.search.options import HUB_WEIGHT
+from chanmesh.search.options import HUB_WEIGHT, SPARSE_ARC_COUNT
 from chanmesh.search.problem import Cell
 from chanmesh.search.scope import AttemptScope
 
-_MIN_WEIGHT = 10
-"""Added to an agent's weight, so that an agent with few constraints does not stall after a few moves."""
 _HUB_WEIGHT = 512
 """In a global attempt, an agent of this weight needs twice the level."""
 _MIN_LEVEL = 0.5
-_ARCS_PER_LEVEL = 24
 
 
 class StallDetector:
@@ -55,7 +52,8 @@ class StallDetector:
         """Return whether to count around `cell`, which costs a few frames for each of its constraints."""
         scope = self._scope
         min_level = scope.options.scheduler.global_counting_level if scope.context.is_cold else _MIN_LEVEL
-        return self.level >= min(self._stall_level, max(min_level, len(cell.arcs) / _ARCS_PER_LEVEL))
+        cell_level = _MIN_LEVEL * len(cell.arcs) / SPARSE_ARC_COUNT
+        return self.level >= min(self._stall_level, max(min_level, cell_level))
 
     def record_activity(self, moved_cells: Sequence[Cell], failed_cells: Sequence[Cell], now: float) -> None:
         scope, options, counts = self._scope, self._scope.options.scheduler, self._dead_end_counts
@@ -65,7 +63,7 @@ class StallDetector:
             age = (now - scope.started_at) / options.global_stall_age_s
             self._stall_level = max(_MIN_LEVEL, level / (1 + age**6))
         arc_count = sum([len(cell.arcs) for cell in (*failed_cells, *moved_cells)])
-        self._activity += arc_count / (scope.weight + _MIN_WEIGHT)
+        self._activity += arc_count / (scope.weight + SPARSE_ARC_COUNT)
         self.level = max(self.level, self._activity / options.stall_activity)
         for cell in failed_cells:
             scope.disclosure.record_cell_nogoods(cell, 1)

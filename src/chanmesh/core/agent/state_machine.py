@@ -111,6 +111,9 @@ class Agent:
     def set_inbox_delay(self, delay_s: float) -> None:
         self._context.load.inbox_delay_s = delay_s
 
+    def set_cpu_busy(self, is_busy: bool) -> None:
+        self._context.load.is_cpu_busy = is_busy
+
     def set_presence(self, peer: str, presence: Presence) -> None:
         self._presence_changes[peer] = presence
 

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Mapping, Set
 
 from chanmesh.search.local_solver.ejection_chain import Repair
 from chanmesh.search.local_solver.restrictions import Reason, Restrictions
-from chanmesh.search.priority import UNKNOWN_PRIORITY
+from chanmesh.search.priority import UNKNOWN_PRIORITY, get_generation
 from chanmesh.search.problem import Arc, Cell
 from chanmesh.search.scope import AttemptScope
 
@@ -17,6 +17,13 @@ from chanmesh.search.scope import AttemptScope
 def _is_awaiting_declarer(arc: Arc) -> bool:
     """Return whether `arc` is the constraint of a peer that can move, on a cell that has not moved."""
     return not (arc.is_own or arc.peer.is_offline) and bool(arc.cell.value & arc.cell.initial_value)
+
+
+def _is_forced_by_chain(cell: Cell) -> bool:
+    """Return whether a member of a long chain excludes the initial channel. Restoring it reverses that."""
+    return any(
+        arc.mask & cell.initial_value and get_generation(arc.peer.priority).number > 1 for arc in cell.arcs
+    )
 
 
 class UnforcedMoves:
@@ -75,7 +82,11 @@ class UnforcedMoves:
         """Return values that undo the retunings that nothing forces any more."""
         scope, counts, repair = self._scope, self._restoration_counts, None
         for cell in scope.problem.cells.values():
-            if cell.initial_value & ~cell.value and counts.get(cell, 0) < scope.options.max_restorations:
+            if (
+                cell.initial_value & ~cell.value
+                and counts.get(cell, 0) < scope.options.max_restorations
+                and not _is_forced_by_chain(cell)
+            ):
                 repair = repair or Repair(scope.problem, build_restrictions())
                 if repair.restore_cell(cell):
                     counts[cell] = counts.get(cell, 0) + 1

@@ -1,6 +1,5 @@
 """The decisions of a region's root: growth, the searches' shares of the CPU, and the handover."""
 
-from math import inf
 from random import Random
 from statistics import median
 
@@ -16,18 +15,14 @@ _MIN_LATE_FRACTION, _MAX_LATE_FRACTION = 0.07, 0.18
 """Of the frames, which miss their receiver's next tick. At 0.2 a town takes 1.6 times the ticks."""
 _MIN_PROBE_COUNT = 200
 """Fewer probes measure the delay only if no cell joined, because the two ends of a new link differ."""
-_MAX_SPACE_TICK_S = 1.0
-"""The nogoods of the spaces do not coalesce, so in a slower region they fill the queues and the memory."""
 
 
 class Planner:
     def __init__(self, scope: AttemptScope, random: Random, now: float) -> None:
         options = self._options = scope.options
-        is_old = scope.context.is_cold and now > scope.started_at + options.scheduler.global_stall_age_s
-        self._sparse_size_limit = inf if is_old else options.regions.sparse_size_limit
         self._random = random
-        self._size_factor = 1.0
-        """It multiplies the size limits, and grows with each failure."""
+        self._size_limit: float = options.regions.size_limit
+        """It grows with each failure."""
         self._started_at = self._contested_at = self._had_room_at = self._import_at = now
         self._round_number = 0
         self._timely_wave_count = 0
@@ -41,16 +36,12 @@ class Planner:
         """Those of the waves in this period."""
         self._previous_cost = 0.0
 
-    def _get_size_limit(self, is_dense: bool) -> float:
-        options = self._options.regions
-        return self._size_factor * min(options.size_limit, inf if is_dense else self._sparse_size_limit)
-
     def plan_first_wave(self) -> Plan:
         return Plan(
             self._random.getrandbits(63),
             1,
             bytes(4),
-            growth=self._get_size_limit(False),
+            growth=self._size_limit,
             tick_s=self._options.scheduler.tick_s,
         )
 
@@ -75,12 +66,15 @@ class Planner:
             sources = select_lanes(total.costs, total.retunings, total.max_lane_count, self._options.lanes)
         is_growing = phase is Phase.SEARCH and best_cost > 0 and total.is_contested
         is_dense = plan.is_dense or (
-            cell_count >= options.dense_cell_count and total.edge_count >= options.dense_degree * cell_count
+            cell_count >= options.dense_cell_count
+            and total.edge_count >= options.dense_degree * min(cell_count, 3 * options.dense_cell_count)
         )
         tick_s = self._adapt_tick(plan.tick_s, total)
         round_number = self._advance_round(
             cell_count, best_cost, is_dense or tick_s > 2 * self._options.scheduler.tick_s, now
         )
+        # Nogoods do not coalesce, so the spaces would fill the queues of a region whose waves timed out.
+        is_overloaded = tick_s > 2 * options.max_tick_s
         return Plan(
             plan.region,
             plan.wave + 1,
@@ -88,8 +82,8 @@ class Planner:
             phase,
             cell_count,
             is_dense,
-            max(0.0, self._get_size_limit(is_dense) / cell_count - 1) * is_growing,
-            round_number if tick_s < _MAX_SPACE_TICK_S else 0,
+            max(0.0, self._size_limit / cell_count - 1) * is_growing,
+            0 if is_overloaded else round_number,
             self._select_space(total, now) if is_growing else None,
             min(max(duration_s, plan.duration_s / 2), MAX_DURATION_S),
             tick_s,
@@ -117,19 +111,18 @@ class Planner:
         options, phase = self._options.regions, plan.phase
         if total.is_contested:
             self._contested_at = now
-        if not total.is_changing:
-            if best_cost == 0:
-                return Phase.ADOPT if total.is_contested else Phase.END
-            if phase is Phase.COUNT and best_cost < total.conflict_count:
-                return Phase.ADOPT
+        if best_cost == 0 and not (total.is_changing and plan.growth):
+            return Phase.ADOPT if total.is_contested else Phase.END
+        if phase is Phase.COUNT and best_cost < total.conflict_count and not total.is_changing:
+            return Phase.ADOPT
         if now >= self._contested_at + options.wave_timeout_s:
             return Phase.END
         if phase is Phase.COUNT:
             if total.is_changing and now < self._had_room_at + 2 * options.failure_timeout_s:
                 return Phase.COUNT
-            self._size_factor *= options.size_limit_factor
+            self._size_limit *= options.size_limit_factor
             self._had_room_at = now
-        if total.cell_count * options.size_limit_factor**0.5 < self._get_size_limit(plan.is_dense):
+        if total.cell_count * options.size_limit_factor**0.5 < self._size_limit:
             self._had_room_at = now
         return Phase.COUNT if now >= self._had_room_at + options.failure_timeout_s else Phase.SEARCH
 

@@ -27,10 +27,10 @@ class Region:
         if plan is None:
             self._planner = Planner(scope, random, now)
             plan = self._planner.plan_first_wave()
-        self._invitation_count = plan.growth if self._planner else 0.0
+        else:
+            plan = replace(plan, growth=plan.growth / 3)  # The joins within one wave must converge.
+        self._invitation_count = plan.growth
         """The cells that this agent may still invite in this wave: its share of the room."""
-        if self._planner is None:
-            plan = replace(plan, growth=plan.growth / 3)  # The retuned neighbours' joins must not cascade.
         self._ticker = Ticker(scope.context.clock_offset_s + plan.region % 1_000 / 1_000)
         self._wave = Wave(plan, self._planner is not None, scope.options.regions, now)
         self.lanes = Population(scope, plan.region, random.getrandbits(64))
@@ -77,10 +77,13 @@ class Region:
         self._record_change(arc.peer for arc in cell.arcs)
 
     def remove_cell(self, cell: Cell) -> None:
+        """Tell every agent that may count `cell` as a member, since its wave would wait for this one."""
         self.lanes.remove_cell(cell)
         self.spaces.remove_cell(cell)
-        self._record_change(self._wave.links)
+        self._record_change([*self._wave.links, *(arc.peer for arc in cell.arcs)])
         self.is_over = not self.cells
+        if self.is_over and self.is_root:  # The members would otherwise hold their cells until a timeout.
+            self._wave.plan = replace(self.plan, wave=self.plan.wave + 1, phase=Phase.END)
 
     def update_cells(self, cells: Iterable[Cell]) -> None:
         """The initial channels, rules or constraints of the members `cells` may have changed."""
@@ -159,8 +162,7 @@ class Region:
     def _run_lanes(self) -> list[Cell]:
         """Invite the blocking cells that the size limit allows, and return the own ones."""
         scope, options, own_cells = self._scope, self._scope.options.regions, []
-        factor = max(1.0, self.plan.cell_count / (2 * options.dense_cell_count)) ** 2
-        min_rate = factor * options.invitation_violation_rate if self._invitation_count > 0 else inf
+        min_rate = options.invitation_violation_rate if self._invitation_count > 0 else inf
         for operator, name in dict.fromkeys(self.lanes.run_tick(min_rate)):
             is_allowed = self._random.random() < self._invitation_count
             self._invitation_count -= 1

@@ -1,6 +1,6 @@
 """The regions that one agent's cells are in. It decides which region gets a cell, and routes the items."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from math import inf
 from random import Random
 
@@ -14,11 +14,12 @@ from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe
 
 
 class RegionTable:
-    def __init__(self, scope: AttemptScope, random: Random) -> None:
+    def __init__(self, scope: AttemptScope, random: Random, may_join: Callable[[Cell, Plan], bool]) -> None:
         self.regions: dict[int, Region] = {}
         self.cell_regions: dict[Cell, Region] = {}
         self._scope = scope
         self._random = random
+        self._may_join = may_join
         self._domains: dict[Cell, list[int]] = {}
         """The domain under which each member joined."""
         self._left_waves: dict[int, float] = {}
@@ -36,7 +37,7 @@ class RegionTable:
         """Give the region of `plan` those of `cells` that no region of a higher rank has."""
         for cell in cells:
             owner = self.cell_regions.get(cell)
-            if not cell.value or (
+            if not (cell.value and self._may_join(cell, plan)) or (
                 owner and (owner.plan.region == plan.region or owner.plan.rank > plan.rank)
             ):
                 continue

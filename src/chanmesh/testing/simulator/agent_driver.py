@@ -230,6 +230,7 @@ class AgentDriver(Process):
                 agent.receive_peer(sender, _decode_peer_message(payload))
         self.received_count += len(inbox)
         del self._inbox[: len(inbox)]
+        agent.set_cpu_busy(bool(self._inbox))
         output = agent.step(self.read_clock(), bool(self._inbox))
         cpu_s = perf_counter() - started_at
         self.cpu_s += cpu_s

@@ -20,6 +20,7 @@ class LoadMeter(Struct, gc=False):
     max_frame_rate: int
     inbox_delay_s: float = 0.0
     """The age of the oldest peer message that the driver has not passed in yet."""
+    is_cpu_busy: bool = False
     pace_ms: int = 0
     _frame_count: int = 0
     _started_at: float = 0.0

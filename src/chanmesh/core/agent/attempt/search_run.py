@@ -47,9 +47,9 @@ class SearchRun:
         self.search.set_document(overlay.index.document)
         self.install_links({**self._adapter.outdated, **overlay.links, **committed.link_digests})
         saved = context.rows.load_state(attempt.number) if may_resume and not detached else {}
-        preferred, offset_s = self._get_preferred(), (context.wall_clock() or now) - now
+        preferred, offset_s, load = self._get_preferred(), (context.wall_clock() or now) - now, context.load
         search_context = AttemptContext(
-            attempt.tag, attempt.is_global, preferred, fixed, saved, self._has_peer_moved, offset_s
+            attempt.tag, attempt.is_global, preferred, fixed, saved, self._has_peer_moved, offset_s, load
         )
         self.search.begin_attempt(search_context, now)
 
