@@ -62,6 +62,15 @@ def test_a_busy_cpu_defers_the_regions_of_sparse_cells_for_a_while(operator_coun
     assert network.get_total("region_count") > 0
 
 
+def test_members_of_a_region_that_started_on_a_spare_cpu_defer_nothing_on_a_busy_one():
+    network = start_overfull_change(9, is_cpu_busy=False)
+    network.run(8.0)
+    for fields in network.context_fields.values():
+        fields["load"].is_cpu_busy = True
+    network.run(9.0)
+    assert not any(engine._attempt._is_deferring for engine in network.engines.values())
+
+
 def test_the_candidate_is_at_rest_in_a_dense_region():
     options = replace(LANES, regions=ALWAYS_DENSE)
     network = SearchNetwork(build_clique([f"op{index}" for index in range(8)], 7), options).start()

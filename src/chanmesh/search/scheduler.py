@@ -58,6 +58,8 @@ class Scheduler:
         self._suspended_at = inf
         self._is_deferring = False
         """Whether the sparse cells stay with backtracking, unless a dense region needs them."""
+        self._may_defer = not scope.context.is_cold
+        """False once a region has run here on a spare CPU, since its own load must not stop its growth."""
 
     def _get_random(self) -> Random:
         if self._random is None:
@@ -153,7 +155,7 @@ class Scheduler:
             context.load is not None
             and context.load.is_cpu_busy
             and now < scope.started_at + scope.options.regions.failure_timeout_s
-            and not (context.is_cold or self._suspended_at < inf)
+            and self._suspended_at == inf
         )
 
     def _is_invitation(self, sender: Peer, item: RegionItem) -> bool:
@@ -166,7 +168,9 @@ class Scheduler:
     def step(self, now: float) -> None:
         scope, problem = self.scope, self.scope.problem
         scope.started_at = min(scope.started_at, now)
-        self._is_deferring = self._should_defer(now)
+        self._is_deferring = self._may_defer and self._should_defer(now)
+        if not self._is_deferring and self._list_regions():
+            self._may_defer = False
         if self._stall.is_diverging(now):
             self._record_divergence()
         is_tick = self._ticker.take_tick(now)

@@ -70,9 +70,7 @@ class Planner:
             and total.edge_count >= options.dense_degree * min(cell_count, 3 * options.dense_cell_count)
         )
         tick_s = self._adapt_tick(plan.tick_s, total)
-        round_number = self._advance_round(
-            cell_count, best_cost, is_dense or tick_s > 2 * self._options.scheduler.tick_s, now
-        )
+        round_number = self._advance_round(cell_count, best_cost, is_dense, now)
         # Nogoods do not coalesce, so the spaces would fill the queues of a region whose waves timed out.
         is_overloaded = tick_s > 2 * options.max_tick_s
         return Plan(
@@ -129,7 +127,7 @@ class Planner:
     def _advance_round(self, cell_count: int, best_cost: int, has_periods: bool, now: float) -> int:
         """Return the round of the spaces, or 0 while the lanes run alone.
 
-        The spaces double the CPU time, and the lanes solve most towns without them. So in a dense or slow
+        The spaces double the CPU time, and the lanes solve most towns without them. So in a dense
         region they get periods. A refutation takes minutes, so a period triples if the lanes' costs keep
         rising, as they do without a solution. Not in a city, which only the lanes decide.
         """
