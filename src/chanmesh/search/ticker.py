@@ -6,13 +6,14 @@ sent in the previous tick, and the agents of one host share their writes. A wron
 
 from math import inf
 
-MAX_INTERVAL_S = 3.0
+from chanmesh.search.options import WAVE_TIMEOUT_S
+
 INTERVAL_STEP_S = 0.025
 
 
 def round_interval(interval_s: float) -> float:
     """Return the nearest tick length. They are few, so that many regions have the same."""
-    return max(1, round(min(interval_s, MAX_INTERVAL_S) / INTERVAL_STEP_S)) * INTERVAL_STEP_S
+    return max(1, round(min(interval_s, WAVE_TIMEOUT_S) / INTERVAL_STEP_S)) * INTERVAL_STEP_S
 
 
 class Ticker:

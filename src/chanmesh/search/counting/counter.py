@@ -13,6 +13,7 @@ from chanmesh.search.cliques.conflict_graph import Vertex
 from chanmesh.search.counting.aliases import AliasGraph
 from chanmesh.search.counting.initiator import CliqueCount, Owner, Replies
 from chanmesh.search.counting.responder import Responder, SelectedCells
+from chanmesh.search.options import RETRY_FACTOR
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.search.counting import CountingItem, CountingRequest
@@ -111,7 +112,7 @@ class CliqueCounter:
                 count = CliqueCount(self._scope, self._graph, vertex, ask)
                 yield from count.refute_translated_clique() if is_translated else count.refute_clique()
         age_s = options.counting_timeout_s + self._now - first_at
-        self._next_count_at[vertex] = first_at + age_s * options.counting_backoff_factor
+        self._next_count_at[vertex] = first_at + age_s * RETRY_FACTOR
 
     def _ask_owners(
         self, timeout_s: float, requests: Mapping[Owner, CountingRequest]
