@@ -17,6 +17,17 @@ async def test_urgent_job_runs_first_and_no_job_runs_twice():
 
 
 @run_async
+async def test_scheduler_is_busy_only_while_its_jobs_take_much_of_the_time():
+    scheduler = Scheduler()
+    assert not scheduler.is_busy(time.monotonic())
+    scheduler.enqueue(Job(lambda: time.sleep(LOAD_WINDOW_S / 2)))
+    await asyncio.sleep(0)
+    now = time.monotonic()
+    assert scheduler.is_busy(now)
+    assert not scheduler.is_busy(now + 3 * LOAD_WINDOW_S)
+
+
+@run_async
 async def test_event_loop_runs_between_slices():
     scheduler, order = Scheduler(), []
 
@@ -95,14 +106,3 @@ async def test_urgent_job_repeats_within_a_slice_before_waiting_jobs(monkeypatch
     scheduler.enqueue(receive_job, is_urgent=True)
     await wait_until(lambda: len(order) == 4)
     assert order == ["receive", "receive", "receive", "search"]
-
-
-@run_async
-async def test_scheduler_is_busy_only_while_its_jobs_take_much_of_the_time():
-    scheduler = Scheduler()
-    assert not scheduler.is_busy(time.monotonic())
-    scheduler.enqueue(Job(lambda: time.sleep(LOAD_WINDOW_S / 2)))
-    await asyncio.sleep(0)
-    now = time.monotonic()
-    assert scheduler.is_busy(now)
-    assert not scheduler.is_busy(now + 3 * LOAD_WINDOW_S)
