@@ -156,7 +156,7 @@ def test_each_member_is_told_exactly_its_entries_in_the_clique():
     for derivation, premises in proof[1:]:
         operator = derivation.nogood.author
         used = verify_step(network, derivation, premises)
-        names = used.rules | {name for _, name, _ in used.constraints}
+        names = used.rules | {each.name for row in used.links.values() for each in row}
         assert names <= clique_entries
         assert len(names) == (11 if operator == owners[0] else 6)
 
@@ -165,7 +165,7 @@ def test_claim_uses_the_link_of_each_alias_even_without_its_constraints():
     network, [_, (derivation, premises), *_] = refute_instance(build_unequal_lists(7, Random(1)))
     claim_only = replace(derivation, nogood=replace_cells(derivation.nogood, excluded=()))
     used = verify_step(network, claim_only, premises)
-    assert not used.constraints and used.links == set(derivation.peers) != set()
+    assert not any(used.links.values()) and used.links.keys() == set(derivation.peers) != set()
 
 
 def test_count_honours_locked_cells_and_refuses_a_negative_weight():
@@ -187,4 +187,4 @@ def test_step_that_uses_only_premises_reports_the_cell_whose_domain_it_exhausts(
     log = {derivation.nogood.id: derivation for derivation in map(decode_derivation, rows)}
     root = log[network.refutation.nogood_id]
     used = verify_step(network, root, [log[premise.id].nogood for premise in root.premises])
-    assert not used.constraints and len(used.cells) == 1
+    assert not any(used.links.values()) and len(used.cells) == 1

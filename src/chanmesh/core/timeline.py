@@ -13,8 +13,6 @@ MAX_CHANGE_COUNT = 2_000
 class VerdictTimeline:
     """A verdict is the number of revisions that the epoch refutes, `UNSATISFIABLE` or `UNKNOWN`."""
 
-    __slots__ = ("changes",)
-
     def __init__(self, changes: Iterable[tuple[int, int]] = ()) -> None:
         self.changes = list(changes)
         """(first epoch, verdict), in order."""

@@ -20,8 +20,6 @@ class MemoryRows(dict[str, bytes]):
 
 
 class Transaction:
-    __slots__ = ("_deleted_prefixes", "_writes", "delays_report", "needs_sync", "store")
-
     def __init__(self, store: StoreReader) -> None:
         self.store = store
         self._writes: dict[str, object] = {}

@@ -11,7 +11,7 @@ from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
 from chanmesh.core.agent.storage.history import History
 from chanmesh.core.agent.storage.revisions import RevisionLog
-from chanmesh.core.io import StoreReader
+from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import AgentOptions
 from chanmesh.core.transaction import Transaction
 
@@ -33,6 +33,8 @@ class AgentContext:
         self.wall_clock = wall_clock
         self.counters: Counter[str] = Counter()
         self.vote_count = 0
+        self.output = AgentOutput()
+        """That of the running step, or of the next one."""
         self.transaction = transaction = Transaction(store)
         self.revisions = RevisionLog(operator, transaction, random_bytes)
         self.committed = CommittedState(transaction, self.revisions, random_bytes)

@@ -11,8 +11,6 @@ _NONE_DETACHED: Mapping[int, frozenset[str]] = {}
 
 
 class PeerDirectory:
-    __slots__ = ("_new_watched", "_unresponsive", "_watched", "detached", "presence", "unreachable")
-
     def __init__(self) -> None:
         self.presence: dict[str, Presence] = {}
         """The directory's advice. A peer without any counts as online."""

@@ -17,7 +17,6 @@ from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
-from chanmesh.core.io import AgentOutput
 from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.model.consent import restore_accepted
 from chanmesh.model.document import Document
@@ -229,12 +228,12 @@ class StoreRecovery:
         is_settled = self._committed.is_in_force and header.in_force.number == saved.number
         return is_settled and bool(self._committed.restrictions.find_withdrawn(header.values))
 
-    def step(self, now: float, output: AgentOutput) -> float:
+    def step(self, now: float) -> float:
         """Copy the own ends of a lost state. Return when to step again, or `inf` once attempts may run."""
         committed, header = self._committed, self._header
         if committed.is_in_force or not committed.links or header.standing is _UNREPORTED:
             return inf
-        if (wake_at := self._copier.step(now, output)) == inf and not header.state_epoch:
+        if (wake_at := self._copier.step(now)) == inf and not header.state_epoch:
             self._apply_unrecorded_vote()
         return wake_at
 

@@ -8,7 +8,6 @@ from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.recovery import StoreRecovery
-from chanmesh.core.io import AgentOutput
 from chanmesh.wire.control import ChangeState, Sync, Update
 
 
@@ -74,10 +73,10 @@ class StateReporter:
             self._reported, self._reported_attempts = state, initiated
             self._session.request_sync()
 
-    def send_reports(self, now: float, is_available: bool, output: AgentOutput) -> float:
-        """Add the messages that are due to `output`. Return when to call again."""
+    def send_reports(self, now: float, is_available: bool) -> float:
+        """Send the messages that are due. Return when to call again."""
         context, session, attempts = self._context, self._session, self._attempts.open
-        transaction, header = context.transaction, context.committed.header
+        transaction, header, output = context.transaction, context.committed.header, context.output
         if now >= self._log_ack_at:
             self._log_ack_at = inf
             transaction.require_sync(delays_report=True)

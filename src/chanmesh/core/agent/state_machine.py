@@ -268,30 +268,31 @@ class Agent:
 
     def step(self, now: float, has_backlog: bool = False) -> AgentOutput:
         """With `has_backlog`, old searches only receive, and stay due until a step without it."""
-        output, context = AgentOutput(), self._context
+        context, output = self._context, self._context.output
         wake_at = inf if self._is_writable else self._probe_store(now)
         if self._updates:
-            self._apply_updates(now, output)
+            self._apply_updates(now)
         self._apply_reachability(now)
-        copy_at = self._exchange_copies(now, output) if self._attempts.incarnation else inf
+        copy_at = self._exchange_copies(now) if self._attempts.incarnation else inf
         if (changes := self._committed.take_changes()) is not None:
             self._rebase_attempts(*changes, now)
         if not self._is_available:
             self._messages = []
             self._attempts.leave_all_attempts()
         elif self._attempts.incarnation and self._is_reported and copy_at == inf:
-            wake_at = self._step_attempts(now, output, has_backlog)
+            wake_at = self._step_attempts(now, has_backlog)
         if now < self._read_deadline and self._committed.is_in_force and self._committed.link_digests:
             wake_at = min(wake_at, self._read_deadline)
         elif self._is_reported:
             self.completed_read = self._session.answered_sequence
         self._delete_unused_rows()
         self._reporter.detect_changes(self._is_available)
-        wake_at = min(wake_at, self._reporter.send_reports(now, self._is_available, output))
+        wake_at = min(wake_at, self._reporter.send_reports(now, self._is_available))
         wake_at = min(wake_at, copy_at, context.peers.expires_at)
         output.wake_at = wake_at if wake_at < inf else None
         output.watched = context.peers.take_new_watched()
         context.transaction.move_to(output)
+        context.output = AgentOutput()
         return output
 
     def _probe_store(self, now: float) -> float:
@@ -307,16 +308,16 @@ class Agent:
             return now
         return self._write_probe_at
 
-    def _apply_updates(self, now: float, output: AgentOutput) -> None:
+    def _apply_updates(self, now: float) -> None:
         updates, self._updates, session = self._updates, [], self._session
         for update in updates:
             applied_epoch = (
                 self.applied_epoch if update.cluster_id == self._committed.header.cluster_id else 0
             )
             if session.check_update(update, applied_epoch):
-                self._apply_update(update, now, output)
+                self._apply_update(update, now)
 
-    def _apply_update(self, update: Update, now: float, output: AgentOutput) -> None:
+    def _apply_update(self, update: Update, now: float) -> None:
         attempts, committed = self._attempts, self._committed
         was_reported = self._is_reported
         is_base_lost = self._replayer.apply_update(update)
@@ -332,7 +333,7 @@ class Agent:
         attempts.is_held, self._announced = update.is_held, update.attempts
         self._reporter.on_update(update, now)
         if update.nightly_number:
-            self._answer_nightly_run(update.nightly_number, now, output)
+            self._answer_nightly_run(update.nightly_number, now)
         for closure in (*update.closures, *attempts.list_committed()):
             proof = self._auditor.proofs.get(closure.attempt)
             if closure.contradicting and proof is not None:
@@ -344,14 +345,14 @@ class Agent:
         if is_base_lost:
             attempts.leave_all_attempts()
         for attempt in update.attempts:
-            if attempt.is_global and (abort := attempts.follow_global_attempt(attempt, update, now)):
-                output.control_messages.append(abort)
+            if attempt.is_global:
+                attempts.follow_global_attempt(attempt, update, now)
         if self._is_writable and self._recovery.needs_new_revision(bool(self._auditor.proofs)):
             self.save_document(self.document, is_replacement=False)
         self._auditor.apply_notices(() if is_base_lost else update.proofs)
         self._change.update_state(self._auditor.list_owned_notices())
 
-    def _answer_nightly_run(self, number: int, now: float, output: AgentOutput) -> None:
+    def _answer_nightly_run(self, number: int, now: float) -> None:
         if number != self._nightly_number:
             self._nightly_number = number
             self._change.request_retry(now)
@@ -359,7 +360,7 @@ class Agent:
                 self._context.counters["recheck_failure_count"] += 1
                 self._recovery.on_gap(self.applied_epoch + 1, is_state_lost=True)
                 self._attempts.leave_all_attempts()
-        output.control_messages.append(Rechecked(number))
+        self._context.output.control_messages.append(Rechecked(number))
 
     def _apply_reachability(self, now: float) -> None:
         peers, changed = self._context.peers, list[str]()
@@ -395,7 +396,7 @@ class Agent:
         for state in self._attempts.open.values():
             state.rebase(peers, is_state_changed, now)
 
-    def _step_attempts(self, now: float, output: AgentOutput, has_backlog: bool) -> float:
+    def _step_attempts(self, now: float, has_backlog: bool) -> float:
         attempts, auditor = self._attempts, self._auditor
         if now < self._resume_at and not self._context.peers.is_complete:
             return self._resume_at
@@ -407,32 +408,38 @@ class Agent:
         self._announced = ()
         messages, self._messages = self._messages, []
         for sender, message in messages:
-            if not isinstance(message, Frame):
-                auditor.receive_message(sender, message, now)
-            elif self._recovery.owes_consent(sender):
-                output.peer_messages.append((sender, CopyRequest(0)))  # It retransmits the frame.
-            else:
-                attempts.deliver_frame(sender, message, now)
+            self._handle_peer_message(sender, message, now)
         wake_at = inf if attempts.is_held else self._change.schedule_attempts(now)
         self._what_ifs.reuse_answer()
         self._what_ifs.start_attempts(now)
-        wake_at = min(wake_at, attempts.step(now, output, has_backlog))
-        return min(wake_at, auditor.step(now, output))
+        wake_at = min(wake_at, attempts.step(now, has_backlog))
+        return min(wake_at, auditor.step(now))
 
-    def _exchange_copies(self, now: float, output: AgentOutput) -> float:
+    def _handle_peer_message(self, sender: str, message: PeerMessage, now: float) -> None:
+        context = self._context
+        try:
+            if isinstance(message, Frame):
+                if self._recovery.owes_consent(sender):
+                    context.output.peer_messages.append((sender, CopyRequest(0)))  # It retransmits the frame.
+                else:
+                    self._attempts.deliver_frame(sender, message, now)
+            elif isinstance(message, AuditMessage):
+                self._auditor.receive_message(sender, message, now)
+            elif not isinstance(message, CopyRequest):
+                self._recovery.receive_copy(sender, message)
+            elif message.epoch > self.applied_epoch:
+                self._session.request_catch_up()
+            else:
+                context.output.peer_messages.append((sender, build_copy(context, sender)))
+        except PeerProtocolError:
+            context.counters["bad_message_count"] += 1
+
+    def _exchange_copies(self, now: float) -> float:
         """Return when to step again while copies of lost ends are awaited, and otherwise `inf`."""
         messages, self._copy_messages = self._copy_messages, {}
         for (sender, _), message in messages.items() if self._is_reported else ():
-            try:
-                if not isinstance(message, CopyRequest):
-                    self._recovery.receive_copy(sender, message)
-                elif message.epoch > self.applied_epoch:
-                    self._session.request_catch_up()
-                else:
-                    output.peer_messages.append((sender, build_copy(self._context, sender)))
-            except PeerProtocolError:
-                self._context.counters["bad_message_count"] += 1
-        was_reported, wake_at = self._is_reported, self._recovery.step(now, output)
+            self._handle_peer_message(sender, message, now)
+        was_reported, wake_at = self._is_reported, self._recovery.step(now)
         if was_reported and not self._is_reported:
             self._attempts.leave_all_attempts()
             self._auditor.apply_notices(())

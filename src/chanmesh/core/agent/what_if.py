@@ -27,8 +27,6 @@ class WhatIf:
 
 
 class WhatIfTable:
-    __slots__ = ("_attempts", "_context", "_fitted", "_what_ifs", "finished_count")
-
     def __init__(self, context: AgentContext, attempts: AttemptTable) -> None:
         self._context = context
         self._attempts = attempts

@@ -21,8 +21,6 @@ _PLACEHOLDER_CELL = "(unknown)"
 class SearchAdapter:
     """Translates links for one engine, and skips those that it already has."""
 
-    __slots__ = ("_links", "outdated", "search")
-
     def __init__(self, search: Search, peers: Iterable[str]) -> None:
         self.search = search
         self.outdated = dict.fromkeys(peers)

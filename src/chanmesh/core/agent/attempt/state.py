@@ -17,7 +17,6 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.guard import satisfies_link
 from chanmesh.core.agent.link.state import build_end
-from chanmesh.core.io import AgentOutput
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.control import MAX_WAITING_FOR_COUNT, Abort, Progress, Revision, Vote
 from chanmesh.wire.declaration import Declaration
@@ -214,13 +213,15 @@ class AttemptState:
         if self._run is not None:
             self._run.write_rows(self.revision)
 
-    def report_progress(self, now: float, output: AgentOutput) -> None:
+    def report_progress(self, now: float) -> None:
         if now >= self._progress_at:
             interval_s = max(
                 self._progress_interval_s, min((now - self.started_at) / 8, MAX_PROGRESS_INTERVAL_S)
             )
             self._progress_at = now + interval_s
-            output.control_messages.append(Progress(self.id, self._has_conflict, self._is_refuted))
+            self._context.output.control_messages.append(
+                Progress(self.id, self._has_conflict, self._is_refuted)
+            )
 
     def close(self) -> None:
         self._exchange.record_last_values()
@@ -229,17 +230,17 @@ class AttemptState:
 
     # Stepping
 
-    def step(self, now: float, output: AgentOutput) -> None:
-        """Add this step's messages to `output`, and set `wake_at`."""
+    def step(self, now: float) -> None:
+        """Send this step's messages, and set `wake_at`."""
         self.is_vote_postponed = False
         if self.revision.deferred and not self._context.committed.may_defer(self.revision):
             self._request_abort()  # An older revision has bound a deferred member, and this would unbind it.
         if now >= self._timer_at:
             self._check_timers(now)
         self._propagate_changes()
-        self.wake_at = inf if self.abort or self._is_refuted else self._advance_search(now, output)
+        self.wake_at = inf if self.abort or self._is_refuted else self._advance_search(now)
         if self._blocking_peers:
-            self._request_detachment(now, output)
+            self._request_detachment(now)
         run, exchange = self._run, self._exchange
         has_timer = run is not None and now < run.wake_at < inf
         is_delayed = has_timer and self.id.is_global and self._overlay.values is None
@@ -250,15 +251,17 @@ class AttemptState:
             frames = exchange.take_frames(now, run.search.priority if run else ())
             if frames:
                 self._context.counters["message_count"] += len(frames)
-                output.peer_messages += frames
+                self._context.output.peer_messages += frames
                 self._start_timer(now)
         self.wake_at = min(self.wake_at, self._timer_at, exchange.wake_at)
 
-    def _request_detachment(self, now: float, output: AgentOutput) -> None:
+    def _request_detachment(self, now: float) -> None:
         if now >= self._detach_request_at:
             self._detach_request_at = now + self._context.options.progress_interval_s
             waiting_for, self._blocking_peers = tuple(self._blocking_peers)[:MAX_WAITING_FOR_COUNT], {}
-            output.control_messages.append(Progress(self.id, self._has_conflict, waiting_for=waiting_for))
+            self._context.output.control_messages.append(
+                Progress(self.id, self._has_conflict, waiting_for=waiting_for)
+            )
         else:
             self.wake_at = min(self.wake_at, self._detach_request_at)
 
@@ -270,7 +273,7 @@ class AttemptState:
                 self._run.install_links(changed)
                 self._run.wake_at = -inf
 
-    def _advance_search(self, now: float, output: AgentOutput) -> float:
+    def _advance_search(self, now: float) -> float:
         """Search and vote as far as possible. Return when to continue."""
         overlay = self._overlay
         if not self._needs_search and overlay.values is not None:
@@ -280,7 +283,7 @@ class AttemptState:
         if (run := self._run) is None:
             return now + self._progress_interval_s if self._needs_search else self._try_vote(now)
         if now >= run.wake_at:
-            self._step_search(run, now, output)
+            self._step_search(run, now)
         vote_at = self._try_vote(now) if run.search.is_consistent and not self.abort else inf
         return min(run.wake_at, vote_at, run.write_due_rows(self.revision, now))
 
@@ -308,7 +311,7 @@ class AttemptState:
                 except PeerProtocolError:
                     context.counters["bad_message_count"] += 1
 
-    def _step_search(self, run: SearchRun, now: float, output: AgentOutput) -> None:
+    def _step_search(self, run: SearchRun, now: float) -> None:
         if (result := run.step(now)) is None:
             self._request_abort((self._context.operator,))
             return
@@ -328,7 +331,7 @@ class AttemptState:
         elif result.refutation is not None:
             self.empty_nogood_id = result.refutation.nogood_id
         if result.items or (has_moved and not is_consistent) or result.wake_at == now:
-            self.report_progress(now, output)
+            self.report_progress(now)
 
     def _try_vote(self, now: float) -> float:
         """Vote if the candidate has settled. Otherwise return when it will have."""

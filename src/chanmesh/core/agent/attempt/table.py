@@ -8,8 +8,6 @@ from msgspec.structs import replace
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.io import AgentOutput
-from chanmesh.errors import PeerProtocolError
 from chanmesh.model.what_if import NeighbourWhatIf
 from chanmesh.wire.control import Abort, Closure, Outcome, Presence, Revision, Update
 from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
@@ -120,8 +118,8 @@ class AttemptTable:
         self.open[attempt.number], state.start_values = state, self._kept_values.pop(attempt.number, None)
         return state
 
-    def follow_global_attempt(self, attempt: AttemptId, update: Update, now: float) -> Abort | None:
-        """Go on without the detached members. Return an abort if this agent has left, and is not listed."""
+    def follow_global_attempt(self, attempt: AttemptId, update: Update, now: float) -> None:
+        """Go on without the detached members. Send an abort if this agent has left, and is not listed."""
         context, number = self._context, attempt.number
         detached = context.peers.get_detached(attempt).union(update.detached)
         context.peers.detached = {number: detached}
@@ -132,7 +130,8 @@ class AttemptTable:
         elif (state := self.open.get(number)) is not None and state.is_searching_with(detached):
             context.counters["search_restart_count"] += 1
             state.restart_search(update.version[1], now)
-        return Abort(attempt) if number in self._closed and context.operator not in update.detached else None
+        if number in self._closed and context.operator not in update.detached:
+            context.output.control_messages.append(Abort(attempt))
 
     def resume_attempts(self, now: float) -> None:
         for attempt, _ in list(self.dormant.values()):
@@ -165,13 +164,10 @@ class AttemptTable:
         state = self.open.get(frame.attempt.number)
         if state is None and frame.base != frame.sequence:
             state = self.join_attempt(frame.attempt, now)
-        try:
-            if state is not None:
-                state.receive_frame(sender, frame, now)
-        except PeerProtocolError:
-            self._context.counters["bad_message_count"] += 1
+        if state is not None:
+            state.receive_frame(sender, frame, now)
 
-    def step(self, now: float, output: AgentOutput, has_backlog: bool) -> float:
+    def step(self, now: float, has_backlog: bool) -> float:
         """Step the attempts that are due, the young ones first. Return when to step again.
 
         With `has_backlog`, old searches wait. So do retries, or the timeouts that it causes would prolong it.
@@ -183,11 +179,11 @@ class AttemptTable:
             if state.is_searching and now - state.started_at >= YOUNG_AGE_S and not state.is_vote_postponed:
                 old.append(state)
             elif not (has_backlog and state.id.retry_count):
-                state.step(now, output)
+                state.step(now)
                 has_young = True
         self._has_skipped_old = bool(old) and has_young and not self._has_skipped_old
         for state in () if self._has_skipped_old or has_backlog else old:
-            state.step(now, output)
+            state.step(now)
             self.open[state.id.number] = self.open.pop(state.id.number)
             if state.wake_at <= now:
                 break  # It has used a whole slice of local solving, and such searches take turns.
@@ -195,5 +191,5 @@ class AttemptTable:
         for number, state in self.open.items():
             wake_at = min(wake_at, state.wake_at)
             if state.is_batching:
-                output.batched_attempts.append(number)
+                self._context.output.batched_attempts.append(number)
         return wake_at

@@ -12,8 +12,7 @@ from chanmesh.core.agent.audit.trace import Trace
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.io import AgentOutput, format_number
-from chanmesh.errors import PeerProtocolError
+from chanmesh.core.transaction import Table
 from chanmesh.wire.control import AuditResult, ProofNotice, ProofReport, Revision
 from chanmesh.wire.peer import (
     FIRST_AUDIT_ROUND,
@@ -60,9 +59,10 @@ class Auditor:
         self._report_at = -inf
         self.sealer = ExclusionSealer(context)
         self.proofs: dict[int, Proof] = {}
-        for key, row in context.transaction.load_all("proof/", tuple[AttemptId, UnsatCore, bytes | None]):
-            self.proofs[int(key)] = Proof(*row, notice=ProofNotice(int(key), 0, ()))
-            attempts.dormant.pop(int(key), None)
+        self._rows = Table(context.transaction, "proof/", int, tuple[AttemptId, UnsatCore, bytes | None])
+        for number, row in self._rows.items():
+            self.proofs[number] = Proof(*row, notice=ProofNotice(number, 0, ()))
+            attempts.dormant.pop(number, None)
 
     def apply_notices(self, notices: Iterable[ProofNotice]) -> None:
         """Take the leader's list of this agent's proofs, after leaving the attempts that are over."""
@@ -72,8 +72,7 @@ class Auditor:
                 self._apply_notice(proof, listed[number])
             elif proof.notice or number not in self._attempts.open:
                 del self.proofs[number]
-                if proof.notice:
-                    self._context.transaction.delete(f"proof/{format_number(number)}")
+                self._rows.remove(number)
 
     def _apply_notice(self, proof: Proof, notice: ProofNotice) -> None:
         previous, proof.notice = proof.notice, notice
@@ -83,8 +82,7 @@ class Auditor:
                 proof.core, proof.empty_nogood_id = proof.snapshots[notice.digest]
             proof.snapshots.clear()
             proof.containment.clear()
-            row = (proof.attempt, proof.core, proof.empty_nogood_id)
-            self._context.transaction.put(f"proof/{format_number(notice.attempt)}", row)
+            self._rows.put(notice.attempt, (proof.attempt, proof.core, proof.empty_nogood_id))
             self._context.transaction.require_sync()
         # A peer's request can start a round before the leader's notice of it arrives.
         last_round = max(previous.round if previous else FIRST_AUDIT_ROUND, notice.round)
@@ -96,16 +94,13 @@ class Auditor:
     # Audits
 
     def receive_message(self, sender: str, message: AuditMessage, now: float) -> None:
-        try:
-            if isinstance(message, NonceMessage):
-                self.sealer.receive_nonce(sender, message)
-            elif not isinstance(message, TraceRequest):
-                if (proof := self.proofs.get(message.attempt.number)) and proof.trace:
-                    proof.trace.receive_reply(sender, message)
-            elif (trace := self._find_trace(message, now)) is not None:
-                trace.receive_request(sender, message)
-        except PeerProtocolError:
-            self._context.counters["bad_message_count"] += 1
+        if isinstance(message, NonceMessage):
+            self.sealer.receive_nonce(sender, message)
+        elif not isinstance(message, TraceRequest):
+            if (proof := self.proofs.get(message.attempt.number)) and proof.trace:
+                proof.trace.receive_reply(sender, message)
+        elif (trace := self._find_trace(message, now)) is not None:
+            trace.receive_request(sender, message)
 
     def _find_trace(self, request: TraceRequest, now: float) -> Trace | None:
         proof, is_first = self.proofs.get(request.attempt.number), request.round == FIRST_AUDIT_ROUND
@@ -116,7 +111,8 @@ class Auditor:
 
     def _open_first_trace(self, state: AttemptState) -> Trace:
         state.begin_audit()
-        trace = Trace(self._context, state.id, FIRST_AUDIT_ROUND, state.index, state.collect_declarations())
+        known = UnsatCore(declarations=state.collect_declarations())
+        trace = Trace(self._context, state.id, FIRST_AUDIT_ROUND, state.index, known)
         self.proofs[state.id.number] = Proof(state.id, trace.core, trace=trace)
         return trace
 
@@ -125,15 +121,13 @@ class Auditor:
         if proof.trace is None or proof.trace.round < round_number:
             saved, in_force = context.revisions.saved, context.committed.held_revision
             index = context.committed.get_index(saved if self._is_contained(proof, saved) else in_force)
-            proof.trace = Trace(
-                context, proof.attempt, round_number, index, proof.core.declarations, proof.core.cells
-            )
+            proof.trace = Trace(context, proof.attempt, round_number, index, proof.core)
             if proof.empty_nogood_id is not None:
                 proof.trace.open_root(proof.empty_nogood_id)
         return proof.trace if proof.trace.round == round_number else None
 
-    def step(self, now: float, output: AgentOutput) -> float:
-        """Add this step's messages to `output`, and return when to step again."""
+    def step(self, now: float) -> float:
+        """Advance the audits, and return when to step again."""
         for number, state in self._attempts.open.items():
             if state.empty_nogood_id is not None and number not in self.proofs:
                 self._open_first_trace(state).open_root(state.empty_nogood_id)
@@ -143,8 +137,8 @@ class Auditor:
             if (trace := proof.trace) is None:
                 continue
             if trace.has_work and number in self._attempts.open:
-                self._attempts.open[number].report_progress(now, output)
-            wake_at = min(wake_at, trace.step(now, output.peer_messages))
+                self._attempts.open[number].report_progress(now)
+            wake_at = min(wake_at, trace.step(now))
             if trace.result != proof.result:
                 if now >= self._report_at:
                     self._report_at = now + REPORT_INTERVAL_S
@@ -152,7 +146,7 @@ class Auditor:
                 else:
                     wake_at = min(wake_at, self._report_at)
         owned = [each.core for each in self._list_owned() if each.attempt.kind is not AttemptKind.WHAT_IF]
-        return min(wake_at, self.sealer.step([] if self._attempts.is_held else owned, now, output))
+        return min(wake_at, self.sealer.step([] if self._attempts.is_held else owned, now))
 
     # Reports
 

@@ -10,9 +10,8 @@ from math import inf
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.sealing import Exclusion, seal_exclusion
-from chanmesh.core.io import AgentOutput
-from chanmesh.wire.control import NO_REVISION, Presence
-from chanmesh.wire.peer import NonceMessage, PeerMessage
+from chanmesh.wire.control import Presence
+from chanmesh.wire.peer import NonceMessage
 
 OFFER_INTERVAL_S = 10.0
 
@@ -26,7 +25,6 @@ class ExclusionSealer:
         self._answered: set[str] = set()
         self._receivers: Container[str] = ()
         self._awaited: list[str] = []
-        self._replies: list[tuple[str, PeerMessage]] = []
         self._inputs: object = None
         self._deadline = self._retry_at = inf
         self._offer_at = -inf
@@ -48,7 +46,8 @@ class ExclusionSealer:
             self._answered.add(sender)
 
     def _send_nonce(self, peer: str) -> None:
-        self._replies.append((peer, NonceMessage(self._context.committed.index.get_declaration(peer).nonce)))
+        nonce = self._context.committed.index.get_declaration(peer).nonce
+        self._context.output.peer_messages.append((peer, NonceMessage(nonce)))
 
     def _offer_nonces(self, now: float) -> float:
         """Return when to offer them again."""
@@ -65,11 +64,9 @@ class ExclusionSealer:
         if peer in self._receivers:
             self._inputs = None
 
-    def step(self, owned: Sequence[UnsatCore], now: float, output: AgentOutput) -> float:
+    def step(self, owned: Sequence[UnsatCore], now: float) -> float:
         """`owned` has the cores of the proofs against the saved revision. Return when to step again."""
         context, offer_at = self._context, self._offer_nonces(now)
-        output.peer_messages += self._replies
-        self._replies = []
         if not owned:
             self._exclusions, self._inputs, self._deadline, self._awaited = None, None, inf, []
             return offer_at
@@ -84,14 +81,15 @@ class ExclusionSealer:
             return offer_at
         if now >= self._retry_at:
             self._retry_at = now + context.options.retransmit_timeout_s
-            output.peer_messages += [(peer, NonceMessage()) for peer in self._awaited]
+            context.output.peer_messages += [(peer, NonceMessage()) for peer in self._awaited]
         return min(self._retry_at, offer_at)
 
     def _seal_declarations(self, owned: Sequence[UnsatCore], may_wait: bool) -> None:
         context, committed = self._context, self._context.committed
         index = committed.get_index(context.revisions.saved)
-        base = committed.index if committed.is_in_force else committed.get_index(NO_REVISION)
-        peers = [peer for peer in index.find_changed_peers(base) if peer in index.declarations]
+        base = committed.index if committed.is_in_force else None
+        changed = index.find_changed_peers(base) if base else index.declarations
+        peers = [peer for peer in changed if peer in index.declarations]
         self._receivers = set(peers)
         context.peers.watch_peers(peers)
         linked = committed.collect_verified_declarations()
@@ -105,14 +103,9 @@ class ExclusionSealer:
         ]
         self._exclusions, self._sealed_for = None, self._get_versions()
         if not may_wait or all(peer in nonces for peer in self._awaited):
-            self._exclusions = {
-                peer: seal_exclusion(
-                    Exclusion(
-                        index.get_declaration(peer),
-                        base.get_declaration(peer) if committed.is_in_force else None,
-                    ),
-                    nonces.get(peer),
-                    context.operator,
+            self._exclusions = {}
+            for peer in peers:
+                exclusion = Exclusion(
+                    index.get_declaration(peer), base.get_declaration(peer) if base else None
                 )
-                for peer in peers
-            }
+                self._exclusions[peer] = seal_exclusion(exclusion, nonces.get(peer), context.operator)

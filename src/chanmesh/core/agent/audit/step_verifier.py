@@ -1,10 +1,10 @@
 """Opens an agent's logged derivation steps for the independent checker, and collects what they used."""
 
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from itertools import chain
 
-from msgspec import to_builtins
+from msgspec import Struct, to_builtins
 
 from chanmesh.checkers.coded_step import CodedNogood, ReadableNogood, reduce_coded_step
 from chanmesh.checkers.counting_step import (
@@ -15,10 +15,10 @@ from chanmesh.checkers.counting_step import (
     are_claims_contradictory,
 )
 from chanmesh.checkers.derivation_step import Atom, Membership, StepChecker, Terms
-from chanmesh.core.agent.audit.unsat_core import UsedEntries
-from chanmesh.core.agent.link.binding import bind_constraints
+from chanmesh.core.agent.audit.unsat_core import list_usable_constraints
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import derive_literal_key
+from chanmesh.model.document import split_reference
 from chanmesh.search.derivation import Derivation, open_literal
 from chanmesh.search.sealing import PSEUDONYM_BYTES, derive_cell_alias, derive_pseudonym, derive_slot_alias
 from chanmesh.wire.declaration import Declaration
@@ -30,6 +30,16 @@ from chanmesh.wire.fields import (
     Slots,
     decode_coded_token,
 )
+from chanmesh.wire.peer import UsedConstraint
+
+
+class UsedEntries(Struct):
+    """The entries that the checked steps needed."""
+
+    cells: set[str] = set()
+    rules: set[str] = set()
+    links: dict[str, list[UsedConstraint]] = {}
+    """For each neighbour whose constraints were used, or whose link key opened a literal."""
 
 
 def _open_claim(claim: BlockClaim, occupants: Mapping[bytes, Occupant]) -> Iterator[CellFacts]:
@@ -76,42 +86,42 @@ class ProofStepVerifier:
         self._operator = index.document.operator
         self.declarations = declarations
         self._tag = attempt_tag
-        document = to_builtins(index.document)
-        self._checker = StepChecker(document)
-        self._rules = [
-            Entry(("rule", name), rule["cells"], rule) for name, rule in document.get("rules", {}).items()
-        ]
         self._sealers = {
             derive_pseudonym(self._derive_key(peer), attempt_tag, self._operator): peer
             for peer in declarations
         }
         self._atoms: dict[SealedLiteral, Atom] = {}
         self._constraints: dict[str, list[Entry]] = {}
+        self._usable: dict[Hashable, UsedConstraint] = {}
         self._needed: set[Hashable] = set()
         self._is_well_formed = False
         self._direct_keys: list[Hashable] = []
         """The entries that the started step uses without the solver."""
 
+    @cached_property
+    def _checker(self) -> StepChecker:
+        return StepChecker(to_builtins(self._index.document))
+
     def _derive_key(self, peer: str) -> bytes:
         return derive_literal_key(self._index.get_declaration(peer), self.declarations[peer])
 
-    def _find_sealer(self, literal: SealedLiteral) -> str | None:
-        """Return the neighbour that wrote `literal`, if it is about one of this operator's cells."""
-        owner, token = literal
-        return self._sealers.get(token[:PSEUDONYM_BYTES]) if owner == self._operator else None
-
     def _open_literal(self, literal: SealedLiteral) -> Atom:
+        """A literal about an own cell is sealed by the neighbour that wrote it."""
         owner, token = literal
-        if (sealer := self._find_sealer(literal)) is not None:
-            self.used.links.add(sealer)
-            cells = self._index.get_declaration(sealer).cells + self._core_cells
-            opened = open_literal(literal, self._derive_key(sealer), self._tag, cells)
-            return Membership(*opened) if opened else token
-        if owner in self.declarations:
-            self.used.links.add(owner)
-            opened = open_literal(literal, self._derive_key(owner), self._tag, self.declarations[owner].cells)
-            return Membership(f"{owner}/{opened[0]}", opened[1]) if opened else token
-        return token
+        is_own = owner == self._operator
+        peer = self._sealers.get(token[:PSEUDONYM_BYTES]) if is_own else owner
+        if peer is None or peer not in self.declarations:
+            return token
+        self.used.links.setdefault(peer, [])
+        names = self._name_cells(owner, peer)
+        opened = open_literal(literal, self._derive_key(peer), self._tag, names)
+        return Membership(names[opened[0]], opened[1]) if opened else token
+
+    def _name_cells(self, owner: str, peer: str) -> dict[str, str]:
+        """Return the checker's name for each cell of `owner` on the link to `peer`."""
+        if owner == peer:
+            return {cell: f"{peer}/{cell}" for cell in self.declarations[peer].cells}
+        return {cell: cell for cell in self._index.get_declaration(peer).cells + self._core_cells}
 
     def _open_terms(self, nogood: Nogood) -> list[list[Atom]]:
         for literal in chain.from_iterable(nogood.terms):
@@ -126,25 +136,23 @@ class ProofStepVerifier:
         occupants, claim_slots = {}, [slots for slots in claim_slots if len(slots) == len(blocks)]
         for peer in peers:
             key = self._derive_key(peer)
-            own_cells = self._index.get_declaration(peer).cells + self._core_cells
-            cells = [(self._operator, cell, cell) for cell in own_cells]
-            cells += [(peer, cell, f"{peer}/{cell}") for cell in self.declarations[peer].cells]
-            for owner, cell, name in cells:
-                occupants[alias := derive_cell_alias(key, self._tag, owner, cell)] = Occupant(name, 0, blocks)
-                for slots in claim_slots:
-                    occupants[derive_slot_alias(key, alias, blocks, slots)] = Occupant(name, 0, slots)
+            for owner in (self._operator, peer):
+                for cell, name in self._name_cells(owner, peer).items():
+                    alias = derive_cell_alias(key, self._tag, owner, cell)
+                    occupants[alias] = Occupant(name, 0, blocks)
+                    for slots in claim_slots:
+                        occupants[derive_slot_alias(key, alias, blocks, slots)] = Occupant(name, 0, slots)
         return occupants
 
     def _list_constraints(self, peer: str) -> list[Entry]:
         """Return the constraints with `peer`, each with its cells in the order of its declarer."""
         if peer not in self._constraints:
             entries = self._constraints[peer] = []
-            for bound in bind_constraints(self._index.get_declaration(peer), self.declarations[peer]):
-                key = ("constraint", peer, bound.name, bound.is_own, bound.own_cell)
-                cells = [bound.own_cell, f"{peer}/{bound.peer_cell}"]
-                entries.append(
-                    Entry(key, cells if bound.is_own else cells[::-1], to_builtins(bound.constraint))
-                )
+            for each in list_usable_constraints(self._index.get_declaration(peer), self.declarations[peer]):
+                first, second = each.bound.cells
+                cells = [first, second] if each.is_own else [f"{peer}/{first}", split_reference(second)[1]]
+                self._usable[key := ("constraint", peer, each.name, each.is_own)] = each
+                entries.append(Entry(key, cells, to_builtins(each.bound)))
         return self._constraints[peer]
 
     def start_step(self, derivation: Derivation, premises: Sequence[Nogood]) -> None:
@@ -198,10 +206,15 @@ class ProofStepVerifier:
 
     def _reduce_count(self, derivation: Derivation, peers: Sequence[str]) -> tuple[CountingReduction, bool]:
         """Return what remains of the claim or certificates in `derivation`, and whether the rest is valid."""
-        entries = chain(self._rules, *map(self._list_constraints, peers))
+        rules = [
+            Entry(("rule", name), rule.cells, to_builtins(rule))
+            for name, rule in self._index.document.rules.items()
+        ]
+        entries = chain(rules, *map(self._list_constraints, peers))
         reduction = CountingReduction(self._checker.domains, entries)
         if (claim := derivation.nogood.claim) is not None:
-            self.used.links.update(peers)  # A repeated audit needs their keys to open the aliases.
+            for peer in peers:  # A repeated audit needs their keys to open the aliases.
+                self.used.links.setdefault(peer, [])
             occupants = self._open_aliases(peers, claim.blocks, derivation.claim_slots)
             return reduction, all(map(reduction.add_claim, _open_claim(claim, occupants)))
         clauses = []
@@ -232,7 +245,5 @@ class ProofStepVerifier:
             case ("rule", str(name)):
                 used.rules.add(name)
                 used.cells.update(self._index.document.rules[name].cells)
-            case ("constraint", str(peer), str(name), bool(is_own), str(cell)):
-                used.constraints.add((peer, name, is_own))
-                used.cells.add(cell)
-                used.links.add(peer)
+            case ("constraint", str(peer), _, _):
+                used.links.setdefault(peer, []).append(self._usable[key])

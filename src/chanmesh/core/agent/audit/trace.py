@@ -8,9 +8,8 @@ the shortest paths in the derivation, and not of the longest.
 """
 
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from math import inf
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
@@ -26,14 +25,10 @@ from chanmesh.wire.peer import (
     DIGEST_MODULUS,
     FIRST_AUDIT_ROUND,
     AttemptId,
-    PeerMessage,
     TraceReply,
     TraceRequest,
     UsedConstraint,
 )
-
-if TYPE_CHECKING:
-    from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 
 RETRY_INTERVAL_S = 1.5
 CHECKS_PER_STEP = 8
@@ -47,10 +42,12 @@ class Trace:
         attempt: AttemptId,
         round_number: int,
         index: DeclarationIndex,
-        declarations: Mapping[str, Declaration],
-        core_cells: Iterable[str] = (),
+        known: UnsatCore,
     ) -> None:
-        """The steps are checked against `index` and the links. `declarations` replace committed ends."""
+        """The steps are checked against `index` and the links. The ends in `known` take precedence."""
+        # Most agents never audit, so they do not pay for the checker's imports.
+        from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
+
         self.round = round_number
         self.core = UnsatCore()
         self.result: AuditResult | None = None
@@ -58,9 +55,8 @@ class Trace:
         self._context = context
         self._attempt = attempt
         self._index = index
-        self._core_cells = tuple(core_cells)
-        self._declarations = {**context.committed.collect_verified_declarations(), **declarations}
-        self._verifier: ProofStepVerifier | None = None
+        self._declarations = context.committed.collect_verified_declarations() | known.declarations
+        self._verifier = ProofStepVerifier(index, self._declarations, attempt.tag, tuple(known.cells))
         self._nogoods: dict[bytes, Nogood] = {}
         self._waiting: dict[bytes, list[Derivation]] = {}
         """For each premise that its author has yet to send, the own steps that lack no earlier one."""
@@ -72,7 +68,6 @@ class Trace:
         self._unsent_codebooks: dict[tuple[str, bytes], Codebook] = {}
         self._served: set[bytes] = set()
         self._unanswered: dict[bytes, tuple[str, TraceRequest]] = {}
-        self._outbox: list[tuple[str, PeerMessage]] = []
         self._retry_at = inf
 
     def open_root(self, nogood_id: bytes) -> None:
@@ -91,7 +86,7 @@ class Trace:
             self._open_steps(request.nogood_ids, request.depth)
         nogoods = [self._nogoods[each] for each in request.nogood_ids if each in self._nogoods]
         own = [nogood for nogood in nogoods if nogood.author == self._context.operator]
-        self._outbox.append((sender, TraceReply(self._attempt, request.token, own)))
+        self._context.output.peer_messages.append((sender, TraceReply(self._attempt, request.token, own)))
 
     def receive_reply(self, sender: str, reply: TraceReply) -> None:
         receiver, request = self._unanswered.get(reply.token, (None, None))
@@ -108,8 +103,8 @@ class Trace:
         missing = next((each.id for each in derivation.premises if each.id in self._waiting), None)
         (self._ready if missing is None else self._waiting[missing]).append(derivation)
 
-    def step(self, now: float, messages: list[tuple[str, PeerMessage]]) -> float:
-        """Check some steps, add this step's messages to `messages`, and return when to step again."""
+    def step(self, now: float) -> float:
+        """Check some steps, repeat the unanswered requests, and return when to step again."""
         self._check_steps()
         if not (self._ready or self._waiting) or self._is_failed:
             self._register_used_entries()
@@ -118,10 +113,8 @@ class Trace:
             self._unsent_codebooks = {}
             digest = (self._digest % DIGEST_MODULUS).to_bytes(16)
             self.result = AuditResult(self.round, digest, self._depth, self._is_failed)
-        messages += self._outbox
-        self._outbox = []
         if now >= self._retry_at:
-            messages += self._unanswered.values()
+            self._context.output.peer_messages += self._unanswered.values()
             self._retry_at = inf
         self._retry_at = min(self._retry_at, now + RETRY_INTERVAL_S) if self._unanswered else inf
         return now if self.has_work else self._retry_at
@@ -184,17 +177,15 @@ class Trace:
         )
         self._digest += int.from_bytes(token)
         self._unanswered[token] = (peer, request)
-        self._outbox.append((peer, request))
+        self._context.output.peer_messages.append((peer, request))
 
     def _check_steps(self) -> None:
         for _ in range(CHECKS_PER_STEP):
             if not self.has_work:
                 return
-            derivation, verifier = self._ready[0], self._get_verifier()
+            premises, verifier = self._ready[0].premises, self._verifier
             if not self._is_checking:
-                verifier.start_step(
-                    derivation, [self._nogoods[premise.id] for premise in derivation.premises]
-                )
+                verifier.start_step(self._ready[0], [self._nogoods[premise.id] for premise in premises])
             is_valid = verifier.continue_step()
             self._is_checking = is_valid is None
             if is_valid is None:
@@ -203,35 +194,18 @@ class Trace:
             self._is_failed = not is_valid
             self._ready.popleft()
 
-    def _get_verifier(self) -> "ProofStepVerifier":
-        if self._verifier is None:
-            # Most agents never audit, so they do not pay for the checker's imports.
-            from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
-
-            self._verifier = ProofStepVerifier(
-                self._index, self._declarations, self._attempt.tag, self._core_cells
-            )
-        return self._verifier
-
     def _register_used_entries(self) -> None:
         """Add what the checked steps needed to `core`, and tell the other end of each new constraint."""
         # A later round may pick a redundant constraint that its other end has deleted since.
-        if self._verifier is None or self.round != FIRST_AUDIT_ROUND:
+        if self.round != FIRST_AUDIT_ROUND:
             return
-        entries, core, index = self._verifier.used, self.core, self._index
-        core.cells.update((name, index.document.cells[name]) for name in sorted(entries.cells))
-        core.rules.update((name, index.document.rules[name]) for name in sorted(entries.rules))
-        for peer in sorted(entries.links):
+        used, core, document = self._verifier.used, self.core, self._index.document
+        core.cells.update((name, document.cells[name]) for name in sorted(used.cells))
+        core.rules.update((name, document.rules[name]) for name in sorted(used.rules))
+        for peer, constraints in sorted(used.links.items()):
             core.declarations.setdefault(peer, self._declarations[peer])
-        for peer in sorted({peer for peer, _, _ in entries.constraints}):
-            usable = list_usable_constraints(index.get_declaration(peer), self._declarations[peer])
-            used = [each for each in usable if (peer, each.name, each.is_own) in entries.constraints]
-            if new := [
-                replace(each, is_own=not each.is_own)
-                for each in used
-                if core.add_constraint(peer, each, index)
-            ]:
-                self._send_request(peer, 0, [], new)
+            if new := [each for each in constraints if core.add_constraint(peer, each, self._index)]:
+                self._send_request(peer, 0, [], [replace(each, is_own=not each.is_own) for each in new])
 
     def _register_constraints(self, peer: str, used: list[UsedConstraint], declaration: Declaration) -> None:
         if not set(list_usable_constraints(self._index.get_declaration(peer), declaration)).issuperset(used):

@@ -13,17 +13,6 @@ from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.peer import UsedConstraint
 
 
-class UsedEntries(Struct):
-    """The names of the entries that the checked steps needed."""
-
-    cells: set[str] = set()
-    rules: set[str] = set()
-    constraints: set[tuple[str, str, bool]] = set()
-    """(neighbour, name, whether this operator declares it)."""
-    links: set[str] = set()
-    """The neighbours whose constraints were used, or whose link keys opened a literal."""
-
-
 def list_usable_constraints(own: Declaration, peer: Declaration) -> list[UsedConstraint]:
     declared = {True: dict(own.constraints), False: dict(peer.constraints)}
     return [

@@ -8,7 +8,6 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, hash_declarations
 from chanmesh.core.agent.link.state import UNKNOWN_END, LinkEnd, build_end, map_values
-from chanmesh.core.io import AgentOutput
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.peer import CopyReply, CopyRequest
 
@@ -23,8 +22,6 @@ def build_copy(context: AgentContext, peer: str) -> CopyReply:
 
 
 class LinkCopier:
-    __slots__ = ("_answered", "_asked_at", "_context", "_guessed", "_keys", "_retry_at")
-
     def __init__(self, context: AgentContext) -> None:
         self._context = context
         self._answered: set[str] = set()
@@ -55,7 +52,7 @@ class LinkCopier:
         self._answered.add(peer)
         return True
 
-    def step(self, now: float, output: AgentOutput) -> float:
+    def step(self, now: float) -> float:
         """Return when to step again while a reachable neighbour owes its copy, and otherwise `inf`."""
         context, peers, links = self._context, self._context.peers, self._context.committed.links
         awaited = sorted(links.keys() - self._answered - peers.unreachable.keys())
@@ -67,7 +64,7 @@ class LinkCopier:
                 peers.mark_unresponsive(peer, now)
                 del self._asked_at[peer]
             elif is_retry_due or peer not in asked_at:
-                output.peer_messages.append((peer, CopyRequest(context.committed.header.state_epoch)))
+                context.output.peer_messages.append((peer, CopyRequest(context.committed.header.state_epoch)))
         if awaited:
             return self._retry_at
         if self._guessed != (inputs := (context.revisions.saved, len(self._answered), len(links))):

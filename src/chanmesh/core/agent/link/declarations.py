@@ -46,16 +46,6 @@ def _group_toggled_cells(old: Document, new: Document) -> dict[str, list[str]]:
 class DeclarationIndex:
     """The declarations of one revision of a document."""
 
-    __slots__ = (
-        "__weakref__",
-        "_refusals",
-        "_secret",
-        "_suspended",
-        "declarations",
-        "document",
-        "peers_by_cell",
-    )
-
     def __init__(
         self,
         document: Document,

@@ -16,8 +16,6 @@ def _get_prefix(number: int) -> str:
 
 
 class AttemptRows:
-    __slots__ = ("_transaction", "stored")
-
     def __init__(self, transaction: Transaction) -> None:
         self._transaction = transaction
         self.stored = Table(transaction, "joined/", int, tuple[AttemptId, Revision])

@@ -16,8 +16,6 @@ class _ShownChannels(Struct, array_like=True, gc=False):
 
 
 class DisclosureLog:
-    __slots__ = ("_cells", "_unsaved")
-
     def __init__(self, transaction: Transaction) -> None:
         self._cells = Table(transaction, "disclosure/", str, _ShownChannels)
         self._unsaved: dict[str, None] = {}

@@ -50,8 +50,6 @@ def _extend_delta(delta: Delta, old: Document, new: Document) -> Delta | None:
 
 
 class DocumentRows:
-    __slots__ = ("_deltas", "_snapshots", "documents")
-
     def __init__(self, transaction: Transaction) -> None:
         self._snapshots = Table(transaction, "document/", int, Document)
         self._deltas = Table(transaction, "delta/", int, Delta)
