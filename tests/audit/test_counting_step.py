@@ -156,7 +156,7 @@ def test_each_member_is_told_exactly_its_entries_in_the_clique():
     for derivation, premises in proof[1:]:
         operator = derivation.nogood.author
         used = verify_step(network, derivation, premises)
-        names = used.rules | {each.name for row in used.links.values() for each in row}
+        names = used.rules.keys() | {each.name for row in used.constraints.values() for each in row}
         assert names <= clique_entries
         assert len(names) == (11 if operator == owners[0] else 6)
 
@@ -165,7 +165,7 @@ def test_claim_uses_the_link_of_each_alias_even_without_its_constraints():
     network, [_, (derivation, premises), *_] = refute_instance(build_unequal_lists(7, Random(1)))
     claim_only = replace(derivation, nogood=replace_cells(derivation.nogood, excluded=()))
     used = verify_step(network, claim_only, premises)
-    assert not any(used.links.values()) and used.links.keys() == set(derivation.peers) != set()
+    assert not used.constraints and used.declarations.keys() == set(derivation.peers) != set()
 
 
 def test_count_honours_locked_cells_and_refuses_a_negative_weight():
@@ -174,7 +174,7 @@ def test_count_honours_locked_cells_and_refuses_a_negative_weight():
     derivation = Derivation(Nogood(bytes(16), "a", ()), (), (), (Certificate(cells, ((0, 1),)),))
     assert verify_step(SearchNetwork([document]), derivation, []) is None
     locked = apply_patch(document, {"cells": {name: {"locked": 0} for name in document.cells}})
-    assert verify_step(SearchNetwork([locked]), derivation, []).rules == {"r0"}
+    assert verify_step(SearchNetwork([locked]), derivation, []).rules.keys() == {"r0"}
     cells = tuple(replace(cell, channels=(0, 1)) for cell in cells)
     derivation = replace(derivation, certificates=(Certificate(cells, ((0, 1), (2, 1), (50, -1))),))
     assert verify_step(SearchNetwork([document]), derivation, []) is None
@@ -187,4 +187,4 @@ def test_step_that_uses_only_premises_reports_the_cell_whose_domain_it_exhausts(
     log = {derivation.nogood.id: derivation for derivation in map(decode_derivation, rows)}
     root = log[network.refutation.nogood_id]
     used = verify_step(network, root, [log[premise.id].nogood for premise in root.premises])
-    assert not any(used.links.values()) and len(used.cells) == 1
+    assert not used.constraints and len(used.cells) == 1

@@ -422,7 +422,7 @@ def leader_crashes_with_one_of_two_votes(_):
 
 
 def accept_step(self):
-    self.used.cells.add("x")
+    self.used.add_cells(["x"], self._index)
     return True
 
 
@@ -509,7 +509,7 @@ def replacement_consents_to_more_than_the_lost_document(_):
 
 
 def ignore_lost_links(monkeypatch):
-    replace_result(SearchAdapter, "_pin_cells", None)(monkeypatch)
+    replace_result(SearchAdapter, "pin_cells", None)(monkeypatch)
     replace_result(VoteBuilder, "list_blockers", ())(monkeypatch)
     replace_result(CommitRule, "is_admissible", True)(monkeypatch)
 

@@ -80,7 +80,7 @@ def pin_other_channels(monkeypatch):
         values = tuple(channel + 1 for channel in link.own.values)
         pin(adapter, peer, own, replace(link, own=replace(link.own, values=values)))
 
-    wrap_method(SearchAdapter, "_pin_cells", pin_next_channels)(monkeypatch)
+    wrap_method(SearchAdapter, "pin_cells", pin_next_channels)(monkeypatch)
 
 
 def forget_the_last_epoch_in_a_gap(monkeypatch):

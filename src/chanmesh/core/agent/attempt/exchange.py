@@ -48,15 +48,13 @@ class Exchange:
 
     def _get_timer_factor(self, now: float, max_age_s: float) -> float:
         """Return the factor of a global attempt while it is young. Later, only hard regions send frames."""
-        return self._context.options.get_timer_factor(
-            self._attempt.is_global and now < self._started_at + max_age_s
-        )
+        return self._overlay.timer_factor if now < self._started_at + max_age_s else 1.0
 
     def open_session(self, peer: str) -> PeerSession:
-        session = self.sessions.get(peer)
-        if session is None:
-            session = self.sessions[peer] = PeerSession()
-        return session
+        if peer not in self.sessions:
+            self._overlay.open_link(peer)
+            self.sessions[peer] = PeerSession()
+        return self.sessions[peer]
 
     def announce_changes(self) -> None:
         """Send the own end of every changed link from now on, because other agents take part."""
@@ -67,7 +65,6 @@ class Exchange:
     def resend_ends(self, peers: Iterable[str]) -> None:
         """Send the own end to `peers` also if it is the committed one, in case they hold another."""
         for peer in peers:
-            self._overlay.open_link(peer)
             self.open_session(peer).sent_handshake = None
             self.outgoing[peer] = None
 
@@ -78,10 +75,7 @@ class Exchange:
             self.outgoing[peer] = None
 
     def send_item(self, peer: str, key: Hashable, item: SearchItem) -> None:
-        session = self.sessions.get(peer)
-        if session is None:
-            self._overlay.open_link(peer)
-            session = self.open_session(peer)
+        session = self.open_session(peer)
         session.enqueue(key, item)
         session.has_items = True
         self.outgoing[peer] = None
@@ -99,17 +93,12 @@ class Exchange:
         frames = session.accept(frame, self._incarnation, now)
         for delivered in frames:
             overlay.receive_end(peer, delivered.handshake, delivered.values)
-            if (
-                delivered.handshake is not None
-                and delivered.handshake.needs_reply
-                and not session.has_replied
-            ):
+            if delivered.handshake and delivered.handshake.needs_reply and not session.has_replied:
                 session.has_replied = True
                 self.resend_ends((peer,))
         if self._is_announcement_deferred and not link.is_full:
             self.announce_changes()
-        if frames and session.is_paced != (load.pace_ms > 0):
-            session.is_frame_due = True
+        session.is_frame_due |= bool(frames) and session.is_paced != (load.pace_ms > 0)
         if session.is_frame_due or session.has_queued:
             self.outgoing[peer] = None
         return has_restarted, frames
@@ -152,19 +141,16 @@ class Exchange:
         inbox's delay does not count, because the acknowledgement may be waiting there.
         """
         options, peers, attempt = self._context.options, self._context.peers, self._attempt
-        least_s = (
-            options.peer_timeout_s * options.get_timer_factor(attempt.is_global) * (1 << attempt.retry_count)
-        )
+        least_s = options.peer_timeout_s * self._overlay.timer_factor * (1 << attempt.retry_count)
         since = session.silent_since if session.awaits_ack else inf
         expires_at = since + max(least_s, since - started_at) + self._context.load.inbox_delay_s
         if peers.is_reachable(peer, attempt):
             return expires_at
         offline_at = max(peers.unreachable.get(peer, started_at), session.received_at, started_at)
         age_s = offline_at - started_at
-        timeout_s = (
-            scale_offline_timeout(options.peer_timeout_s, age_s) if attempt.is_global else max(least_s, age_s)
-        )
-        return min(expires_at, offline_at + timeout_s)
+        if attempt.is_global:
+            return min(expires_at, offline_at + scale_offline_timeout(options.peer_timeout_s, age_s))
+        return min(expires_at, offline_at + max(least_s, age_s))
 
     def take_frames(self, now: float, priority: Priority) -> list[tuple[str, PeerMessage]]:
         """Return the frames that are due."""
@@ -195,12 +181,8 @@ class Exchange:
         return frames
 
     def _needs_session(self, peer: str, link: TentativeLink) -> bool:
-        if link.is_full:
-            return True
-        is_ready = (
-            not self._is_announcement_deferred and link.is_verified and self._overlay.values is not None
-        )
-        return is_ready and self._context.peers.is_reachable(peer, self._attempt)
+        is_announced = not self._is_announcement_deferred and self._overlay.values is not None
+        return link.is_full or (is_announced and link.is_verified and self._overlay.is_reachable(peer))
 
     def _enqueue_end(self, peer: str, link: TentativeLink, session: PeerSession) -> None:
         handshake, values = self._overlay.build_handshake(peer, link), self._overlay.build_values(link)

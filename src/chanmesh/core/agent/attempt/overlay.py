@@ -6,6 +6,7 @@ differences apply to the new one. Without a verified link the ends send everythi
 """
 
 from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
 
 from msgspec import Struct
 from msgspec.msgpack import encode
@@ -55,8 +56,8 @@ class LinkOverlay:
         self.context = context
         self._committed = context.committed
         self.attempt = attempt
-        self._is_initiator = attempt.has_initiator(context.operator)
-        self._verifies_links = self._is_initiator
+        self.timer_factor = context.options.get_timer_factor(attempt.is_global)
+        self.is_initiator = self._verifies_links = attempt.has_initiator(context.operator)
         self._changed: dict[str, None] = {}
 
     def take_changed(self) -> dict[str, None]:
@@ -80,13 +81,13 @@ class LinkOverlay:
             relayed_bytes += len(encode(index.get_declaration(peer)))
             self.open_link(peer).is_oversized = relayed_bytes > MAX_RELAYED_BYTES
         oversized = [peer for peer, link in self.links.items() if link.is_oversized]
-        self.update_links([*oversized, *filter(self._is_reachable, committed.unverified)])
+        self.update_links([*oversized, *filter(self.is_reachable, committed.unverified)])
 
     def open_unverified_links(self) -> None:
         """Draw in the reachable ends of the unverified links, which would otherwise pin the own cells."""
         if not self._verifies_links:
             self._verifies_links = True
-            self.update_links(filter(self._is_reachable, self._committed.link_digests))
+            self.update_links(filter(self.is_reachable, self._committed.link_digests))
 
     def reset_links(self, detached: frozenset[str]) -> None:
         """Forget what the `detached` and the fixed peers have sent, for a new search."""
@@ -106,15 +107,14 @@ class LinkOverlay:
     def update_links(self, peers: Iterable[str]) -> None:
         """Add or refresh the entries of `peers` from the document, the committed state and the directory."""
         for peer in peers:
-            own, link = self.index.get_declaration(peer), self.links.get(peer)
-            if link is None:
-                link = self.links[peer] = TentativeLink(own)
+            own = self.index.get_declaration(peer)
+            link = self.links[peer] = self.links.get(peer) or TentativeLink(own)
             link.own, link.base = own, self._committed.links.get(peer)
-            is_reachable = link.has_received_frame or self._is_reachable(peer)
+            is_reachable = link.has_received_frame or self.is_reachable(peer)
             link.is_full = is_reachable and (link.is_full or self._needs_full_link(peer, link))
             self._resolve_end(peer, link)
 
-    def _is_reachable(self, peer: str) -> bool:
+    def is_reachable(self, peer: str) -> bool:
         return peer not in self.fixed and self.context.peers.is_reachable(peer, self.attempt)
 
     def _needs_full_link(self, peer: str, link: TentativeLink) -> bool:
@@ -122,7 +122,7 @@ class LinkOverlay:
             return self.attempt.is_global or link.is_oversized
         if link.handshake.declaration is not None or link.received_values:
             return True
-        return self._is_initiator and bool(link.own.cells) if link.base is None else self._verifies_links
+        return self.is_initiator and bool(link.own.cells) if link.base is None else self._verifies_links
 
     def _resolve_end(self, peer: str, link: TentativeLink) -> None:
         handshake, base, values = link.handshake, link.base, link.received_values
@@ -136,10 +136,8 @@ class LinkOverlay:
             else:
                 link.end = base.peer
         if link.end is None and link.declaration is not None and values is not None:
-            try:
+            with suppress(KeyError):  # Only one end has applied an epoch that changed this link.
                 link.end = build_end(link.declaration, values)
-            except KeyError:
-                link.end = None  # The peer has applied an epoch that changed this link, or this agent has.
         self._changed[peer] = None
         is_unknown = link.end is None and (link.is_full or base is not None)
         if is_unknown or (link.needs_reply and not link.has_received_frame):

@@ -38,24 +38,18 @@ class SearchAdapter:
             self.search.set_link(peer, constraints, derive_literal_key(own, other or own))
         elif old[2] == values:
             return
-        if other is None or values is None:
-            self.search.set_view(peer, None)
-        else:
-            self.search.set_view(peer, dict(zip(other.cells, values, strict=True)))
+        view = None if other is None or values is None else dict(zip(other.cells, values, strict=True))
+        self.search.set_view(peer, view)
 
-    def set_committed_link(self, peer: str, own: Declaration, link: Link | None, is_pinned: bool) -> None:
-        """Install the other end of `link` with the declaration `own`."""
-        if link is None:
-            if self._links.pop(peer, None) is not None:
-                self.search.remove_link(peer)
-        elif not is_pinned:
-            self.set_link(peer, own, link.peer.declaration, link.peer.values)
-        elif self._links.get(peer) != (own, link, None):
-            self._links[peer] = (own, link, None)
-            self._pin_cells(peer, own, link)
+    def remove_link(self, peer: str) -> None:
+        if self._links.pop(peer, None) is not None:
+            self.search.remove_link(peer)
 
-    def _pin_cells(self, peer: str, own: Declaration, link: Link) -> None:
+    def pin_cells(self, peer: str, own: Declaration, link: Link) -> None:
         """The other end of an unverified link is unknown, but it fits the channels of the own end."""
+        if self._links.get(peer) == (own, link, None):
+            return
+        self._links[peer] = (own, link, None)
         reference = f"{peer}/{_PLACEHOLDER_CELL}"
         constraints = [
             BoundConstraint(cell, _PLACEHOLDER_CELL, Allowed((cell, reference), ((channel, 0),)), cell, True)
@@ -79,12 +73,12 @@ class SearchPool(Struct):
         """Return an engine that no attempt uses, or None while `max_search_count` are in use."""
         if self._busy_count >= self._options.max_search_count:
             return None
-        if not self._idle:
-            seed = int.from_bytes(self._random_bytes(8))
-            engine = SearchEngine(self._operator, self._options.search, seed, self._counters)
-            self._idle.append(SearchAdapter(engine, linked_peers))
         self._busy_count += 1
-        return self._idle.pop()
+        if self._idle:
+            return self._idle.pop()
+        seed = int.from_bytes(self._random_bytes(8))
+        engine = SearchEngine(self._operator, self._options.search, seed, self._counters)
+        return SearchAdapter(engine, linked_peers)
 
     def release_adapter(self, adapter: SearchAdapter, changed_peers: Iterable[str]) -> None:
         self._busy_count -= 1

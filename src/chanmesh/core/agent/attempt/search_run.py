@@ -1,6 +1,7 @@
 """Drives one search engine for one attempt, and stores its rows once the attempt has lasted."""
 
 from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
 from math import inf
 from zlib import crc32
 
@@ -19,31 +20,29 @@ SYNC_INTERVAL_S = 1.0
 """A crash loses the rows of this long. A refutation that needs one fails its audit, and is repeated."""
 
 
+@dataclass(eq=False)
 class SearchRun:
-    def __init__(
-        self, overlay: LinkOverlay, adapter: SearchAdapter, start_values: Mapping[str, int] | None
-    ) -> None:
-        """`start_values` replace the committed channels."""
-        self.search = adapter.search
+    _overlay: LinkOverlay
+    _adapter: SearchAdapter
+    _start_values: Mapping[str, int] | None
+    """They replace the committed channels."""
+
+    def __post_init__(self) -> None:
+        self.search = self._adapter.search
         self.wake_at = -inf
         self.is_batching = False
-        self._context = overlay.context
-        self._attempt = overlay.attempt
-        self._overlay = overlay
-        self._adapter = adapter
-        self._start_values = start_values
+        self._context = self._overlay.context
+        self._attempt = self._overlay.attempt
         self._unwritten: dict[str, bytes | None] = {}
-        self._factor = overlay.context.options.get_timer_factor(overlay.attempt.is_global)
         self._write_at = inf
 
     def start(self, now: float, may_resume: bool) -> None:
         """With `may_resume`, the stored rows are loaded, unless they may name a detached peer."""
         context, attempt, overlay = self._context, self._attempt, self._overlay
         committed, detached = context.committed, context.peers.get_detached(attempt)
-        self._write_at = now + context.options.row_delay_s * self._factor
-        overlay.fixed = fixed = {
-            *filter(self._is_fixed, (*context.peers.unreachable, *committed.unverified))
-        } | detached
+        self._write_at = now + context.options.row_delay_s * overlay.timer_factor
+        fixed = {*filter(self._is_fixed, (*context.peers.unreachable, *committed.unverified)), *detached}
+        overlay.fixed = fixed
         self.search.set_document(overlay.index.document)
         self.install_links({**self._adapter.outdated, **overlay.links, **committed.link_digests})
         saved = context.rows.load_state(attempt.number) if may_resume and not detached else {}
@@ -68,22 +67,20 @@ class SearchRun:
     def _get_preferred(self) -> Mapping[str, int]:
         if self._start_values is not None:
             return self._start_values
-        if self._attempt.kind is AttemptKind.COLD:
-            return {}
-        return self._context.committed.header.values
+        return {} if self._attempt.is_global else self._context.committed.header.values
 
     def install_links(self, peers: Iterable[str]) -> None:
-        adapter, overlay = self._adapter, self._overlay
+        adapter, overlay, index = self._adapter, self._overlay, self._overlay.index
         for peer in peers:
             link = overlay.links.get(peer)
             if link is not None and (link.is_full or link.is_verified):
                 adapter.set_link(peer, link.own, link.declaration, link.end.values if link.end else None)
+            elif (base := self._context.committed.links.get(peer)) is None:
+                adapter.remove_link(peer)
+            elif base.state and not self._context.peers.is_stateless(peer):
+                adapter.pin_cells(peer, index.get_declaration(peer), base)
             else:
-                own, base = overlay.index.get_declaration(peer), self._context.committed.links.get(peer)
-                is_pinned = (
-                    base is not None and bool(base.state) and not self._context.peers.is_stateless(peer)
-                )
-                adapter.set_committed_link(peer, own, base, is_pinned)
+                adapter.set_link(peer, index.get_declaration(peer), base.peer.declaration, base.peer.values)
 
     def rebase_state(self) -> None:
         self.search.rebase(self._overlay.index.document, self._get_preferred())
@@ -110,15 +107,11 @@ class SearchRun:
         values = self.search.values or committed
         shown = [(cell, values[cell]) for cell in cells if values.get(cell) != committed.get(cell)]
         shown += [(cell, each) for peer, cell, row in output.disclosed if peer == asker for each in row]
-        answers = [
-            item for peer, _, item in output.items if peer == asker and not isinstance(item, PriorityUpdate)
-        ]
-        key = f"what-if/{asker}"
-        budget = context.transaction.load(key, WhatIfBudget) or WhatIfBudget()
-        previous, answer_count = encode(budget), len(answers) + (output.refutation is not None)
-        is_allowed = budget.try_charge(
-            index.document, cells, shown, answer_count, context.wall_clock() or 0.0
-        )
+        items = [item for peer, _, item in output.items if peer == asker]
+        answer_count = sum(not isinstance(item, PriorityUpdate) for item in items) + bool(output.refutation)
+        budget = context.transaction.load(key := f"what-if/{asker}", WhatIfBudget) or WhatIfBudget()
+        previous, wall_time = encode(budget), context.wall_clock() or 0.0
+        is_allowed = budget.try_charge(index.document, cells, shown, answer_count, wall_time)
         if (shown or answer_count) and encode(budget) != previous:
             context.transaction.put(key, budget)
             context.transaction.require_sync()
@@ -131,7 +124,7 @@ class SearchRun:
             self._context.transaction.require_sync()
             # An agent cannot step during a sync, so all its searches share one. Co-hosted agents do not.
             offset_s = crc32(self._context.operator.encode()) / 1000
-            interval_s = SYNC_INTERVAL_S * self._factor
+            interval_s = SYNC_INTERVAL_S * self._overlay.timer_factor
             self._write_at = (round((now + offset_s) / interval_s) + 1) * interval_s - offset_s
         return self._write_at if self._unwritten else inf
 

@@ -20,7 +20,7 @@ from chanmesh.core.agent.link.state import build_end
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.control import MAX_WAITING_FOR_COUNT, Abort, Progress, Revision, Vote
 from chanmesh.wire.declaration import Declaration
-from chanmesh.wire.peer import AttemptId, Frame
+from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
 from chanmesh.wire.search import Backtrack, SearchItem
 
 MIN_TIMER_INTERVAL_S = 0.5
@@ -63,8 +63,6 @@ class AttemptState:
         self.abort: Abort | None = None
         self.empty_nogood_id: bytes | None = None
         self._context = context
-        self._is_initiator = attempt.has_initiator(context.operator)
-        self._is_unsaved = unsaved_index is not None
         self._overlay = LinkOverlay(context, attempt, unsaved_index or context.committed.get_index(revision))
         self._exchange = Exchange(self._overlay, incarnation, now)
         self._builder = VoteBuilder(self._overlay)
@@ -76,17 +74,15 @@ class AttemptState:
         self._detach_request_at = -inf
         self._departed: dict[str, dict[str, int] | None] = {}
         """The own end of each link when its peer last went offline, which that peer's vote assumes."""
-        self._needs_search = self._is_initiator or attempt.number in context.rows.stored
+        self._needs_search = self._overlay.is_initiator or attempt.number in context.rows.stored
         self._is_refuted = False
         self._postponed: list[tuple[str, Frame]] = []
         self._disturbed_at = now
-        self._progress_interval_s = context.options.progress_interval_s * context.options.get_timer_factor(
-            attempt.is_global
-        )
+        self._progress_interval_s = context.options.progress_interval_s * self._overlay.timer_factor
         self._progress_at = now + self._progress_interval_s
         self._timer_at = inf
         self._vote_count = 0
-        if self._is_initiator:
+        if self._overlay.is_initiator:
             self._overlay.open_changed_links()
         elif not self._needs_search:
             self._overlay.set_values(context.committed.header.values)
@@ -101,14 +97,6 @@ class AttemptState:
     @property
     def is_searching(self) -> bool:
         return self._run is not None
-
-    @property
-    def _has_conflict(self) -> bool:
-        return not (self._run and self._run.search.is_consistent)
-
-    def collect_declarations(self) -> dict[str, Declaration]:
-        """Return the neighbours' declarations for the links that this attempt has reached."""
-        return {peer: link.declaration for peer, link in self._overlay.links.items() if link.declaration}
 
     # Events
 
@@ -131,21 +119,20 @@ class AttemptState:
         self._propagate_changes()
         if has_restarted:
             run.search.reset_peer(peer)
+        if has_restarted or frames:
             run.wake_at = now
         for delivered in frames:
             if delivered.values is not None:
                 self._disturbed_at = now
-            run.wake_at = now
             run.search.receive(peer, delivered.priority, delivered.items)
 
     def on_reachability_changed(self, peer: str, now: float) -> None:
-        peers = self._context.peers
         if peer not in self._overlay.links:
             return
         self.wake_at = now
         if peer not in self._overlay.fixed:
             self._overlay.update_links((peer,))
-            if peers.is_reachable(peer, self.id):
+            if self._overlay.is_reachable(peer):
                 self._exchange.retransmit_frames(peer)
             elif self.id.is_global:
                 self._departed[peer] = self._overlay.build_values(self._overlay.links[peer])
@@ -159,24 +146,21 @@ class AttemptState:
         if not (reached or is_state_changed or run):
             return
         self.wake_at = now
-        if (
-            self.vote is None
-            or is_state_changed
-            or self.id.is_global
-            or not reached.keys().isdisjoint(self.vote.links)
-        ):
+        voids_any_vote = is_state_changed or self.id.is_global
+        if self.vote is None or voids_any_vote or not reached.keys().isdisjoint(self.vote.links):
             self._context.counters["revote_count"] += self.vote is not None
             self.vote = None
             self._builder.invalidate_vote(reached)
         if is_state_changed:
             is_cold_solve = self.id.is_global and committed.is_in_force
-            is_change = self._is_initiator and self.revision.is_newer_than(committed.header.in_force)
+            is_change = self._overlay.is_initiator and self.revision.is_newer_than(committed.header.in_force)
             if is_cold_solve or not is_change:
                 self.revision = committed.header.in_force
-            overlay.rebase_state(overlay.index if self._is_unsaved else committed.get_index(self.revision))
+            is_unsaved = overlay.is_initiator and self.id.kind is AttemptKind.WHAT_IF
+            overlay.rebase_state(overlay.index if is_unsaved else committed.get_index(self.revision))
             if run is not None:
                 run.rebase_state()
-            elif not self._is_initiator:
+            elif not self._overlay.is_initiator:
                 overlay.set_values(committed.header.values)
         overlay.update_links(reached)
         if run is not None:
@@ -207,21 +191,23 @@ class AttemptState:
         self.start_values, self._is_resumed = overlay.values or self.start_values, False
         self._run, self._postponed, self.wake_at = None, [], now
 
-    def begin_audit(self) -> None:
-        """An empty nogood exists. Stop the search, and store its derivation log."""
+    def begin_audit(self) -> dict[str, Declaration]:
+        """Stop the search and store its derivation log. Return the other ends of the reached links."""
         self._is_refuted = True
         if self._run is not None:
             self._run.write_rows(self.revision)
+        return {peer: link.declaration for peer, link in self._overlay.links.items() if link.declaration}
 
     def report_progress(self, now: float) -> None:
         if now >= self._progress_at:
-            interval_s = max(
-                self._progress_interval_s, min((now - self.started_at) / 8, MAX_PROGRESS_INTERVAL_S)
-            )
-            self._progress_at = now + interval_s
-            self._context.output.control_messages.append(
-                Progress(self.id, self._has_conflict, self._is_refuted)
-            )
+            scaled_s = min((now - self.started_at) / 8, MAX_PROGRESS_INTERVAL_S)
+            self._progress_at = now + max(self._progress_interval_s, scaled_s)
+            self._send_progress(self._is_refuted, ())
+
+    def _send_progress(self, is_auditing: bool, waiting_for: tuple[str, ...]) -> None:
+        has_conflict = not (self._run and self._run.search.is_consistent)
+        progress = Progress(self.id, has_conflict, is_auditing, waiting_for)
+        self._context.output.control_messages.append(progress)
 
     def close(self) -> None:
         self._exchange.record_last_values()
@@ -247,21 +233,17 @@ class AttemptState:
         self.is_batching = is_delayed or (has_timer and run is not None and run.is_batching)
         if is_delayed:
             return  # The search delays its first values, and the handshakes wait for them.
-        if exchange.outgoing:
-            frames = exchange.take_frames(now, run.search.priority if run else ())
-            if frames:
-                self._context.counters["message_count"] += len(frames)
-                self._context.output.peer_messages += frames
-                self._start_timer(now)
+        if exchange.outgoing and (frames := exchange.take_frames(now, run.search.priority if run else ())):
+            self._context.counters["message_count"] += len(frames)
+            self._context.output.peer_messages += frames
+            self._start_timer(now)
         self.wake_at = min(self.wake_at, self._timer_at, exchange.wake_at)
 
     def _request_detachment(self, now: float) -> None:
         if now >= self._detach_request_at:
             self._detach_request_at = now + self._context.options.progress_interval_s
-            waiting_for, self._blocking_peers = tuple(self._blocking_peers)[:MAX_WAITING_FOR_COUNT], {}
-            self._context.output.control_messages.append(
-                Progress(self.id, self._has_conflict, waiting_for=waiting_for)
-            )
+            self._send_progress(False, tuple(self._blocking_peers)[:MAX_WAITING_FOR_COUNT])
+            self._blocking_peers = {}
         else:
             self.wake_at = min(self.wake_at, self._detach_request_at)
 
@@ -347,7 +329,7 @@ class AttemptState:
             context.counters["guard_rejection_count"] += 1
         elif blockers := builder.list_blockers():
             self._request_abort(tuple(peer for peer in blockers if peer in context.peers.unreachable))
-        elif builder.is_revised and (self._is_initiator or builder.has_joint_link):
+        elif builder.is_revised and (self._overlay.is_initiator or builder.has_joint_link):
             self._vote_count, self.voted_values = self._vote_count + 1, overlay.values
             self.vote = builder.cast_vote(self.revision)
         return inf
@@ -373,12 +355,8 @@ class AttemptState:
             self._context.counters["peer_timeout_count"] += 1
             if not self.id.is_global:
                 self._context.peers.mark_unresponsive(peer, now)
-            if (
-                link.is_full
-                and not link.has_received_frame
-                and self.id.initiators
-                and peer not in self.id.initiators
-            ):
+            is_optional = bool(self.id.initiators) and peer not in self.id.initiators
+            if is_optional and link.is_full and not link.has_received_frame:
                 self._overlay.update_links((peer,))
             else:
                 self._give_up_on_peer(peer)
@@ -403,10 +381,9 @@ class AttemptState:
         if run.search.is_consistent:
             has_moved = peer in self._departed and self._departed[peer] != self._overlay.build_values(link)
             return may_have_voted and (has_moved or (session.has_items and session.awaits_ack))
-        is_violated = (
-            values is not None and link.end and not satisfies_link(build_end(link.own, values), link.end)
-        )
-        return bool(is_violated) or session.has_items
+        if session.has_items or values is None or link.end is None:
+            return session.has_items
+        return not satisfies_link(build_end(link.own, values), link.end)
 
     def _request_abort(self, waiting_for: tuple[str, ...] = ()) -> None:
         if self.abort is None:

@@ -118,35 +118,31 @@ class ReliableStream(Struct, eq=False, gc=False):
 
     def take_frame(self, now: float) -> tuple[int, int, Payload] | None:
         """Return (base, sequence, payload) of the frame to send now. It must acknowledge `received`."""
-        base = self._sequence
-        payload: Payload = {}
+        base, has_payload = self._sequence, True
         if not self._unacknowledged:
             self.silent_since = now
         is_window_open = base - self._acknowledged < WINDOW_FRAMES and not self.retransmit_count
         if self._is_resending:
-            self._is_resending = False
-            base = self._acknowledged
-            unsent, self._queued = self._queued, payload
+            self._is_resending, base = False, self._acknowledged
+            unsent, self._queued = self._queued, {}
             for _, entries in (*self._unacknowledged, (0, unsent)):
                 for key, entry in entries.items():
                     self.enqueue(key, entry)
             self._unacknowledged = []
         elif self._queued and is_window_open and now >= self.paced_until:
-            payload = self._queued
             if self._pace_s:
                 earliest = now - PACE_BURST_FRAMES * self._pace_s
                 self.paced_until = max(self.paced_until, earliest) + self._pace_s
         elif self.is_frame_due:
-            self.is_frame_due = False
-            self._reported = self.received
-            return base, base, payload
+            has_payload = False
         else:
             return None
-        self._queued = {}
+        self.is_frame_due, self._reported = False, self.received
+        if not has_payload:
+            return base, base, {}
+        payload, self._queued = self._queued, {}
         if not self._unacknowledged:
             self.sent_at = now
         self._sequence += 1
         self._unacknowledged.append((self._sequence, payload))
-        self.is_frame_due = False
-        self._reported = self.received
         return base, self._sequence, payload

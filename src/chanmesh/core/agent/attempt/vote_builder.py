@@ -21,7 +21,6 @@ class VoteBuilder:
     def __init__(self, overlay: LinkOverlay) -> None:
         self._context = overlay.context
         self._attempt = overlay.attempt
-        self._tag = overlay.attempt.tag
         self._overlay = overlay
         self.unchecked: dict[str, None] = {}
         self._changes: dict[str, LinkChange] = {}
@@ -123,11 +122,11 @@ class VoteBuilder:
         link, operator = self._overlay.links[peer], self._context.operator
         digest, sealed = b"", None
         if change.peer is not None:
-            digest = compute_link_digest(operator, peer, change.own, change.peer, self._tag)
+            digest = compute_link_digest(operator, peer, change.own, change.peer, self._attempt.tag)
         if not change.needs_peer and link.is_verified and link.base is not None:
             sealed, key = b"", self._context.committed.recovery_key
             if self._attempt.kind is not AttemptKind.WHAT_IF:
-                sealed = seal_link_update(link.base, change.own, operator, key, self._tag)
+                sealed = seal_link_update(link.base, change.own, operator, key, self._attempt.tag)
         return LinkVote(digest, sealed, self._skipped.get(peer, SkipReason.NONE))
 
     def cast_vote(self, revision: Revision) -> Vote:
@@ -144,14 +143,13 @@ class VoteBuilder:
                 digest_sum += int.from_bytes(link_vote.digest) * (1 if context.operator < peer else -1)
             else:
                 links[peer] = link_vote
-        is_locking = (
-            not context.committed.is_in_force or revision != header.in_force or values != header.values
-        )
+        is_in_force = context.committed.is_in_force
+        is_locking = not is_in_force or revision != header.in_force or values != header.values
         vote_id = context.random_bytes(16)
         if self._attempt.kind is not AttemptKind.WHAT_IF:
             candidate = Candidate(revision, dict(values) if is_locking else None, dict(self._changes))
             context.committed.add_candidate(vote_id, candidate)
-        arguments = (revision, self._overlay.index, values, not context.committed.is_in_force)
+        arguments = (revision, self._overlay.index, values, not is_in_force)
         summary = context.committed.build_summary(*arguments) if is_locking else None
         context.counters["vote_count"] = context.vote_count = context.vote_count + 1
         digest = (digest_sum % DIGEST_MODULUS).to_bytes(16) if digest_sum else b""

@@ -110,28 +110,24 @@ class Auditor:
         return None if state is None else proof.trace if proof else self._open_first_trace(state)
 
     def _open_first_trace(self, state: AttemptState) -> Trace:
-        state.begin_audit()
-        known = UnsatCore(declarations=state.collect_declarations())
-        trace = Trace(self._context, state.id, FIRST_AUDIT_ROUND, state.index, known)
-        self.proofs[state.id.number] = Proof(state.id, trace.core, trace=trace)
+        known, root_id = UnsatCore(declarations=state.begin_audit()), state.empty_nogood_id
+        trace = Trace(self._context, state.id, FIRST_AUDIT_ROUND, state.index, known, root_id)
+        self.proofs[state.id.number] = Proof(state.id, trace.core, root_id, trace=trace)
         return trace
 
     def _find_repeated_trace(self, proof: Proof, round_number: int) -> Trace | None:
-        context = self._context
+        context, attempt = self._context, proof.attempt
         if proof.trace is None or proof.trace.round < round_number:
             saved, in_force = context.revisions.saved, context.committed.held_revision
             index = context.committed.get_index(saved if self._is_contained(proof, saved) else in_force)
-            proof.trace = Trace(context, proof.attempt, round_number, index, proof.core)
-            if proof.empty_nogood_id is not None:
-                proof.trace.open_root(proof.empty_nogood_id)
+            proof.trace = Trace(context, attempt, round_number, index, proof.core, proof.empty_nogood_id)
         return proof.trace if proof.trace.round == round_number else None
 
     def step(self, now: float) -> float:
         """Advance the audits, and return when to step again."""
         for number, state in self._attempts.open.items():
             if state.empty_nogood_id is not None and number not in self.proofs:
-                self._open_first_trace(state).open_root(state.empty_nogood_id)
-                self.proofs[number].empty_nogood_id = state.empty_nogood_id
+                self._open_first_trace(state)
         wake_at = inf
         for number, proof in self.proofs.items():
             if (trace := proof.trace) is None:
@@ -139,12 +135,11 @@ class Auditor:
             if trace.has_work and number in self._attempts.open:
                 self._attempts.open[number].report_progress(now)
             wake_at = min(wake_at, trace.step(now))
-            if trace.result != proof.result:
-                if now >= self._report_at:
-                    self._report_at = now + REPORT_INTERVAL_S
-                    proof.report_result(trace.result)
-                else:
-                    wake_at = min(wake_at, self._report_at)
+            if trace.result != proof.result and now < self._report_at:
+                wake_at = min(wake_at, self._report_at)
+            elif trace.result != proof.result:
+                self._report_at = now + REPORT_INTERVAL_S
+                proof.report_result(trace.result)
         owned = [each.core for each in self._list_owned() if each.attempt.kind is not AttemptKind.WHAT_IF]
         return min(wake_at, self.sealer.step([] if self._attempts.is_held else owned, now))
 

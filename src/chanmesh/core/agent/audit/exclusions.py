@@ -105,7 +105,6 @@ class ExclusionSealer:
         if not may_wait or all(peer in nonces for peer in self._awaited):
             self._exclusions = {}
             for peer in peers:
-                exclusion = Exclusion(
-                    index.get_declaration(peer), base.get_declaration(peer) if base else None
-                )
+                in_force = base.get_declaration(peer) if base else None
+                exclusion = Exclusion(index.get_declaration(peer), in_force)
                 self._exclusions[peer] = seal_exclusion(exclusion, nonces.get(peer), context.operator)

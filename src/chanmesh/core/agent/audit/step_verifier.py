@@ -1,12 +1,13 @@
 """Opens an agent's logged derivation steps for the independent checker, and collects what they used."""
 
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
-from functools import cached_property, lru_cache
-from itertools import chain
+from dataclasses import dataclass
+from functools import lru_cache
+from itertools import chain, filterfalse
 
-from msgspec import Struct, to_builtins
+from msgspec import to_builtins
 
-from chanmesh.checkers.coded_step import CodedNogood, ReadableNogood, reduce_coded_step
+from chanmesh.checkers.coded_step import ReadableNogood, reduce_coded_step
 from chanmesh.checkers.counting_step import (
     CellFacts,
     CountingReduction,
@@ -15,7 +16,7 @@ from chanmesh.checkers.counting_step import (
     are_claims_contradictory,
 )
 from chanmesh.checkers.derivation_step import Atom, Membership, StepChecker, Terms
-from chanmesh.core.agent.audit.unsat_core import list_usable_constraints
+from chanmesh.core.agent.audit.unsat_core import UnsatCore, list_usable_constraints
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import derive_literal_key
 from chanmesh.model.document import split_reference
@@ -33,15 +34,6 @@ from chanmesh.wire.fields import (
 from chanmesh.wire.peer import UsedConstraint
 
 
-class UsedEntries(Struct):
-    """The entries that the checked steps needed."""
-
-    cells: set[str] = set()
-    rules: set[str] = set()
-    links: dict[str, list[UsedConstraint]] = {}
-    """For each neighbour whose constraints were used, or whose link key opened a literal."""
-
-
 def _open_claim(claim: BlockClaim, occupants: Mapping[bytes, Occupant]) -> Iterator[CellFacts]:
     """Yield the facts of `claim`. An unknown alias, or a copy with other slots, is a cell of its own."""
 
@@ -57,10 +49,6 @@ def _open_claim(claim: BlockClaim, occupants: Mapping[bytes, Occupant]) -> Itera
         yield CellFacts(occupant, sorted(copies), excluded, cell.demand)
 
 
-def _open_codes(nogood: Nogood) -> CodedNogood:
-    return list(map(_open_coded_term, nogood.terms))
-
-
 @lru_cache(maxsize=4_096)
 def _open_coded_term(term: SealedTerm) -> tuple[Hashable, int]:
     """A term that is not one coded literal is a handle of its own, which no codebook has."""
@@ -68,27 +56,23 @@ def _open_coded_term(term: SealedTerm) -> tuple[Hashable, int]:
     return (term, 1) if decoded is None else ((term[0][0], decoded[0]), decoded[1])
 
 
+@dataclass(eq=False)
 class ProofStepVerifier:
-    def __init__(
-        self,
-        index: DeclarationIndex,
-        declarations: Mapping[str, Declaration],
-        attempt_tag: bytes,
-        core_cells: tuple[str, ...] = (),
-    ) -> None:
-        """`declarations` are the neighbours' ends of the links in the refuted attempt.
+    _index: DeclarationIndex
+    declarations: Mapping[str, Declaration]
+    """The neighbours' ends of the links in the refuted attempt."""
+    _tag: bytes
+    _core_cells: tuple[str, ...] = ()
+    """In a repeated audit: those of the proof, which `_index` may no longer share."""
 
-        A repeated audit passes the proof's `core_cells`, which `index` may no longer share.
-        """
-        self._core_cells = core_cells
-        self.used = UsedEntries()
-        self._index = index
-        self._operator = index.document.operator
-        self.declarations = declarations
-        self._tag = attempt_tag
+    def __post_init__(self) -> None:
+        self.used = UnsatCore()
+        """What the checked steps needed, with each link whose key opened a literal."""
+        self._operator = self._index.document.operator
+        self._checker = StepChecker(to_builtins(self._index.document))
         self._sealers = {
-            derive_pseudonym(self._derive_key(peer), attempt_tag, self._operator): peer
-            for peer in declarations
+            derive_pseudonym(self._derive_key(peer), self._tag, self._operator): peer
+            for peer in self.declarations
         }
         self._atoms: dict[SealedLiteral, Atom] = {}
         self._constraints: dict[str, list[Entry]] = {}
@@ -97,10 +81,6 @@ class ProofStepVerifier:
         self._is_well_formed = False
         self._direct_keys: list[Hashable] = []
         """The entries that the started step uses without the solver."""
-
-    @cached_property
-    def _checker(self) -> StepChecker:
-        return StepChecker(to_builtins(self._index.document))
 
     def _derive_key(self, peer: str) -> bytes:
         return derive_literal_key(self._index.get_declaration(peer), self.declarations[peer])
@@ -112,7 +92,7 @@ class ProofStepVerifier:
         peer = self._sealers.get(token[:PSEUDONYM_BYTES]) if is_own else owner
         if peer is None or peer not in self.declarations:
             return token
-        self.used.links.setdefault(peer, [])
+        self.used.declarations[peer] = self.declarations[peer]
         names = self._name_cells(owner, peer)
         opened = open_literal(literal, self._derive_key(peer), self._tag, names)
         return Membership(names[opened[0]], opened[1]) if opened else token
@@ -159,7 +139,6 @@ class ProofStepVerifier:
         """Begin to check that the nogood of `derivation` follows from `premises`."""
         checker = self._checker
         peers = [peer for peer in derivation.peers if peer in self.declarations]
-        keys = list(checker.rule_keys)
         goal: Terms
         opened: Mapping[Hashable, Terms]
         if derivation.codebooks:
@@ -169,8 +148,8 @@ class ProofStepVerifier:
             goal = self._open_terms(derivation.nogood)
             opened = {premise.id: self._open_terms(premise) for premise in premises if premise.claim is None}
         for key, terms in opened.items():
-            keys.append(key)
             checker.add_premise(key, [terms])
+        keys = [*checker.rule_keys, *opened]
         goals: list[Terms] = [goal]
         self._is_well_formed, self._direct_keys = True, []
         is_count = derivation.nogood.claim is not None or bool(derivation.certificates)
@@ -183,7 +162,7 @@ class ProofStepVerifier:
         elif is_count:
             reduction, self._is_well_formed = self._reduce_count(derivation, peers)
             goals, self._direct_keys = reduction.goals, list(reduction.used_keys)
-            self.used.cells |= reduction.named_cells
+            self.used.add_cells(reduction.named_cells, self._index)
         for key, (first, second), definition in chain(*map(self._list_constraints, peers)) if goals else ():
             is_own_first = first in checker.domains
             own_cell, peer_cell = (first, second) if is_own_first else (second, first)
@@ -200,9 +179,9 @@ class ProofStepVerifier:
             cell = codebook.cell if codebook.owner == self._operator else f"{codebook.owner}/{codebook.cell}"
             codebooks[codebook.owner, codebook.handle] = (cell, codebook.channels)
             if cell in self._checker.domains:
-                self.used.cells.add(cell)
-        coded = [_open_codes(premise) for premise in premises if premise.claim is None]
-        return reduce_coded_step(_open_codes(derivation.nogood), coded, codebooks)
+                self.used.add_cells((cell,), self._index)
+        coded = [list(map(_open_coded_term, each.terms)) for each in premises if each.claim is None]
+        return reduce_coded_step(list(map(_open_coded_term, derivation.nogood.terms)), coded, codebooks)
 
     def _reduce_count(self, derivation: Derivation, peers: Sequence[str]) -> tuple[CountingReduction, bool]:
         """Return what remains of the claim or certificates in `derivation`, and whether the rest is valid."""
@@ -213,8 +192,8 @@ class ProofStepVerifier:
         entries = chain(rules, *map(self._list_constraints, peers))
         reduction = CountingReduction(self._checker.domains, entries)
         if (claim := derivation.nogood.claim) is not None:
-            for peer in peers:  # A repeated audit needs their keys to open the aliases.
-                self.used.links.setdefault(peer, [])
+            # A repeated audit needs their keys to open the aliases.
+            self.used.declarations |= {peer: self.declarations[peer] for peer in peers}
             occupants = self._open_aliases(peers, claim.blocks, derivation.claim_slots)
             return reduction, all(map(reduction.add_claim, _open_claim(claim, occupants)))
         clauses = []
@@ -230,20 +209,18 @@ class ProofStepVerifier:
 
     def continue_step(self) -> bool | None:
         """Return whether the started step is valid, or None if that needs another call."""
-        is_valid = self._is_well_formed and self._checker.continue_step()
-        if is_valid:
-            self.used.cells |= self._checker.named_cells
-            for key in self._direct_keys + self._checker.find_core(self._needed):
-                if key not in self._needed:
-                    self._needed.add(key)
-                    self._record_use(key)
-        return is_valid
-
-    def _record_use(self, key: Hashable) -> None:
-        used = self.used
-        match key:
-            case ("rule", str(name)):
-                used.rules.add(name)
-                used.cells.update(self._index.document.rules[name].cells)
-            case ("constraint", str(peer), _, _):
-                used.links.setdefault(peer, []).append(self._usable[key])
+        if not (is_valid := self._is_well_formed and self._checker.continue_step()):
+            return is_valid
+        used, index = self.used, self._index
+        used.add_cells(self._checker.named_cells, index)
+        keys = self._direct_keys + self._checker.find_core(self._needed)
+        for key in filterfalse(self._needed.__contains__, keys):
+            self._needed.add(key)
+            match key:
+                case ("rule", str(name)):
+                    used.rules[name] = index.document.rules[name]
+                    used.add_cells(used.rules[name].cells, index)
+                case ("constraint", str(peer), _, _):
+                    used.declarations[peer] = self.declarations[peer]
+                    used.add_constraint(peer, self._usable[key], index)
+        return True

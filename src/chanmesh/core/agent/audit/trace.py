@@ -9,11 +9,12 @@ the shortest paths in the derivation, and not of the longest.
 
 from collections import deque
 from collections.abc import Iterable
+from dataclasses import dataclass
 from math import inf
 
 from msgspec.structs import replace
 
-from chanmesh.core.agent.audit.unsat_core import UnsatCore, list_usable_constraints
+from chanmesh.core.agent.audit.unsat_core import UnsatCore, are_usable
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.declarations import DeclarationIndex
@@ -35,28 +36,25 @@ CHECKS_PER_STEP = 8
 MAX_BATCH_SIZE = 200
 
 
+@dataclass(eq=False)
 class Trace:
-    def __init__(
-        self,
-        context: AgentContext,
-        attempt: AttemptId,
-        round_number: int,
-        index: DeclarationIndex,
-        known: UnsatCore,
-    ) -> None:
-        """The steps are checked against `index` and the links. The ends in `known` take precedence."""
+    _context: AgentContext
+    _attempt: AttemptId
+    round: int
+    _index: DeclarationIndex
+    _known: UnsatCore
+    """The steps are checked against `_index` and the links. The ends in this core take precedence."""
+    _empty_nogood_id: bytes | None
+
+    def __post_init__(self) -> None:
         # Most agents never audit, so they do not pay for the checker's imports.
         from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 
-        self.round = round_number
         self.core = UnsatCore()
         self.result: AuditResult | None = None
         """As of the last time that every received request was checked."""
-        self._context = context
-        self._attempt = attempt
-        self._index = index
-        self._declarations = context.committed.collect_verified_declarations() | known.declarations
-        self._verifier = ProofStepVerifier(index, self._declarations, attempt.tag, tuple(known.cells))
+        ends = self._context.committed.collect_verified_declarations() | self._known.declarations
+        self._verifier = ProofStepVerifier(self._index, ends, self._attempt.tag, tuple(self._known.cells))
         self._nogoods: dict[bytes, Nogood] = {}
         self._waiting: dict[bytes, list[Derivation]] = {}
         """For each premise that its author has yet to send, the own steps that lack no earlier one."""
@@ -69,16 +67,14 @@ class Trace:
         self._served: set[bytes] = set()
         self._unanswered: dict[bytes, tuple[str, TraceRequest]] = {}
         self._retry_at = inf
-
-    def open_root(self, nogood_id: bytes) -> None:
-        self._open_steps([nogood_id], 1)
-        nogood = self._nogoods.get(nogood_id)
-        self._is_failed = self._is_failed or nogood is None or not nogood.is_empty or bool(nogood.offline)
+        if self._empty_nogood_id is not None:
+            self._open_steps([self._empty_nogood_id], 1)
+            root = self._nogoods.get(self._empty_nogood_id)
+            self._is_failed |= root is None or not root.is_empty or bool(root.offline)
 
     def receive_request(self, sender: str, request: TraceRequest) -> None:
         if request.token not in self._served:
             if request.declaration is not None:
-                validate_declaration(request.declaration, self._context.operator)
                 self._register_constraints(sender, request.constraints, request.declaration)
             self._register_codebooks(request.codebooks)
             self._served.add(request.token)
@@ -131,7 +127,9 @@ class Trace:
             if (nogood_id := stack.pop()) in self._nogoods:
                 continue
             derivation = context.rows.load_derivation(self._attempt.number, nogood_id)
-            if derivation is None or not self._has_own_id(derivation, nogood_id):
+            # The id is a hash over the content and the premises' ids, which rules out cycles and edits.
+            is_intact = derivation is not None and derivation.compute_id(self._attempt.tag) == nogood_id
+            if derivation is None or not is_intact or derivation.nogood.author != context.operator:
                 self._is_failed = True
                 continue
             self._nogoods[nogood_id], self._depth = derivation.nogood, max(self._depth, depth)
@@ -157,15 +155,8 @@ class Trace:
                 self._is_failed |= known.cell != codebook.cell or any(old != new for old, new in pairs)
             if known is None or len(known.channels) < len(codebook.channels):
                 self._codebooks[key] = codebook
-                if codebook.owner in self._declarations:
+                if codebook.owner in self._verifier.declarations:
                     self._unsent_codebooks[key] = codebook
-
-    def _has_own_id(self, derivation: Derivation, nogood_id: bytes) -> bool:
-        """The id is a hash over the content and the premises' ids, which rules out cycles and edits."""
-        return (
-            derivation.nogood.author == self._context.operator
-            and derivation.compute_id(self._attempt.tag) == nogood_id
-        )
 
     def _send_request(
         self, peer: str, depth: int, nogood_ids: list[bytes], used: list[UsedConstraint], *codebooks: Codebook
@@ -199,16 +190,17 @@ class Trace:
         # A later round may pick a redundant constraint that its other end has deleted since.
         if self.round != FIRST_AUDIT_ROUND:
             return
-        used, core, document = self._verifier.used, self.core, self._index.document
-        core.cells.update((name, document.cells[name]) for name in sorted(used.cells))
-        core.rules.update((name, document.rules[name]) for name in sorted(used.rules))
-        for peer, constraints in sorted(used.links.items()):
-            core.declarations.setdefault(peer, self._declarations[peer])
+        used, core = self._verifier.used, self.core
+        core.cells |= used.cells
+        core.rules |= used.rules
+        core.declarations = used.declarations | core.declarations
+        for peer, constraints in sorted(used.constraints.items()):
             if new := [each for each in constraints if core.add_constraint(peer, each, self._index)]:
                 self._send_request(peer, 0, [], [replace(each, is_own=not each.is_own) for each in new])
 
     def _register_constraints(self, peer: str, used: list[UsedConstraint], declaration: Declaration) -> None:
-        if not set(list_usable_constraints(self._index.get_declaration(peer), declaration)).issuperset(used):
+        validate_declaration(declaration, self._context.operator)
+        if not are_usable(used, self._index.get_declaration(peer), declaration):
             self._is_failed = True
             return
         self.core.declarations[peer] = declaration

@@ -21,6 +21,10 @@ def list_usable_constraints(own: Declaration, peer: Declaration) -> list[UsedCon
     ]
 
 
+def are_usable(constraints: list[UsedConstraint], own: Declaration, peer: Declaration) -> bool:
+    return set(list_usable_constraints(own, peer)).issuperset(constraints)
+
+
 class UnsatCore(Struct, array_like=True):
     """Both ends of a used constraint hold it, so each operator has to watch only its own revisions."""
 
@@ -34,6 +38,9 @@ class UnsatCore(Struct, array_like=True):
     def copy(self) -> "UnsatCore":
         constraints = {peer: used.copy() for peer, used in self.constraints.items()}
         return UnsatCore(dict(self.cells), dict(self.rules), constraints, dict(self.declarations))
+
+    def add_cells(self, names: Iterable[str], index: DeclarationIndex) -> None:
+        self.cells |= {name: index.document.cells[name] for name in sorted(names)}
 
     def add_constraint(self, peer: str, used: UsedConstraint, index: DeclarationIndex) -> bool:
         """Return False if `used` was there already."""
@@ -51,12 +58,10 @@ class UnsatCore(Struct, array_like=True):
         for name, cell in self.cells.items():
             if name not in document.cells or not set(cell.domain).issuperset(document.cells[name].domain):
                 return False
-        return all(document.rules.get(name) == rule for name, rule in self.rules.items()) and all(
-            set(list_usable_constraints(index.get_declaration(peer), self.declarations[peer])).issuperset(
-                used
-            )
-            for peer, used in self.constraints.items()
-        )
+        for peer, used in self.constraints.items():
+            if not are_usable(used, index.get_declaration(peer), self.declarations[peer]):
+                return False
+        return self.rules.items() <= document.rules.items()
 
 
 def build_explanation(operator: str, epoch: int, revision: int, cores: Iterable[UnsatCore]) -> Explanation:
@@ -66,9 +71,8 @@ def build_explanation(operator: str, epoch: int, revision: int, cores: Iterable[
     for core in cores:
         cells |= core.cells
         rules |= core.rules
-        used |= {
-            (peer, each.name, each.is_own): each for peer, row in core.constraints.items() for each in row
-        }
+        for peer, row in core.constraints.items():
+            used |= {(peer, each.name, each.is_own): each for each in row}
     constraints = [(key[0], used[key]) for key in sorted(used)]
     return Explanation(
         operator,
