@@ -166,6 +166,8 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """How many of the sender's constraints in force do not bind."""
     session_id: Counter = 0
     """From the sender's last `Update`. A delayed sync of a replaced disk cannot have the current one."""
+    voted_peers: tuple[OperatorName, ...] | None = None
+    """While it opens a session, unless it has restarted since the last one: the links of `stored_votes`."""
 
 
 class SkipReason(IntEnum):
@@ -295,6 +297,10 @@ class LogEntry(Struct, array_like=True, gc=False):
     """Neighbour to the digest that both ends have sent. Empty: the neighbour holds no link."""
     complete_after: int | None = None
     """In the epoch that removes the member, if its log is kept: that has all entries after this epoch."""
+    unconfirmed: tuple[str, ...] | None = None
+    """From now on: the neighbours that a lost epoch may have moved (`core.leader.rollback`)."""
+    unknown_epoch: int = 0
+    """The results from that epoch until this one may lack such a neighbour, so the member has none."""
 
 
 ALL_MEMBERS = ""

@@ -114,6 +114,8 @@ class StateReporter:
             header.refuted == context.revisions.saved
             and session.answered_sequence >= self._exclusions_sequence
         )
+        stored = {} if session.is_answered else context.committed.candidates
+        voted_peers = {peer for candidate in stored.values() for peer in candidate.links}
         return Sync(
             session.boot_id,
             session.take_sequence(
@@ -136,9 +138,10 @@ class StateReporter:
             None if is_published else self._auditor.sealer.exclusions,
             context.committed.restrictions.plan_version,
             self._was_outside_band_plan,
-            () if session.is_answered else tuple(context.committed.candidates),
+            tuple(stored),
             summary=self._recovery.build_summary(),
             link_digests=context.committed.link_digests.copy(),
             unbound_count=self._history.unbound_count,
             session_id=session.id,
+            voted_peers=tuple(sorted(voted_peers)) if session.id and not session.is_answered else None,
         )

@@ -138,7 +138,7 @@ class RegistryRecovery:
         record, named = registry.get_record(operator), registry.find_neighbours(operator)
         reported = (state_epoch, summary.held_epoch, summary.in_force)
         entry.answer = ReportAnswer(reported, record.standing, record.state_epoch, record.in_force)
-        entry.refuted = record.refuted
+        entry.refuted, entry.unconfirmed = record.refuted, record.unconfirmed
         if not (is_held or is_lost):
             return  # It is known to have no state, so a neighbour's copy of a link is from before a reset.
         if not (is_held and was_unreported):

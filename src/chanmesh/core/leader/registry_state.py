@@ -62,6 +62,9 @@ class RegistryState:
         self.refuted = {
             name: record.refuted for name, record in self.records.items() if record.refuted.number
         }
+        self.confirmed: set[str] = set()
+        """The names for which no lost epoch can hold another state (`core.leader.rollback`)."""
+        self.listing = {name: None for name, record in self.records.items() if record.unconfirmed}
 
     def update_header(self, **changes: object) -> None:
         for name, value in changes.items():
@@ -135,6 +138,12 @@ class RegistryState:
         index = bisect_left(self._skipped, epoch, key=lambda bounds: bounds[1])
         return self._skipped[index][1] + 1 if index < len(self._skipped) else None
 
+    def select_unconfirmed(self, names: Iterable[str]) -> list[str]:
+        """A first leader has lost no epoch, and a recovery has left every link unverified."""
+        if self.find_term_start(self.header.base_epoch) is None:
+            return []
+        return [name for name in names if name not in self.confirmed]
+
     @property
     def verdict(self) -> Verdict | None:
         """None before the first epoch, and while a recovering registry has no member's report."""
@@ -177,6 +186,7 @@ class RegistryState:
     ) -> None:
         if not self.is_in_force(operator):
             self.resend_exclusions(operator)
+        self.confirmed.add(operator)
         self.update_record(
             operator,
             state_epoch=state_epoch,
@@ -187,6 +197,18 @@ class RegistryState:
         )
         if summary.neighbours is not None:
             self._neighbours.put(operator, Raw(encode(summary.neighbours)))
+
+    def update_unconfirmed(self, operator: str, peers: Iterable[str] = ()) -> bool:
+        """Have `operator` list `peers` too, and no confirmed name. Return whether it lists a new one."""
+        listed = self.get_record(operator).unconfirmed
+        names = tuple(sorted(self.select_unconfirmed({*listed, *peers})))
+        if names != listed:
+            self.update_record(operator, unconfirmed=names)
+            self.open_entry(operator).unconfirmed = names
+            self.listing[operator] = None
+        if not names:
+            self.listing.pop(operator, None)
+        return not set(names).issubset(listed)
 
     def resend_exclusions(self, operator: str) -> None:
         for owner, exclusions in self._exclusions.items():
@@ -210,6 +232,7 @@ class RegistryState:
 
     def remove_member(self, operator: str) -> None:
         """Announce a reset also for a member without a record, whose neighbours may hold links."""
+        self.confirmed.add(operator)
         if operator not in self.records and self._reset_epochs.get(operator, -1) >= self.header.base_epoch:
             return
         if operator in self.refuted:

@@ -49,6 +49,8 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     """That of the vote which `state_epoch` committed. Empty if the state was copied."""
     volatile_epoch: int = 0
     """An epoch of the last term in which the member may have reported epochs that it could not store."""
+    unconfirmed: tuple[str, ...] = ()
+    """The neighbours that it lists as unverified, because a lost epoch may have moved them."""
 
 
 class PendingChange(Struct, frozen=True, array_like=True, gc=False):

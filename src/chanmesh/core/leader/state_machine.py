@@ -21,6 +21,7 @@ from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.core.leader.rollback import RollbackGuard
 from chanmesh.core.leader.rows import RESTORED_KEY, ProofRecord
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.solves import SolveScheduler
@@ -70,6 +71,7 @@ class Leader:
         self._solves = SolveScheduler(tables, self._updates, self._decider, options, self.counters, now)
         self._joint = JointScheduler(tables, self._decider, options, self.counters)
         self._recovery = RegistryRecovery(registry, self._sessions, self._changes)
+        self._guard = RollbackGuard(tables, self._updates)
         self._nightly: NightlyRun | None = None
         self._audit: RepeatedAudit | None = None
         self._events: list[tuple[str, AgentMessage | None]] = []
@@ -185,7 +187,7 @@ class Leader:
         if now >= self._maintenance_at:
             self._run_maintenance(now)
         sessions.expire_unseen(now)
-        wake_at = min(self._recovery.step(now), self._decider.commit_attempts(now))
+        wake_at = min(self._recovery.step(now), self._decider.commit_attempts(now), self._guard.step(now))
         for attempt, closure in self._decider.take_closed():
             self._joint.on_attempt_closed(attempt, closure, now)
             self._on_attempt_closed(attempt, closure.outcome, now)
@@ -243,6 +245,7 @@ class Leader:
         )
         if self._recovery.is_registry_behind(operator, sync):
             self._start_recovery(sync.applied_epoch)
+        self._guard.on_sync(operator, sync)
         if sync.cluster_id == registry.header.cluster_id:
             registry.truncate_log(operator, sync.durable_epoch)
             self._recovery.on_sync(operator, sync)

@@ -1,7 +1,7 @@
 """Tracks which members the leader owes an update, and builds each update from the state of that step."""
 
 from collections.abc import Iterable
-from itertools import islice
+from itertools import filterfalse, islice
 
 from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER
 from chanmesh.core.leader.audits import RepeatedAudit
@@ -18,6 +18,8 @@ class UpdateQueue:
         self._recipients: dict[str, None] = {}
         self._broadcast: dict[str, None] = {}
         """Recipients of an update for all members, who wait behind the others."""
+        self.withheld: set[str] = set()
+        """The members that get no update yet."""
         self._sent_epochs: dict[str, int] = {}
         self._closures: dict[str, list[Closure]] = {}
         self._stale_votes: dict[str, list[int]] = {}
@@ -54,7 +56,7 @@ class UpdateQueue:
         version, updates = (header.term, self._sessions.take_number()), []
         global_attempt = self._attempts.global_attempt
         detached = tuple(global_attempt.detached) if global_attempt else ()
-        for operator in self._take_recipients():
+        for operator in filterfalse(self.withheld.__contains__, self._take_recipients()):
             closures, stale_votes = self._closures.pop(operator, ()), self._stale_votes.pop(operator, ())
             if (session := self._sessions.sessions.get(operator)) is None:
                 continue

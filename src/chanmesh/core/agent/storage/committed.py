@@ -152,7 +152,10 @@ class CommittedState:
         return tuple(sorted(unbound))
 
     def list_unverified(self) -> tuple[str, ...]:
-        return tuple(sorted({*self.link_digests, *self._suspending, *self.header.in_force.deferred}))
+        unconfirmed = (peer for peer in self.header.unconfirmed if peer in self.index.declarations)
+        return tuple(
+            sorted({*self.link_digests, *self._suspending, *self.header.in_force.deferred, *unconfirmed})
+        )
 
     def list_excluded(self) -> tuple[str, ...]:
         """Return the constraints that would bind if the neighbours' refuted revisions were in force."""

@@ -89,7 +89,7 @@ class LogReplayer:
         self._history.append(Entry(first_epoch))
         self._recovery.on_new_state(0)
         committed.reset_state(NO_REVISION, {})
-        committed.header.refuted = NO_REVISION
+        committed.header.refuted, committed.header.unconfirmed = NO_REVISION, ()
 
     def _apply_entry(self, entry: LogEntry) -> None:
         committed, header, recovery = self._committed, self._committed.header, self._recovery
@@ -117,6 +117,10 @@ class LogReplayer:
                 committed.exclusions.put(peer, open_exclusion(exclusion, own, peer, self._operator))
         if entry.refuted is not None:
             header.refuted = entry.refuted
+        if entry.unconfirmed is not None:
+            header.unconfirmed = entry.unconfirmed
+        if entry.unknown_epoch:
+            self._history.append(Entry(entry.unknown_epoch))
         if header.standing is not Standing.UNREPORTED:
             self._record_result(entry.epoch, tuple(moves))
 

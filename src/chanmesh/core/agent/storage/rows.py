@@ -30,6 +30,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     """As in `StateSummary`."""
     unrecorded_states: tuple[tuple[Revision, dict[str, int] | None], ...] = ()
     """Without a state in force: those that a lost registry may have had. Only a vote's values are known."""
+    unconfirmed: tuple[str, ...] = ()
+    """As in the last `LogEntry` that has it."""
     lost_revision: int = 0
     """The highest revision that the registry names and this store lacks, until it is replaced."""
     replacement: int = 0
