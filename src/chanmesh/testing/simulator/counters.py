@@ -2,7 +2,6 @@
 
 from collections import Counter
 
-from chanmesh.testing.simulator.checkers.protection import iterate_unprotected
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.history import History
 from chanmesh.testing.simulator.network import LossyNetwork
@@ -34,6 +33,4 @@ def collect_counters(cluster: Cluster, history: History) -> Counter[str]:
     counters["checked.restart_count"] = len(history.restarts)
     counters["checked.probe_count"] = len(history.probes)
     counters["checked.timed_request_count"] = len(history.timed_requests)
-    if history.rollbacks:
-        counters["missed.unprotected_result_count"] = len(list(iterate_unprotected(history, is_hidden=True)))
     return +counters

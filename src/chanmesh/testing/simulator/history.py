@@ -18,6 +18,8 @@ Cell = tuple[str, str]
 
 MAX_TRANSACTION_S = 0.05
 """A registry transaction that began before an event commits within this time."""
+MAX_BATCH_DELAY_S = 1.25
+"""A leader with the slowest clock acts on a sync within this time."""
 
 
 class SavedRevision(NamedTuple):
@@ -147,6 +149,8 @@ class Snapshot(NamedTuple):
     is_registry_lost: bool
     removed: frozenset[str] = frozenset()
     """The names that the cooperative has revoked."""
+    has_leader_changed: bool = False
+    """A name without channels may then have had some in an epoch that a silent rollback lost."""
 
     def has_lost_end(self, *ends: str) -> bool:
         """Return whether one of `ends` may have lost its channels, and so cannot verify a link.
@@ -230,6 +234,9 @@ class History:
     band_plans: list[tuple[float, frozenset[int]]] = field(default_factory=lambda: [(0.0, frozenset())])
     """The time of each publication, with the channels that the plan lacks."""
     registry_losses: list[float] = field(default_factory=list)
+    leader_changes: list[float] = field(default_factory=list)
+    shown_states: dict[str, list[float]] = field(default_factory=dict)
+    """When the leader received a sync in which each member's store held its state in force."""
     rollbacks: list[Rollback] = field(default_factory=list)
     revocations: dict[str, list[float]] = field(default_factory=dict)
     """When each operator was revoked, and when an epoch then took it out of force."""
@@ -246,6 +253,12 @@ class History:
 
     def was_registry_lost(self, since: float, until: float) -> bool:
         return any(since <= time <= until for time in self.registry_losses)
+
+    def may_hide_state(self, operator: str, time: float) -> bool:
+        """Return whether the leader at `time` cannot exclude that a rollback lost a state of `operator`."""
+        starts = [each for each in self.leader_changes if each <= time]
+        shown = self.shown_states.get(operator, ())
+        return bool(starts) and not any(starts[-1] <= each < time - MAX_BATCH_DELAY_S for each in shown)
 
     def has_lost_state(self, operator: str, epoch: Epoch) -> bool:
         """Return whether the disk of `operator` was replaced between its last commit and `epoch`."""

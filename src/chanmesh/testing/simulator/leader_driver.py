@@ -77,7 +77,7 @@ class LeaderDriver(Process):
             self.leader.receive(operator, message := _decode_agent_message(payload))
             self.cpu_s += perf_counter() - started_at
             if self.cluster.leader is self:
-                self.cluster.observer.on_leader_receive(message)
+                self.cluster.observer.on_leader_receive(operator, message)
             self.request_step()
 
     def _end_session(self, operator: str, session_number: int) -> None:

@@ -19,8 +19,8 @@ class Observer:
     def on_send(self, sender: str, receiver: str, payload: bytes) -> None:
         """`payload` was put on the wire."""
 
-    def on_leader_receive(self, message: "AgentMessage") -> None:
-        """The holder of the lease received `message`."""
+    def on_leader_receive(self, operator: str, message: "AgentMessage") -> None:
+        """The holder of the lease received `message` from `operator`."""
 
     def on_revocation(self, operator: str) -> None:
         """The cooperative revoked `operator`. The registry records that later."""

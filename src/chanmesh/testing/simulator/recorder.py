@@ -86,7 +86,8 @@ class Recorder(Observer):
         self._revoked: set[str] = set()
         """Revoked members that no epoch has taken out of force yet."""
         self._last_channels: dict[str, dict[str, int] | None] = {}
-        self._last_epoch = 0
+        self._state_epochs: dict[str, int] = {}
+        self._last_epoch = self._last_term = 0
 
     def log(self, text: str) -> None:
         if self._trace is not None:
@@ -245,9 +246,11 @@ class Recorder(Observer):
             message = decode_message(sender, receiver, payload)
             self.log(f"{sender or 'leader'} -> {receiver or 'leader'}: {message}")
 
-    def on_leader_receive(self, message: AgentMessage) -> None:
+    def on_leader_receive(self, operator: str, message: AgentMessage) -> None:
         if not isinstance(message, Sync):
             return
+        if message.standing is Standing.CURRENT and message.state_epoch == self._state_epochs.get(operator):
+            self.history.shown_states.setdefault(operator, []).append(self._scheduler.now)
         for rollback in self.history.rollbacks:
             if any(
                 rollback.has_lost(each) and each.number == message.applied_epoch
@@ -261,6 +264,9 @@ class Recorder(Observer):
 
     def on_registry_write(self, rows: Mapping[str, bytes]) -> None:
         header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader)
+        if self._last_term not in (0, header.term):
+            self.history.leader_changes.append(self._scheduler.now)
+        self._last_term = header.term
         if header.epoch != self._last_epoch:
             self._record_epoch(header, rows)
         self._last_epoch = header.epoch
@@ -282,6 +288,9 @@ class Recorder(Observer):
             name: self._find_in_force(row.in_force)
             for name, row in records.items()
             if row.in_force.number and row.standing is not Standing.UNREPORTED
+        }
+        self._state_epochs = {
+            name: records[name].state_epoch for name in in_force if records[name].standing is Standing.CURRENT
         }
         refuted = {name: self._revisions[row.refuted] for name, row in records.items() if row.refuted.number}
         committed = {

@@ -113,7 +113,7 @@ class SeedRun:
             self._probe_offline_operator(snapshot)
             if (snapshot := self._wait_for_quiescence()) is not None:
                 self._probe_what_if(snapshot, may_time_out=is_lossy)
-        if snapshot is not None and self.history.registry_losses:
+        if snapshot is not None and (self.history.registry_losses or self.history.leader_changes):
             self._events.remove_unknown_names()
             if (snapshot := self._wait_for_quiescence()) is not None and _is_solved(snapshot):
                 self._probe_what_if(snapshot, may_time_out=self._is_network_lossy())

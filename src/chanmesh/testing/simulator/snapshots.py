@@ -43,6 +43,7 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         history.band_plans[-1][1],
         bool(history.registry_losses),
         frozenset(cluster.removed_operators),
+        bool(history.leader_changes),
     )
 
 

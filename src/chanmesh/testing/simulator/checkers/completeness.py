@@ -33,7 +33,10 @@ def _check_documents(snapshot: Snapshot, history: History) -> Iterator[str]:
         elif absent := sorted(
             name
             for name in {*revision.deferred, *result.unverified} - snapshot.saved.keys()
-            if name in snapshot.removed or not snapshot.is_registry_lost
+            if name in snapshot.removed
+            or not (
+                snapshot.is_registry_lost or (snapshot.has_leader_changed and name not in revision.deferred)
+            )
         ):
             yield f"{operator} still waits for {absent}, which the registry knows not to be members"
 
@@ -142,6 +145,7 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
             for name in result.unverified
             if name in snapshot.saved
             and not snapshot.has_lost_end(operator, name)
+            and not (snapshot.has_leader_changed and not snapshot.results[name].channels)
             and not (
                 _may_stay_deferred(snapshot, operator, name) or _may_stay_deferred(snapshot, name, operator)
             )

@@ -22,6 +22,7 @@ from chanmesh.testing.simulator.history import (
 
 def check_protection(history: History) -> Iterator[str]:
     yield from _check_told_channels(history)
+    yield from _check_told_states(history)
     yield from _check_unverified_moves(history)
     yield from _check_locks(history)
     yield from _check_band_plans(history)
@@ -114,14 +115,9 @@ def _check_told_channels(history: History) -> Iterator[str]:
             told.setdefault(operator, []).append(read)
         elif operator in told and not _may_have_lost_channels(history, told[operator][-1], read, epochs):
             yield f"{read.result} has no channels, but its disk holds those of {told[operator][-1].result}"
-    yield from iterate_unprotected(history, is_hidden=False)
 
 
-def iterate_unprotected(history: History, is_hidden: bool) -> Iterator[str]:
-    """`is_hidden` selects the channels that a silent rollback hides, which the product fails to protect.
-
-    Those violate P12 too. They are counted instead of failing the seed: see journal/checker-exemptions.md.
-    """
+def _check_told_states(history: History) -> Iterator[str]:
     told: dict[str, set[int]] = {}
     for read in history.reads:
         if read.result.channels is not None:
@@ -130,7 +126,7 @@ def iterate_unprotected(history: History, is_hidden: bool) -> Iterator[str]:
         for operator, told_epochs in told.items():
             numbers = [number for number in told_epochs if number <= epoch.number]
             states = _list_uncovered_states(history, operator, max(numbers), epoch) if numbers else []
-            if states and history.is_hidden_from(states[-1].epoch, epoch) == is_hidden:
+            if states:
                 yield from _check_neighbours(history, epoch, operator, states)
 
 
