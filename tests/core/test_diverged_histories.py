@@ -309,3 +309,14 @@ def test_member_that_enrols_again_copies_no_link_from_before_its_revocation():
     cooperative.clients.save_document(cooperative.documents["a"])
     assert cooperative.wait_for_commit("a", 10)
     assert cooperative.history.epochs[-1].in_force["a"].deferred == ("b",)
+
+
+def test_constraint_on_a_member_without_a_recorded_state_is_listed_as_unbound():
+    cooperative = Cooperative(create_document("b", [2]))
+    cooperative.replace_registry(RESTORED)
+    cooperative.cluster.add_agent("n")
+    cooperative.run_for(10)
+    cooperative.patch_document("b", {"constraints": {"n": create_separation("x", "n/x")}})
+    cooperative.run_for(5)
+    result = cooperative.read_latest("b")
+    assert (result.revision, result.unbound, result.unverified) == (2, ("n",), ("n",))

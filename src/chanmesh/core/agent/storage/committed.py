@@ -252,10 +252,10 @@ class CommittedState:
             self.unverified[peer] = None
         if link is not None and link.state:
             self.link_digests[peer] = b""
-            if UNKNOWN_END in (link.own, link.peer):
-                return
-            self.link_digests[peer] = compute_link_digest(
-                self.index.document.operator, peer, link.own, link.peer, b""
-            )
+            if UNKNOWN_END not in (link.own, link.peer):
+                operator = self.index.document.operator
+                self.link_digests[peer] = compute_link_digest(operator, peer, link.own, link.peer, b"")
+            elif not link.is_assumed:
+                return  # The constraints may bind. Those of an assumed link have never bound.
         if own.constraints and (unbound := find_unbound(own, link.peer.declaration if link else None)):
             self._unbound[peer] = [name for name, _ in unbound]
