@@ -5,7 +5,8 @@
  *
  * Two members have one cell each, and their channels must differ. A member applies its log at any later time,
  * which also stands for being offline. A vote is one step, and needs an applied log: commit.pml and session.pml
- * justify that. A member's disk is replaced by an empty or an old one, and so is the registry.
+ * justify that. A member's disk is replaced by an empty or an old one, and so is the registry. A silent
+ * rollback of the registry looks like a change of leader (core/leader/rollback.py).
  *
  * `spin -DNO_X -a` removes safeguard X, and the search then violates the assertion that names it.
  */
@@ -65,11 +66,18 @@ Digest digests[2];
 byte epoch = 1, disk_loss_count, registry_loss_count;
 bool has_lost_disk[2];
 
-#define IS_APPLIED(n) (!logs[n].channel && !logs[n].peer_channel && !logs[n].verifies && !logs[n].has_gap)
+/* After a silent rollback. */
+bool is_unseen[2];               /* The member has not synced with the new leader. */
+bool is_ahead[2];                /* Its store has applied a lost epoch. */
+bool has_lost_vote[2];           /* Its store holds a vote that a lost epoch committed. */
+bool lists_other[2];             /* Its result lists the other member as unverified. */
+
+#define IS_APPLIED(n) (!is_unseen[n] && !logs[n].channel && !logs[n].peer_channel && !logs[n].verifies && \
+                       !logs[n].has_gap)
 #define IS_ANSWERING(n) (IS_APPLIED(n) && stores[n].standing == CURRENT)
 #define CAN_VOTE(n) (IS_APPLIED(n) && stores[n].standing != UNREPORTED && epoch < MAX_EPOCH)
 #define IS_BOUND(n) (!((stores[n].channel | stores[n].peer_channel) & DEFERRED))
-#define IS_SOLVED(n) (IS_ANSWERING(n) && stores[n].is_verified && IS_BOUND(n))
+#define IS_SOLVED(n) (IS_ANSWERING(n) && stores[n].is_verified && IS_BOUND(n) && !lists_other[n])
 #define CAN_BOTH_VOTE (CAN_VOTE(i) && CAN_VOTE(OTHER) && stores[OTHER].standing == CURRENT)
 #define HAS_DIGEST(n) (digests[n].channel && records[n].standing == CURRENT)
 #define HAS_DIGESTED_LINK(n) (!logs[n].channel && stores[n].channel == digests[n].channel && \
@@ -100,6 +108,16 @@ bool has_lost_disk[2];
 #define CAN_SEND_COPY(n) (stores[n].standing == CURRENT && stores[n].peer_channel)
 #else
 #define CAN_SEND_COPY(n) (IS_ANSWERING(n) && stores[n].peer_channel)
+#endif
+#ifdef NO_LISTING_AFTER_VOTE
+#define MAY_HAVE_COMMITTED(n) false
+#else
+#define MAY_HAVE_COMMITTED(n) has_lost_vote[n]
+#endif
+#ifdef NO_LISTING_AFTER_RESTART
+#define MAY_BE_OLD(n) false
+#else
+#define MAY_BE_OLD(n) has_lost_disk[n]
 #endif
 
 inline clear_log(n) {
@@ -179,6 +197,9 @@ inline move_alone(i, value) {
     assert(has_lost_disk[OTHER] && registry_loss_count || !IS_BOUND(i) ||
            !IS_ANSWERING(OTHER) && stores[i].is_verified || value != CHANNEL(stores[OTHER].channel));
     commit_channel(i, value);
+#ifndef NO_LISTING_AFTER_COMMIT
+    lists_other[i] = is_unseen[OTHER];
+#endif
     logs[OTHER].peer_channel = (stores[i].is_verified -> value : logs[OTHER].peer_channel)
 }
 
@@ -211,6 +232,42 @@ inline defer_link(i, value) {
 #endif
 }
 
+/* The registry is empty, or with `is_restored` it is that of epoch 1. */
+inline reset_registry(is_restored, new_standing) {
+    for (i : 0 .. 1) {
+        records[i].standing = new_standing; records[i].state_epoch = is_restored;
+        records[i].channel = (is_restored -> i + 1 : UNKNOWN);
+        digests[i].channel = UNKNOWN; clear_log(i)
+    }
+}
+
+inline start_recovery(is_restored) {
+    reset_registry(is_restored, UNREPORTED);
+    for (i : 0 .. 1) {
+        logs[i].has_gap = 1;
+        is_unseen[i] = false; is_ahead[i] = false; has_lost_vote[i] = false; lists_other[i] = false
+    }
+}
+
+inline roll_back_silently() {
+    for (i : 0 .. 1) {
+        is_unseen[i] = true; has_lost_vote[i] = logs[i].channel != UNKNOWN;
+        is_ahead[i] = stores[i].state_epoch > 1 || stores[i].peer_channel != backups[i].peer_channel ||
+                      !stores[i].is_verified
+    }
+    reset_registry(1, CURRENT)
+}
+
+inline connect_member(n) {
+    if
+    :: is_ahead[n] -> start_recovery(1)
+    :: !is_ahead[n] && !stores[n].state_epoch -> is_unseen[n] = false; logs[n].has_gap = 1
+    :: else ->
+        is_unseen[n] = false; lists_other[1 - n] = false;
+        lists_other[n] = is_unseen[1 - n] && (MAY_HAVE_COMMITTED(n) || MAY_BE_OLD(n))
+    fi
+}
+
 active proctype cooperative() {
     byte i, value, peer_end;
     atomic {
@@ -225,7 +282,8 @@ active proctype cooperative() {
     :: atomic {
         if :: i = 0 :: i = 1 fi;
         if
-        :: !IS_APPLIED(i) -> apply_log(i)
+        :: is_unseen[i] -> connect_member(i)
+        :: !is_unseen[i] && !IS_APPLIED(i) -> apply_log(i)
         :: IS_APPLIED(i) && stores[i].standing == UNREPORTED -> report_state(i)
         :: IS_ANSWERING(i) && !stores[i].is_verified && stores[i].peer_channel ->
             digests[i].state_epoch = stores[i].state_epoch; digests[i].channel = stores[i].channel;
@@ -258,18 +316,13 @@ active proctype cooperative() {
             suspend_link(i, value)
         :: CAN_VOTE(i) && !records[i].state_epoch -> select_channel(value, UNKNOWN); defer_link(i, value)
         :: disk_loss_count < MAX_DISK_LOSSES ->
-            disk_loss_count++; has_lost_disk[i] = true;
+            disk_loss_count++; has_lost_disk[i] = true; is_ahead[i] = false; has_lost_vote[i] = false;
             copy_store(stores[i], backups[i]);
             if :: stores[i].state_epoch = 0; stores[i].channel = UNKNOWN :: skip fi;
             clear_log(i); logs[i].has_gap = 1
         :: registry_loss_count < MAX_REGISTRY_LOSSES ->
             registry_loss_count++;
-            if :: value = 0 :: value = 1 fi;
-            for (i : 0 .. 1) {
-                records[i].standing = UNREPORTED; records[i].state_epoch = value;
-                records[i].channel = (value -> i + 1 : UNKNOWN);
-                digests[i].channel = UNKNOWN; clear_log(i); logs[i].has_gap = 1
-            }
+            if :: start_recovery(0) :: start_recovery(1) :: roll_back_silently() fi
         :: else
         fi;
         for (i : 0 .. 1) {
@@ -277,6 +330,10 @@ active proctype cooperative() {
             assert(stores[i].standing != LOST || has_lost_disk[i]);
             /* Nobody is "solved" on its neighbour's channel in force: NO_DEFERRAL, NO_SUSPENSION_MARK. */
             assert(!IS_SOLVED(i) || stores[i].channel != CHANNEL(records[OTHER].channel));
+            /* Nor on the channel that a lost epoch gave its neighbour:
+               NO_LISTING_AFTER_COMMIT, NO_LISTING_AFTER_RESTART, NO_LISTING_AFTER_VOTE. */
+            assert(!(IS_SOLVED(i) && is_ahead[OTHER] && stores[OTHER].standing == CURRENT) ||
+                   stores[i].channel != CHANNEL(stores[OTHER].channel));
             /* A member answers only with its channel in force: NO_STATE_COMPARISON. */
             assert(!IS_ANSWERING(i) || stores[i].channel == records[i].channel);
             /* A verified link holds the other's channel in force, so "solved" is true:

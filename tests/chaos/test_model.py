@@ -31,6 +31,7 @@ SAFEGUARDS = {
     "recovery": {
         "|| has_lost_disk": "NO_STATE_COPY NO_SUSPENSION",
         "!IS_SOLVED(i)": "NO_DEFERRAL NO_SUSPENSION_MARK",
+        "&& is_ahead[OTHER]": "NO_LISTING_AFTER_COMMIT NO_LISTING_AFTER_RESTART NO_LISTING_AFTER_VOTE",
         "&& registry_loss_count ||": "NO_PIN",
         "value == records[i].channel": "NO_COPY_AGE_CHECK NO_FINGERPRINT",
         "digests[i].peer_channel == records": "NO_DIGEST_AGE_CHECK NO_DIGEST_COMPARISON",

@@ -1,0 +1,116 @@
+"""P12 after a rollback of the registry that no connected member reveals, and its cost in a real failover."""
+
+import pytest
+
+from chanmesh.errors import EpochUnavailableError
+from tests.core.cooperative import LEADER, Cooperative, create_document
+
+
+def create_cooperative():
+    """m/x = 1 differs from n/x = 2."""
+    n = create_document("n", [2, 3, 4], "m")
+    n["cells"]["x"]["current"] = 2
+    return Cooperative(create_document("m", [1], differs_from="n"), n, create_document("other", [7]))
+
+
+def retune_and_stop(cooperative, operator, channel):
+    cooperative.set_channels(operator, [channel])
+    assert cooperative.wait_for_commit(operator, 5)
+    assert cooperative.read_latest(operator).assignment == {"x": channel}
+    cooperative.stop_agent(operator)
+
+
+def assert_lists_m(cooperative, channel):
+    cooperative.run_for(5)
+    result = cooperative.read_latest("n")
+    assert (result.status, result.assignment, result.unverified) == ("incomplete", {"x": channel}, ("m",))
+
+
+def test_change_beside_a_member_that_moved_in_a_lost_epoch_lists_it():
+    cooperative = create_cooperative()
+    snapshot, updates = dict(cooperative.cluster.registry), cooperative.hold_messages(LEADER, "n")
+    retune_and_stop(cooperative, "m", 3)
+    cooperative.replace_registry(snapshot)
+    updates.discard()
+    cooperative.set_channels("n", [3])
+    assert_lists_m(cooperative, 3)
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("has_old_disk", [False, True], ids=["stored vote", "old disk"])
+def test_member_that_gave_up_its_channel_in_a_lost_epoch_lists_the_taker(has_old_disk):
+    cooperative = create_cooperative()
+    snapshot, old_disk = dict(cooperative.cluster.registry), dict(cooperative.agents["n"].store.rows)
+    updates = cooperative.hold_messages(LEADER, "n")
+    retune_and_stop(cooperative, "m", 2)
+    if has_old_disk:
+        cooperative.stop_agent("n", old_disk)
+    cooperative.replace_registry(snapshot)
+    updates.discard()
+    if has_old_disk:
+        cooperative.start_agent("n")
+    assert_lists_m(cooperative, 2)
+    cooperative.check_promises()
+
+
+def test_member_that_returns_after_the_recovery_has_no_result_for_the_epochs_before_it():
+    cooperative = create_cooperative()
+    snapshot, updates = dict(cooperative.cluster.registry), cooperative.hold_messages(LEADER, "n")
+    retune_and_stop(cooperative, "m", 2)
+    cooperative.stop_agent("n")
+    cooperative.replace_registry(snapshot)
+    updates.discard()
+    epoch = cooperative.read_latest("other").epoch
+    cooperative.start_agent("m")
+    cooperative.replace_leader()
+    cooperative.start_agent("n")
+    cooperative.run_for(5)
+    with pytest.raises(EpochUnavailableError, match="not in the history"):
+        cooperative.agents["n"].agent.get_result(epoch)
+    cooperative.check_promises()
+
+
+def test_consent_to_a_name_that_joined_in_a_lost_epoch_lists_it():
+    cooperative = Cooperative(create_document("n", [1]))
+    snapshot, updates = dict(cooperative.cluster.registry), cooperative.hold_messages(LEADER, "n")
+    cooperative.add_member(create_document("m", [1], differs_from="n"))
+    assert cooperative.wait_for_commit("m", 5)
+    cooperative.read_latest("m")
+    cooperative.stop_agent("m")
+    cooperative.stop_agent("n", dict(cooperative.agents["n"].store.rows))
+    cooperative.replace_registry(snapshot)
+    updates.discard()
+    cooperative.start_agent("n")
+    cooperative.patch_document("n", {"cells": {"x": {"shared_with": ["m"]}}})
+    assert_lists_m(cooperative, 1)
+
+
+def test_failover_lists_an_offline_member_only_after_a_change_beside_it_and_until_it_returns():
+    cooperative = create_cooperative()
+    cooperative.stop_agent("m")
+    cooperative.replace_leader()
+    cooperative.patch_document("n", {"cells": {"private": {"channels": [9]}}})
+    assert cooperative.wait_for_commit("n", 5)
+    assert cooperative.read_latest("n").status == "solved"
+    cooperative.patch_document("n", {"cells": {"private": None, "x": {"channels": [3]}}})
+    assert_lists_m(cooperative, 3)
+    cooperative.start_agent("m")
+    assert cooperative.read_statuses() == {"solved"}
+    cooperative.stop_agent("m")
+    cooperative.set_channels("n", [4])
+    assert cooperative.wait_for_commit("n", 1)
+    assert cooperative.read_latest("n").status == "solved"
+    cooperative.check_promises()
+
+
+def test_restart_of_everything_changes_no_result():
+    cooperative = create_cooperative()
+    for operator in cooperative.agents:
+        cooperative.stop_agent(operator)
+    cooperative.replace_leader()
+    for operator in ("n", "m", "other"):
+        cooperative.start_agent(operator)
+    for driver in cooperative.agents.values():
+        assert {driver.agent.get_result(each.number).status for each in cooperative.history.epochs} == {
+            "solved"
+        }
