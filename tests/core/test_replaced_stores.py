@@ -1,5 +1,8 @@
 """A store that was replaced, or whose member was revoked, blocks no change and needs its document once."""
 
+import pytest
+from msgspec.msgpack import decode, encode
+
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.wire.control import Sync
 from tests.core.cooperative import (
@@ -176,3 +179,37 @@ def test_restarted_agent_replays_the_answer_to_its_report():
     driver.disk_full_until = 0
     cooperative.start_agent("a")
     assert driver.agent.get_result(result.epoch) == result
+
+
+def test_restored_store_does_not_take_the_answer_to_the_report_of_its_later_copy():
+    cooperative = Cooperative(create_document("a", [1], "b"))
+    updates = cooperative.hold_messages(LEADER, "a")
+    cooperative.add_member(create_document("b", [2], differs_from="a"))
+    assert cooperative.wait_for_commit("b", 5)
+    cooperative.stop_agent("a")
+    updates.discard()
+    backup = dict(cooperative.agents["a"].store.rows)
+    cooperative.replace_registry(cooperative.cluster.registry | {RESTORED_KEY: b""})
+    cooperative.run_for(5)
+    cooperative.agents["a"].start()
+    agent = cooperative.agents["a"].agent
+    assert cooperative.run_until(lambda: agent.is_ready and not agent.get_status().unverified, 5)
+    result = agent.get_result()
+    cooperative.stop_agent("a", backup)
+    cooperative.start_agent("a")
+    assert cooperative.agents["a"].agent.history.find_result(result.epoch) in (None, result)
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("answers_report", [False, True])
+def test_log_entry_of_0_4_0_is_replayed(answers_report):
+    cooperative = create_pair()
+    cooperative.stop_agent("b")
+    cooperative.set_channels("a", [3])
+    assert cooperative.wait_for_commit("a", 5)
+    registry = cooperative.cluster.registry
+    key = max(key for key in registry if key.startswith("log/b/"))
+    registry[key] = encode([*decode(registry[key])[:6], answers_report, {}, {}])
+    cooperative.replace_leader()
+    cooperative.start_agent("b")
+    assert cooperative.read_statuses() == {"solved"}

@@ -168,6 +168,8 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """From the sender's last `Update`. A delayed sync of a replaced disk cannot have the current one."""
     voted_peers: tuple[OperatorName, ...] | None = None
     """While it opens a session, unless it has restarted since the last one: the links of `stored_votes`."""
+    gap_id: Identifier = b""
+    """Drawn whenever the store misses epochs. Two copies of a store may have missed different ones."""
 
 
 class SkipReason(IntEnum):
@@ -268,8 +270,8 @@ class Closure(Struct, frozen=True, array_like=True, gc=False):
 class ReportAnswer(Struct, frozen=True, array_like=True, gc=False):
     """The leader's comparison of a report with its record. A restarted agent replays it like any entry."""
 
-    reported: tuple[int, int, Revision]
-    """The state epoch, held epoch and revision in force of the store that it applies to."""
+    reported: tuple[bytes, int, Revision]
+    """The `gap_id`, state epoch and revision in force of the store that it applies to."""
     standing: Standing
     state_epoch: int
     in_force: Revision
@@ -289,8 +291,8 @@ class LogEntry(Struct, array_like=True, gc=False):
     """The member's refuted revision from now on, which is `NO_REVISION` when the refutation ends."""
     is_migrated: bool = False
     """A registry of format 1 held the link updates."""
-    answer: ReportAnswer | None = None
-    """The member's results resume here."""
+    answer: ReportAnswer | bool = False
+    """The member's results resume here. 0.4.0 stored True, after which the member reports again."""
     possible_links: dict[str, bool] = {}
     """The neighbours that may hold a link, each with whether the member's end of it may have a cell."""
     verified_links: dict[str, bytes] = {}

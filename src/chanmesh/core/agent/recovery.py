@@ -84,17 +84,17 @@ class StoreRecovery:
             header.held_epoch = min(header.applied_epoch, epoch - 1)
         if header.state_epoch and (is_state_lost or header.standing is _LOST):
             header.state_epoch = header.held_epoch = 0
-        header.awaits_consent = False
+        header.awaits_consent, header.gap_id = False, self._context.random_bytes(8)
         self._apply_event(Event.GAP)
         self._history.append(Entry(epoch))
         self._context.transaction.require_sync(delays_report=True)
         for candidate in committed.candidates.values():  # One of the missed epochs may have committed it.
             self.add_links({peer: True for peer, each in candidate.links.items() if each and each.peer})
 
-    def on_report_answered(self, answer: ReportAnswer, epoch: int) -> None:
+    def on_report_answered(self, answer: ReportAnswer | bool, epoch: int) -> None:
         committed, header = self._committed, self._header
-        reported = (header.state_epoch, header.held_epoch, header.in_force)
-        if header.standing is not _UNREPORTED or answer.reported != reported:
+        reported = (header.gap_id, header.state_epoch, header.in_force)
+        if header.standing is not _UNREPORTED or isinstance(answer, bool) or answer.reported != reported:
             self.on_foreign_entry(epoch)
             return
         self._apply_event(Event.STATE_MATCHES if answer.standing is _CURRENT else Event.STATE_DIFFERS)

@@ -144,4 +144,5 @@ class StateReporter:
             unbound_count=self._history.unbound_count,
             session_id=session.id,
             voted_peers=tuple(sorted(voted_peers)) if session.id and not session.is_answered else None,
+            gap_id=header.gap_id if self._recovery.is_report_due else b"",
         )

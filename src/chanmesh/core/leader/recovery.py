@@ -136,7 +136,7 @@ class RegistryRecovery:
         registry.update_record(operator, report_epoch=entry.epoch, held_epoch=summary.held_epoch * is_held)
         registry.resend_exclusions(operator)
         record, named = registry.get_record(operator), registry.find_neighbours(operator)
-        reported = (state_epoch, summary.held_epoch, summary.in_force)
+        reported = (sync.gap_id, state_epoch, summary.in_force)
         entry.answer = ReportAnswer(reported, record.standing, record.state_epoch, record.in_force)
         entry.refuted, entry.unconfirmed = record.refuted, record.unconfirmed
         if not (is_held or is_lost):

@@ -93,7 +93,7 @@ class LogReplayer:
 
     def _apply_entry(self, entry: LogEntry) -> None:
         committed, header, recovery = self._committed, self._committed.header, self._recovery
-        if entry.answer is not None:
+        if entry.answer:
             recovery.on_report_answered(entry.answer, entry.epoch)
         if not entry.votes.keys() <= committed.candidates.keys():
             recovery.on_foreign_entry(entry.epoch)

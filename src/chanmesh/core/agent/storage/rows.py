@@ -28,6 +28,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     standing: Standing = Standing.CURRENT
     held_epoch: int = 0
     """As in `StateSummary`."""
+    gap_id: bytes = b""
+    """As in `Sync`."""
     unrecorded_states: tuple[tuple[Revision, dict[str, int] | None], ...] = ()
     """Without a state in force: those that a lost registry may have had. Only a vote's values are known."""
     unconfirmed: tuple[str, ...] = ()
