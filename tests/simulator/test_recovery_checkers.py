@@ -27,8 +27,8 @@ from tests.core.cooperative import (
 
 
 def take_unknown_members_for_absent(monkeypatch):
-    def drop_links(on_report_answered, self, update):
-        on_report_answered(self, update)
+    def drop_links(on_report_answered, self, *arguments):
+        on_report_answered(self, *arguments)
         for peer in list(self._committed.links):
             self._committed.set_link(peer, None)
 

@@ -61,7 +61,7 @@ CONTENTS = {
             Echo Plan Probe
             FollowedCell SpaceNogoods SpaceSubscription
             Abort AuditResult LinkVote Progress ProofReport Rechecked Revision StateSummary Sync Vote
-            Closure LogEntry ProofNotice Update
+            Closure LogEntry ProofNotice ReportAnswer Update
         """,
     }.items()
     for name in names.split()
