@@ -320,3 +320,24 @@ def test_constraint_on_a_member_without_a_recorded_state_is_listed_as_unbound():
     cooperative.run_for(5)
     result = cooperative.read_latest("b")
     assert (result.revision, result.unbound, result.unverified) == (2, ("n",), ("n",))
+
+
+def test_suspension_does_not_wait_for_the_blocked_repair_of_another_link():
+    cooperative = Cooperative(
+        create_document("a", [1], "d", "b"),
+        create_document("b", [2], "a"),
+        create_document("d", [1, 4], "e", "a"),
+        create_document("e", [1], (), "d"),
+    )
+    backup = dict(cooperative.agents["a"].store.rows)
+    for operator, channel in (("a", 3), ("b", 1), ("e", 4)):
+        cooperative.set_channels(operator, [channel])
+        assert cooperative.wait_for_commit(operator, 1)
+    cooperative.run_for(1)
+    cooperative.stop_agent("e")
+    cooperative.stop_agent("a", backup)
+    cooperative.replace_registry(RESTORED)
+    cooperative.start_agent("a")
+    cooperative.run_for(60)
+    assert cooperative.history.epochs[-1].in_force["a"].deferred == ("b",)
+    cooperative.check_promises()

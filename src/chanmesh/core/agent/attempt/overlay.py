@@ -73,10 +73,12 @@ class LinkOverlay:
             return
         relayed_bytes, peers = 0, self.context.peers
         peers.watch_peers(changed := index.find_changed_peers(committed.index))
-        is_unbound = committed.link_digests and changed and all(map(peers.is_absent, changed))
-        is_alone = len(self.attempt.initiators) == 1
+        suspended = committed.contradicting.intersection(changed) - index.declarations.keys()
+        is_unbound = changed and all(peer in suspended or peers.is_absent(peer) for peer in changed)
+        is_alone = committed.link_digests and len(self.attempt.initiators) == 1
         if is_unbound and is_alone and satisfies_document(index.document, committed.header.values):
-            self.fixed = set(committed.link_digests)  # Nothing moves, so a blocked repair must not delay it.
+            # Nothing moves, so the blocked repair of another link must not delay it.
+            self.fixed = committed.link_digests.keys() - suspended
         for peer in changed:
             relayed_bytes += len(encode(index.get_declaration(peer)))
             self.open_link(peer).is_oversized = relayed_bytes > MAX_RELAYED_BYTES
