@@ -61,12 +61,9 @@ class Transaction:
         return {key: None if row is None else encode(row) for key, row in writes.items()}
 
     def move_to(self, output: AgentOutput) -> None:
-        output.needs_sync, self.needs_sync = self.needs_sync, False
-        self.delays_report = False
-        if self._writes:
-            output.writes = self.take_writes()
-        if self._deleted_prefixes:
-            output.deleted_prefixes, self._deleted_prefixes = self._deleted_prefixes, []
+        output.writes, output.deleted_prefixes = self.take_writes(), self._deleted_prefixes
+        output.needs_sync = self.needs_sync
+        self._deleted_prefixes, self.needs_sync, self.delays_report = [], False, False
 
 
 class Table(dict[K, T]):

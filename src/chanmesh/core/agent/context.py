@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from chanmesh.core.agent.attempt.pacing import LoadMeter
 from chanmesh.core.agent.attempt.search_pool import SearchPool
@@ -16,26 +17,22 @@ from chanmesh.core.options import AgentOptions
 from chanmesh.core.transaction import Transaction
 
 
+@dataclass(eq=False)
 class AgentContext:
-    def __init__(
-        self,
-        operator: str,
-        store: StoreReader,
-        random_bytes: Callable[[int], bytes],
-        options: AgentOptions,
-        request_vote: Callable[[], bool],
-        wall_clock: Callable[[], float | None],
-    ) -> None:
-        self.operator = operator
-        self.random_bytes = random_bytes
-        self.options = options
-        self.request_vote = request_vote
-        self.wall_clock = wall_clock
+    operator: str
+    store: StoreReader
+    random_bytes: Callable[[int], bytes]
+    options: AgentOptions
+    request_vote: Callable[[], bool]
+    wall_clock: Callable[[], float | None]
+
+    def __post_init__(self) -> None:
+        operator, random_bytes, options = self.operator, self.random_bytes, self.options
         self.counters: Counter[str] = Counter()
         self.vote_count = 0
         self.output = AgentOutput()
         """That of the running step, or of the next one."""
-        self.transaction = transaction = Transaction(store)
+        self.transaction = transaction = Transaction(self.store)
         self.revisions = RevisionLog(operator, transaction, random_bytes)
         self.committed = CommittedState(transaction, self.revisions, random_bytes)
         self.history = History(operator, transaction, options.history_length)

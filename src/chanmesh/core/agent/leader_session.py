@@ -32,11 +32,9 @@ class LeaderSession:
         self._withdrawn: dict[bytes, int] = {}
         """Vote id to the first sync that withdrew it."""
 
-    def on_connected(self) -> None:
-        self.is_connected = self._is_sync_requested = True
-
-    def on_lost(self) -> None:
-        self.is_connected = self.is_answered = False
+    def set_connected(self, is_connected: bool) -> None:
+        self.is_connected, self._is_sync_requested = is_connected, True
+        self.is_answered &= is_connected
 
     def request_sync(self) -> None:
         self._is_sync_requested = True
@@ -74,11 +72,8 @@ class LeaderSession:
             is_lost = sequence < update.sequence and number not in update.held_votes
             if is_lost or (number in update.stale_votes and epoch < update.epoch):
                 del self._sent_votes[number]
-        final = [
-            vote_id
-            for vote_id, sequence in self._withdrawn.items()
-            if sequence <= update.sequence and vote_id != update.kept_vote
-        ]
+        answered = [vote_id for vote_id, sequence in self._withdrawn.items() if sequence <= update.sequence]
+        final = [vote_id for vote_id in answered if vote_id != update.kept_vote]
         for vote_id in final:
             del self._withdrawn[vote_id]
         return final
@@ -120,10 +115,7 @@ class LeaderSession:
         elif self._retry_at == inf:
             options = self._options
             poll_interval_s = options.poll_interval_s * options.get_timer_factor(is_global)
-            backoff = Backoff(
-                options.sync_timeout_s if is_unanswered else poll_interval_s,
-                options.max_retry_interval_s,
-                1.5,
-            )
+            first_delay_s = options.sync_timeout_s if is_unanswered else poll_interval_s
+            backoff = Backoff(first_delay_s, options.max_retry_interval_s, 1.5)
             self._retry_at = now + backoff.get_delay_s(self._retry_count + 1)
         return self._retry_at

@@ -1,13 +1,12 @@
 """What an agent knows about whether its peers can take part in an attempt."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from math import inf
 
 from chanmesh.wire.control import Presence
 from chanmesh.wire.peer import AttemptId
 
 UNRESPONSIVE_DURATION_S = 30.0
-_NONE_DETACHED: Mapping[int, frozenset[str]] = {}
 
 
 class PeerDirectory:
@@ -16,8 +15,10 @@ class PeerDirectory:
         """The directory's advice. A peer without any counts as online."""
         self.unreachable: dict[str, float] = {}
         """The peers that are not online or do not respond, each with the time at which that became known."""
-        self.detached: Mapping[int, frozenset[str]] = _NONE_DETACHED
+        self.detached: dict[int, frozenset[str]] = {}
         """The members without which the global attempt with that number goes on."""
+        self.pending: dict[str, Presence | None] = {}
+        """The advice for the next step. None stands for a reconnection."""
         self._unresponsive: dict[str, float] = {}
         self._watched: set[str] = set()
         self._new_watched: list[str] = []
@@ -36,7 +37,20 @@ class PeerDirectory:
     def is_complete(self) -> bool:
         return self._watched <= self.presence.keys()
 
-    def set_presence(self, peer: str, presence: Presence, now: float) -> bool:
+    def apply_changes(self, senders: Iterable[str], now: float) -> list[str]:
+        """Apply `pending`, and retry `senders` and the expired peers. Return the changed peers."""
+        expired = [peer for peer, expires_at in self._unresponsive.items() if now >= expires_at]
+        changed = list(filter(self._mark_responsive, (*expired, *senders))) if self._unresponsive else []
+        pending, self.pending = self.pending, {}
+        for peer, presence in pending.items():
+            if presence is None:
+                self._mark_responsive(peer)
+            elif not self._set_presence(peer, presence, now):
+                continue
+            changed.append(peer)
+        return changed
+
+    def _set_presence(self, peer: str, presence: Presence, now: float) -> bool:
         """Return whether `presence` differs from the previous advice."""
         previous, self.presence[peer] = self.presence.get(peer, Presence.ONLINE), presence
         if presence is not previous:
@@ -50,7 +64,7 @@ class PeerDirectory:
         self._unresponsive[peer] = now + UNRESPONSIVE_DURATION_S
         self.unreachable.setdefault(peer, now)
 
-    def mark_responsive(self, peer: str) -> bool:
+    def _mark_responsive(self, peer: str) -> bool:
         """Return whether `peer` was marked as unresponsive."""
         if self._unresponsive.pop(peer, None) is None:
             return False
@@ -61,10 +75,6 @@ class PeerDirectory:
     @property
     def expires_at(self) -> float:
         return min(self._unresponsive.values()) if self._unresponsive else inf
-
-    def list_expired(self, now: float) -> list[str]:
-        """Return the unresponsive peers that deserve another try."""
-        return [peer for peer, expires_at in self._unresponsive.items() if now >= expires_at]
 
     def is_reachable(self, peer: str, attempt: AttemptId) -> bool:
         if self.detached and peer in self.get_detached(attempt):

@@ -69,7 +69,6 @@ class StoreRecovery:
 
     def _apply_event(self, event: Event) -> None:
         self._header.standing = TRANSITIONS[self._header.standing].get(event, self._header.standing)
-        self._committed.save_header()
 
     @property
     def is_report_due(self) -> bool:
@@ -179,14 +178,12 @@ class StoreRecovery:
                 if lost >= revisions.saved.number:
                     revisions.save(revisions.saved_document, lost + 1, None)
                 header.lost_revision, header.replacement = 0, revisions.saved.number
-            self._committed.save_header()
         is_recorded = any(each.number >= header.replacement and revisions.contains(each) for each in named)
         # A registry without an epoch may stand in for one that knows the earlier disks.
         is_confirmed = header.has_unchecked_replacement and is_recorded and update.epoch
         if is_confirmed or self._contact is Contact.RESTORED:
             header.has_unchecked_replacement = False
             self._context.transaction.delete(RESTORED_KEY)
-            self._committed.save_header()
         self._contact = Contact.CHECKED
 
     def describe_loss(self) -> str:
@@ -213,7 +210,6 @@ class StoreRecovery:
             header.has_unchecked_replacement = True
             header.restored_consent = () if keeps_consent else None
             header.lost_revision, header.replacement = 0, number
-            self._committed.save_header()
         return number
 
     # Lost state
@@ -277,7 +273,6 @@ class StoreRecovery:
         saved = self._context.revisions.saved_document
         if self._header.awaits_consent and (has_own_consent or saved.accepted.keys() - document.accepted):
             self._header.awaits_consent = False
-            self._committed.save_header()
 
     def find_restored_document(self) -> Document | None:
         """Return the saved document with the lost `accepted` entries of the new copies, if they change it.
@@ -296,7 +291,6 @@ class StoreRecovery:
             return None
         self._returned_consent.update(dict.fromkeys(held))
         header.restored_consent = None if restored is None else (*restored, *held)
-        self._committed.save_header()
         saved = self._context.revisions.saved_document
         try:
             document = restore_accepted(saved, held)

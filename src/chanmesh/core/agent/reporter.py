@@ -1,5 +1,6 @@
 """Builds an agent's messages to the leader from its state, and orders them against its disk."""
 
+from dataclasses import dataclass
 from math import inf
 
 from chanmesh.core.agent.attempt.table import AttemptTable
@@ -11,24 +12,17 @@ from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.wire.control import ChangeState, Sync, Update
 
 
+@dataclass(eq=False)
 class StateReporter:
-    def __init__(
-        self,
-        context: AgentContext,
-        session: LeaderSession,
-        attempts: AttemptTable,
-        auditor: Auditor,
-        change: ChangeScheduler,
-        recovery: StoreRecovery,
-    ) -> None:
-        self._context = context
-        self._session = session
-        self._attempts = attempts
-        self._auditor = auditor
-        self._change = change
-        self._recovery = recovery
-        self._history = context.history
-        self._durable_epoch = context.committed.header.applied_epoch
+    _context: AgentContext
+    _session: LeaderSession
+    _attempts: AttemptTable
+    _auditor: Auditor
+    _change: ChangeScheduler
+    _recovery: StoreRecovery
+
+    def __post_init__(self) -> None:
+        self._durable_epoch = self._context.committed.header.applied_epoch
         self._log_ack_at = inf
         self._reported: object = None
         self._was_outside_band_plan = False
@@ -52,15 +46,11 @@ class StateReporter:
         state = (
             context.committed.restrictions.plan_version,
             self._was_outside_band_plan and header.state_epoch,
-            (header.standing, context.revisions.saved, is_available, self._history.unbound_count),
+            (header.standing, context.revisions.saved, is_available, context.history.unbound_count),
             header.applied_epoch if self._recovery.is_report_due else None,
             header.state_epoch if context.committed.link_digests else None,
-            (
-                is_stopped and self._change.state,
-                self._change.waiting_for,
-                reports,
-                (header.refuted, header.state_epoch) if reports else None,
-            ),
+            (is_stopped and self._change.state, self._change.waiting_for),
+            reports and (reports, header.refuted, header.state_epoch),
         )
         # The leader ignores the exclusions of a sync whose state an epoch has replaced.
         exclusions = auditor.sealer.exclusions
@@ -85,42 +75,31 @@ class StateReporter:
             self._durable_epoch = header.applied_epoch
         if session.is_sync_due(now):
             # A sync may be a client's read, which waits for no vote and no row of the search.
-            messages = (
-                output.synced_control_messages if transaction.delays_report else output.control_messages
-            )
-            messages.append(self._build_sync(is_available))
+            queue = output.synced_control_messages if transaction.delays_report else output.control_messages
+            queue.append(self._build_sync(is_available))
         if attempts:
-            messages = output.synced_control_messages if transaction.needs_sync else output.control_messages
-            messages += session.collect_reports(attempts.values(), header.applied_epoch)
+            queue = output.synced_control_messages if transaction.needs_sync else output.control_messages
+            queue += session.collect_reports(attempts.values(), header.applied_epoch)
         if transaction.needs_sync:
             self._durable_epoch = header.applied_epoch  # The next step begins after the sync.
-        is_pending = self._change.state is not ChangeState.COMMITTED
-        is_waiting = (
-            attempts or is_pending or header.standing or context.committed.candidates or self._auditor.proofs
-        )
-        is_global = self._attempts.is_held or (
-            len(attempts) == 1 and next(iter(attempts.values())).id.is_global
-        )
-        return min(self._log_ack_at, session.schedule_retry(now, bool(is_waiting), is_global))
+        is_pending = self._change.state is not ChangeState.COMMITTED or header.standing
+        is_waiting = bool(is_pending or attempts or context.committed.candidates or self._auditor.proofs)
+        has_only_global = len(attempts) == 1 and next(iter(attempts.values())).id.is_global
+        retry_at = session.schedule_retry(now, is_waiting, self._attempts.is_held or has_only_global)
+        return min(self._log_ack_at, retry_at)
 
     def _build_sync(self, is_available: bool) -> Sync:
         context, attempts, session = self._context, self._attempts, self._session
         header = context.committed.header
-        votes = {
-            each.vote.vote_id: each.vote.number for each in attempts.open.values() if each.vote is not None
-        }
+        votes = {each.vote.vote_id: each.vote.number for each in attempts.open.values() if each.vote}
         self._was_outside_band_plan = bool(context.committed.restrictions.find_withdrawn(header.values))
-        is_published = (
-            header.refuted == context.revisions.saved
-            and session.answered_sequence >= self._exclusions_sequence
-        )
         stored = {} if session.is_answered else context.committed.candidates
         voted_peers = {peer for candidate in stored.values() for peer in candidate.links}
+        is_sealing_answered = session.answered_sequence >= self._exclusions_sequence
+        is_published = is_sealing_answered and header.refuted == context.revisions.saved
         return Sync(
             session.boot_id,
-            session.take_sequence(
-                [vote_id for vote_id in context.committed.candidates if vote_id not in votes]
-            ),
+            session.take_sequence(each for each in context.committed.candidates if each not in votes),
             header.cluster_id,
             header.applied_epoch,
             self._durable_epoch,
@@ -141,7 +120,7 @@ class StateReporter:
             tuple(stored),
             summary=self._recovery.build_summary(),
             link_digests=context.committed.link_digests.copy(),
-            unbound_count=self._history.unbound_count,
+            unbound_count=context.history.unbound_count,
             session_id=session.id,
             voted_peers=tuple(sorted(voted_peers)) if session.id and not session.is_answered else None,
             gap_id=header.gap_id if self._recovery.is_report_due else b"",

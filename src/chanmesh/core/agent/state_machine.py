@@ -8,31 +8,35 @@ the leader refuses its vote, and its refutation fails the audit.
 
 import os
 from collections.abc import Callable, Mapping
+from itertools import chain
 from math import inf
+from typing import cast
 
-from chanmesh.core.agent import status
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
+from chanmesh.core.agent.audit.unsat_core import build_explanation
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.core.agent.link.binding import find_unbound
 from chanmesh.core.agent.link.copies import build_copy
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.reporter import StateReporter
 from chanmesh.core.agent.storage.replay import LogReplayer
+from chanmesh.core.agent.storage.rows import HEADER_KEY
 from chanmesh.core.agent.what_if import WhatIf, WhatIfTable
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.core.transaction import Table
-from chanmesh.errors import ConflictError, PeerProtocolError, UndecidedError
+from chanmesh.errors import ConflictError, EpochUnavailableError, PeerProtocolError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
-from chanmesh.model.document import Document
+from chanmesh.model.document import Document, split_reference
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.restrictions import find_held_locks
-from chanmesh.model.result import AgentState, AgentStatus, InForce, Result
-from chanmesh.wire.control import LeaderMessage, Presence, Rechecked, Standing, Update
+from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest, InForce, Result
+from chanmesh.wire.control import ChangeState, LeaderMessage, Presence, Rechecked, Standing, Update
 from chanmesh.wire.peer import AttemptId, AuditMessage, CopyMessage, CopyRequest, Frame, PeerMessage
 
 MAX_WAITING_MESSAGE_COUNT = 50_000
@@ -40,6 +44,7 @@ MAX_WAITING_MESSAGE_COUNT = 50_000
 WRITE_PROBE_DELAY_S = 2.0
 MAX_READ_DELAY_S = 3.0
 """After a report, reads wait this long for the links, most of which are verified within a second."""
+_PRESENCE_NAMES = {Presence.ABSENT: "absent", Presence.ONLINE: "online", Presence.JOINING: "online"}
 
 
 class Agent:
@@ -59,9 +64,8 @@ class Agent:
         """
         self.operator = operator
         self.completed_read = 0
-        self._context = context = AgentContext(
-            operator, store, random_bytes, options, request_vote, wall_clock
-        )
+        context = AgentContext(operator, store, random_bytes, options, request_vote, wall_clock)
+        self._context = context
         self.metadata = Table(context.transaction, "metadata/", str, bytes)
         """Rows that the core stores for its driver, and never reads."""
         self.history = context.history
@@ -73,10 +77,8 @@ class Agent:
         self._auditor = Auditor(context, attempts)
         self._change = ChangeScheduler(context, attempts)
         self._what_ifs = WhatIfTable(context, attempts)
-        self._session = LeaderSession(int.from_bytes(random_bytes(7)), options)
-        self._reporter = StateReporter(
-            context, self._session, attempts, self._auditor, self._change, recovery
-        )
+        self._session = session = LeaderSession(int.from_bytes(random_bytes(7)), options)
+        self._reporter = StateReporter(context, session, attempts, self._auditor, self._change, recovery)
         self._read_deadline = -inf
         self._is_writable = not has_failed_write
         self._write_probe_at: float | None = None
@@ -86,18 +88,16 @@ class Agent:
         self._updates: list[Update] = []
         self._messages: list[tuple[str, Frame | AuditMessage]] = []
         self._copy_messages: dict[tuple[str, type], CopyMessage] = {}
-        self._presence_changes: dict[str, Presence | None] = {}
-        """None stands for a reconnection."""
         context.peers.watch_peers(self.declarations.declarations)
         self._change.update_state(self._auditor.list_owned_notices())
 
     # Events
 
     def on_control_connected(self) -> None:
-        self._session.on_connected()
+        self._session.set_connected(True)
 
     def on_control_lost(self) -> None:
-        self._session.on_lost()
+        self._session.set_connected(False)
 
     def receive_control(self, message: LeaderMessage) -> None:
         self._updates.append(message)
@@ -112,10 +112,10 @@ class Agent:
         self._context.load.inbox_delay_s = delay_s
 
     def set_presence(self, peer: str, presence: Presence) -> None:
-        self._presence_changes[peer] = presence
+        self._context.peers.pending[peer] = presence
 
     def on_peer_reconnected(self, peer: str) -> None:
-        self._presence_changes.setdefault(peer, None)
+        self._context.peers.pending.setdefault(peer, None)
 
     def set_band_plan(self, plan: BandPlan | None, version: int) -> None:
         """Call it after each start too. A lower `version` than the present one is ignored."""
@@ -155,7 +155,8 @@ class Agent:
 
     @property
     def in_force(self) -> InForce | None:
-        return status.get_in_force(self._context)
+        header = self._committed.header
+        return InForce(header.in_force.number, header.values) if self._committed.is_in_force else None
 
     @property
     def links(self) -> Mapping[str, Link]:
@@ -223,19 +224,42 @@ class Agent:
         self._session.set_following(is_following)
 
     def get_result(self, epoch: int | None = None) -> Result:
-        if epoch is not None:
-            return status.get_past_result(self._context, epoch)
+        if epoch is None:
+            return self._get_latest_result()
+        if epoch > self.applied_epoch:
+            raise EpochUnavailableError(f"epoch {epoch} is after the latest known, {self.applied_epoch}")
+        if (result := self.history.find_result(epoch)) is None:
+            raise EpochUnavailableError(f"epoch {epoch} is not in the history of {self.operator!r}")
+        return result
+
+    def _get_latest_result(self) -> Result:
         if self._committed.header.lost_revision:
             raise UndecidedError(self._recovery.describe_loss())
         if not self._is_reported:
             raise UndecidedError("the store or the registry has missed epochs, and they are being compared")
-        return status.get_latest_result(self._context)
+        result = self.history.find_result(self.applied_epoch)
+        if result is not None and result.revision >= self.saved_revision:
+            return result
+        return Result(
+            self.operator,
+            self.applied_epoch,
+            self._committed.header.covered_number,
+            "pending",
+            saved_revision=self.saved_revision,
+            in_force=self.in_force,
+            unverified=self._committed.list_unverified(),
+            refuted_count=self.history.get_refuted_count(self.applied_epoch),
+        )
 
     def get_disclosure(self) -> dict[str, dict[str, int]]:
         return self._context.disclosure.count_channels(self.document, self._committed.links)
 
     def get_explanation(self) -> Explanation:
-        return status.get_explanation(self._context, self._auditor.list_standing_cores())
+        """Return this operator's part in the refutations that stand in the latest applied epoch."""
+        epoch, revision = self.applied_epoch, self._committed.header.covered_number
+        if not self.history.get_refuted_count(epoch):
+            raise EpochUnavailableError(f"epoch {epoch} refutes no revision, so it has no explanation")
+        return build_explanation(self.operator, epoch, revision, self._auditor.list_standing_cores())
 
     def start_what_if(self, document: Document) -> WhatIf:
         """A later step sets its `result`. `cancel_what_if` must release it."""
@@ -247,14 +271,50 @@ class Agent:
         self._what_ifs.remove_what_if(what_if)
 
     def get_status(self) -> AgentStatus:
-        state: AgentState | None = None
+        committed, header, retunings = self._committed, self._committed.header, self.history.list_retunings()
+        last = [each for each in retunings if each.epoch == retunings[-1].epoch]
+        lost = (min(self.saved_revision + 1, header.lost_revision), header.lost_revision)
+        searches = [number for number, attempt in self._attempts.open.items() if attempt.is_searching]
+        state = self._get_state()
+        peers = sorted(self.declarations.declarations | committed.links)
+        presence = {} if state == "connecting" else self._context.peers.presence
+        return AgentStatus(
+            operator=self.operator,
+            state="searching" if searches and state in ("idle", "queued") else state,
+            epoch=self.applied_epoch,
+            saved_revision=self.saved_revision,
+            covered_revision=header.covered_number,
+            solved_revision=header.in_force.number,
+            attempt=searches[0] if searches else None,
+            neighbours={
+                peer: _PRESENCE_NAMES.get(presence[peer], "offline") if peer in presence else "unknown"
+                for peer in peers
+            },
+            waiting_for=self._change.waiting_for,
+            lost_revisions=lost if header.lost_revision else None,
+            unbound=committed.list_unbound(),
+            consent_requests=tuple(
+                ConsentRequest(peer, name, split_reference(constraint.cells[1])[1], constraint)
+                for peer, link in committed.links.items()
+                for name, constraint in find_unbound(link.peer.declaration, link.own.declaration)
+            ),
+            retuned={each.cell: (each.previous_channel, each.channel) for each in last},
+            retuned_epoch=last[0].epoch if last else None,
+            counters=self.counters,
+            excluded=committed.list_excluded(),
+            unverified=committed.list_unverified(),
+            what_ifs=tuple(self._attempts.what_ifs),
+        )
+
+    def _get_state(self) -> AgentState:
         if self._committed.header.lost_revision or not self._is_reported:
-            state = "recovering"
-        elif not self._is_writable:
-            state = "unavailable"
-        elif not self._session.is_answered:
-            state = "connecting"
-        return status.build_status(self._context, self._attempts, self._change, state)
+            return "recovering"
+        if not self._is_writable:
+            return "unavailable"
+        if not self._session.is_answered:
+            return "connecting"
+        state = self._change.state
+        return "idle" if state is ChangeState.COMMITTED else cast(AgentState, state.value)
 
     # Stepping
 
@@ -270,12 +330,12 @@ class Agent:
         """With `has_backlog`, old searches only receive, and stay due until a step without it."""
         context, output = self._context, self._context.output
         wake_at = inf if self._is_writable else self._probe_store(now)
-        if self._updates:
-            self._apply_updates(now)
+        updates, self._updates = self._updates, []
+        for update in updates:
+            self._apply_update(update, now)
         self._apply_reachability(now)
         copy_at = self._exchange_copies(now) if self._attempts.incarnation else inf
-        if (changes := self._committed.take_changes()) is not None:
-            self._rebase_attempts(*changes, now)
+        self._rebase_attempts(now)
         if not self._is_available:
             self._messages = []
             self._attempts.leave_all_attempts()
@@ -291,6 +351,7 @@ class Agent:
         wake_at = min(wake_at, copy_at, context.peers.expires_at)
         output.wake_at = wake_at if wake_at < inf else None
         output.watched = context.peers.take_new_watched()
+        self._committed.save_changed_header()
         context.transaction.move_to(output)
         context.output = AgentOutput()
         return output
@@ -302,23 +363,17 @@ class Agent:
         elif self._write_probe_at == inf:
             self._is_writable = True
         elif now >= self._write_probe_at or self._context.transaction.needs_sync:
-            self._committed.save_header()
+            self._context.transaction.put(HEADER_KEY, self._committed.header)
             self._context.transaction.require_sync()
             self._write_probe_at = inf
             return now
         return self._write_probe_at
 
-    def _apply_updates(self, now: float) -> None:
-        updates, self._updates, session = self._updates, [], self._session
-        for update in updates:
-            applied_epoch = (
-                self.applied_epoch if update.cluster_id == self._committed.header.cluster_id else 0
-            )
-            if session.check_update(update, applied_epoch):
-                self._apply_update(update, now)
-
     def _apply_update(self, update: Update, now: float) -> None:
         attempts, committed = self._attempts, self._committed
+        applied_epoch = self.applied_epoch if update.cluster_id == committed.header.cluster_id else 0
+        if not self._session.check_update(update, applied_epoch):
+            return
         was_reported = self._is_reported
         is_base_lost = self._replayer.apply_update(update)
         for vote_id in self._session.accept_update(update):
@@ -363,23 +418,9 @@ class Agent:
         self._context.output.control_messages.append(Rechecked(number))
 
     def _apply_reachability(self, now: float) -> None:
-        peers, changed = self._context.peers, list[str]()
-        if peers.expires_at < inf:
-            heard = [
-                *peers.list_expired(now),
-                *(sender for sender, _ in (*self._messages, *self._copy_messages)),
-            ]
-            changed += filter(peers.mark_responsive, heard)
-        if self._presence_changes:
-            changes, self._presence_changes = self._presence_changes, {}
-            for peer, presence in changes.items():
-                if presence is None:
-                    peers.mark_responsive(peer)
-                if presence is None or peers.set_presence(peer, presence, now):
-                    changed.append(peer)
-        for peer in changed:
-            link = self._committed.links.get(peer) if self._committed.is_in_force else None
-            if link is not None and peers.is_absent(peer):
+        peers, senders = self._context.peers, (each[0] for each in chain(self._messages, self._copy_messages))
+        for peer in peers.apply_changes(senders, now):
+            if self._committed.is_in_force and peer in self.links and peers.is_absent(peer):
                 self._session.request_catch_up()  # An epoch may have removed it.
             self._change.on_reachability_changed(peer, now)
             self._auditor.sealer.on_peer_changed(peer)
@@ -388,7 +429,10 @@ class Agent:
                 if state.id.is_global and peer not in peers.unreachable and state.is_searching_with((peer,)):
                     self._session.request_sync()  # It may have been detached on its return.
 
-    def _rebase_attempts(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
+    def _rebase_attempts(self, now: float) -> None:
+        peers, is_state_changed = self._committed.take_changes()
+        if not (peers or is_state_changed):
+            return
         self._context.peers.watch_peers(peers)
         self._context.searches.on_links_changed(peers)
         for peer in peers:

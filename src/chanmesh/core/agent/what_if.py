@@ -7,7 +7,6 @@ from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.unsat_core import UnsatCore, build_explanation
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.options import MAX_RETRY_COUNT
 from chanmesh.errors import ConflictError
 from chanmesh.model.document import Document
@@ -31,8 +30,8 @@ class WhatIfTable:
         self._context = context
         self._attempts = attempts
         self.finished_count = 0
-        self._fitted: dict[int, tuple[Document, Mapping[str, int]]] = {}
-        """The document and channels of the last answer, if it is `fits`, by the state epoch then."""
+        self._fitted: tuple[int, Document, Mapping[str, int]] | None = None
+        """The state epoch, document and channels of the last answer, if it is `fits`."""
         self._what_ifs: list[WhatIf] = []
 
     def add_what_if(self, document: Document) -> WhatIf:
@@ -51,15 +50,15 @@ class WhatIfTable:
         for what_if in self._what_ifs:
             is_open = what_if.attempt is not None and what_if.attempt.id.number in self._attempts.open
             if what_if.result is None and not is_open and committed.is_in_force:
-                index = DeclarationIndex(what_if.document, committed.header.secret, committed.index)
+                index = committed.index.derive_index(what_if.document)
                 arguments = (committed.header.in_force, what_if.retry_count, now, index)
                 what_if.attempt = self._attempts.start_attempt(AttemptKind.WHAT_IF, *arguments)
 
     def reuse_answer(self) -> None:
         """Start a save from the channels with which its document `fits`. Another search may miss them."""
-        if (fitted := self._fitted.get(self._context.committed.header.state_epoch)) is None:
+        if (fitted := self._fitted) is None or fitted[0] != self._context.committed.header.state_epoch:
             return
-        document, values = fitted
+        _, document, values = fitted
         for attempt in self._attempts.open.values():
             is_own = attempt.id.kind is AttemptKind.CHANGE and self._context.operator in attempt.id.initiators
             if is_own and not attempt.is_searching and attempt.index.document == document:
@@ -76,23 +75,20 @@ class WhatIfTable:
         self, attempt: AttemptState, closure: Closure, core: UnsatCore | None
     ) -> WhatIfResult | None:
         """Return None if the attempt has to be repeated."""
-        context = self._context
-        if closure.outcome is Outcome.SOLVED and attempt.voted_values is not None:
-            fitted = {context.committed.header.state_epoch: (attempt.index.document, attempt.voted_values)}
-            self._fitted = {} if closure.retuned_count else fitted
-            return WhatIfResult(
-                "retunes_neighbours" if closure.retuned_count else "fits",
-                dict(attempt.voted_values),
-                retuned_neighbour_count=closure.retuned_count,
-            )
+        context, values, retuned_count = self._context, attempt.voted_values, closure.retuned_count
+        if closure.outcome is Outcome.SOLVED and values is not None:
+            if retuned_count:
+                self._fitted = None
+                return WhatIfResult("retunes_neighbours", dict(values), retuned_neighbour_count=retuned_count)
+            self._fitted = (context.committed.header.state_epoch, attempt.index.document, values)
+            return WhatIfResult("fits", dict(values))
         if closure.outcome is Outcome.REFUTED:
             numbers = (context.committed.header.applied_epoch, context.revisions.saved.number + 1)
             explanation = build_explanation(context.operator, *numbers, [core] if core else [])
             if not closure.waiting_for:
                 return WhatIfResult("unsatisfiable", explanation=explanation)
-            return WhatIfResult(
-                "undecided", explanation=explanation, reason=describe_swap(closure.waiting_for)
-            )
+            reason = describe_swap(closure.waiting_for)
+            return WhatIfResult("undecided", explanation=explanation, reason=reason)
         if closure.outcome is Outcome.CANCELLED:
             return WhatIfResult("undecided", reason="the cooperative cancelled the attempt")
         if closure.waiting_for:

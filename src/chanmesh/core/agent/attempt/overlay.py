@@ -12,10 +12,11 @@ from msgspec import Struct
 from msgspec.msgpack import encode
 
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.binding import validate_handshake
+from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.guard import satisfies_document
 from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState, build_end, map_values
+from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.peer import AttemptId, LinkHandshake
 
@@ -151,7 +152,10 @@ class LinkOverlay:
         link = self.open_link(peer)
         is_first, link.has_received_frame = not link.has_received_frame, True
         if handshake is not None:
-            validate_handshake(handshake, peer, self.context.operator)
+            if handshake.declaration is not None:
+                validate_declaration(handshake.declaration, self.context.operator)
+            elif handshake.is_full:
+                raise PeerProtocolError(f"{peer!r} sent a full handshake without a declaration")
             link.handshake, link.received_values = handshake, None
         if values is not None:
             link.received_values = values

@@ -14,7 +14,6 @@ from chanmesh.model.rules import Constraint
 from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
 from chanmesh.search.interface import BoundConstraint
 from chanmesh.wire.declaration import Declaration, NamedConstraints
-from chanmesh.wire.peer import LinkHandshake
 
 
 def _validate_constraints(entries: NamedConstraints, cells: set[str] | None, receiver: str) -> None:
@@ -45,14 +44,6 @@ def validate_declaration(declaration: Declaration, receiver: str) -> None:
     _validate_constraints(declaration.declined, None, receiver)
 
 
-def validate_handshake(handshake: LinkHandshake, sender: str, receiver: str) -> None:
-    """Raise `PeerProtocolError` unless a correct `sender` could have sent `handshake` to `receiver`."""
-    if handshake.declaration is not None:
-        validate_declaration(handshake.declaration, receiver)
-    elif handshake.is_full:
-        raise PeerProtocolError(f"{sender!r} sent a full handshake without a declaration")
-
-
 def _resolve_terms(
     declarer: Declaration, other: Declaration
 ) -> Iterator[tuple[str, Constraint, Constraint | None]]:
@@ -80,16 +71,12 @@ def _resolve_terms(
 def bind_constraints(own: Declaration, peer: Declaration) -> list[BoundConstraint]:
     """Return the terms that bind on the link: first those of `own`, then those of `peer`."""
     bound = []
-    for name, _, terms in _resolve_terms(own, peer) if own.constraints else ():
-        if terms is not None:
-            bound.append(
-                BoundConstraint(terms.cells[0], split_reference(terms.cells[1])[1], terms, name, True)
-            )
-    for name, _, terms in _resolve_terms(peer, own) if peer.constraints else ():
-        if terms is not None:
-            bound.append(
-                BoundConstraint(split_reference(terms.cells[1])[1], terms.cells[0], terms, name, False)
-            )
+    for declarer, other, is_own in ((own, peer, True), (peer, own, False)):
+        for name, _, terms in _resolve_terms(declarer, other) if declarer.constraints else ():
+            if terms is not None:
+                cells = terms.cells[0], split_reference(terms.cells[1])[1]
+                own_cell, peer_cell = cells if is_own else cells[::-1]
+                bound.append(BoundConstraint(own_cell, peer_cell, terms, name, is_own))
     return bound
 
 
@@ -97,6 +84,5 @@ def find_unbound(declarer: Declaration, other: Declaration | None) -> list[tuple
     """Return the constraints of `declarer` whose declared terms do not bind. None means no link."""
     if other is None:
         return list(declarer.constraints)
-    return [
-        (name, declared) for name, declared, terms in _resolve_terms(declarer, other) if terms is not declared
-    ]
+    resolved = _resolve_terms(declarer, other)
+    return [(name, declared) for name, declared, terms in resolved if terms is not declared]

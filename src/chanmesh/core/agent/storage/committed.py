@@ -5,6 +5,7 @@ other, because naming an operator in force for the first time needs that operato
 """
 
 from collections.abc import Callable, Mapping
+from copy import copy
 
 from msgspec.structs import replace
 
@@ -35,8 +36,7 @@ class CommittedState:
         self._revisions = revisions
         header = transaction.load(HEADER_KEY, Header)
         self.header = header or Header(FORMAT_VERSION, random_bytes(32))
-        if header is None:
-            self.save_header()
+        self._stored_header = copy(header)
         self.links = Table(transaction, "link/", str, Link)
         self.candidates = Table(transaction, "vote/", bytes.fromhex, Candidate)
         self.exclusions = Table(transaction, "exclusion/", str, Exclusion)
@@ -184,25 +184,25 @@ class CommittedState:
             for link in self.links.values()
         )
 
-    def take_changes(self) -> tuple[dict[str, None], bool] | None:
+    def take_changes(self) -> tuple[dict[str, None], bool]:
         """Return the peers whose links have changed since the last call, and whether the own state has."""
-        if not (self._changed_peers or self._is_state_changed):
-            return None
         changes = (self._changed_peers, self._is_state_changed)
         self._changed_peers, self._is_state_changed = {}, False
         return changes
 
     # Changes
 
-    def save_header(self) -> None:
-        self._transaction.put(HEADER_KEY, self.header)
+    def save_changed_header(self) -> None:
+        """Call it when a step ends. The header's fields are replaced, and never changed in place."""
+        if self.header != self._stored_header:
+            self._stored_header = copy(self.header)
+            self._transaction.put(HEADER_KEY, self._stored_header)
 
     def add_candidate(self, vote_id: bytes, candidate: Candidate) -> None:
         self.candidates.put(vote_id, candidate)
         if not self.header.state_epoch:
             states = (*self.header.unrecorded_states, (candidate.revision, candidate.values))
             self.header.unrecorded_states = states[-MAX_UNRECORDED_STATE_COUNT:]
-            self.save_header()
         self._transaction.require_sync()
 
     def set_state(self, revision: Revision, values: dict[str, int]) -> None:
@@ -219,7 +219,6 @@ class CommittedState:
     def set_preferred_values(self, values: dict[str, int]) -> None:
         if not values.items() <= self.header.values.items():
             self.set_state(self.header.in_force, self.header.values | values)
-            self.save_header()
 
     def reset_state(self, revision: Revision, links: Mapping[str, Link]) -> None:
         """Keep only the values and `links`, after epochs that this store cannot replay."""

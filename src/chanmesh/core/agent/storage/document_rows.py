@@ -1,6 +1,9 @@
 """Stores each revision's document whole, as a snapshot, or as its difference from the latest snapshot."""
 
+from typing import Any
+
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import derive_dict, find_changed_names, keeps_order
@@ -9,7 +12,6 @@ from chanmesh.model.document import Document
 DELTA_SIZE_FACTOR = 16
 """A delta of k entries is allowed while k * k <= this factor * the document's entries. With saves of about 8
 entries, that balances the cost of the growing deltas against that of the snapshots."""
-_SECTIONS = Document.__struct_fields__[1:]
 
 
 class Delta(Struct, frozen=True, array_like=True):
@@ -19,18 +21,14 @@ class Delta(Struct, frozen=True, array_like=True):
     entries: Document
 
 
-def _list_sections(document: Document) -> list[dict[str, Struct]]:
-    return [getattr(document, name) for name in _SECTIONS]
-
-
-def _build_document(operator: str, sections: list[dict[str, Struct]]) -> Document:
-    return Document(operator, *sections)  # type: ignore[arg-type]
+def _list_sections(document: Document) -> list[dict[str, Any]]:
+    return list(astuple(document)[1:])
 
 
 def apply_delta(snapshot: Document, delta: Delta) -> Document:
     parts = zip(_list_sections(snapshot), delta.removed, _list_sections(delta.entries), strict=True)
     sections = [derive_dict(derive_dict(old, dict.fromkeys(removed)), added) for old, removed, added in parts]
-    return _build_document(snapshot.operator, sections)
+    return Document(snapshot.operator, *sections)
 
 
 def _extend_delta(delta: Delta, old: Document, new: Document) -> Delta | None:
@@ -46,7 +44,7 @@ def _extend_delta(delta: Delta, old: Document, new: Document) -> Delta | None:
     entry_count = sum(map(len, _list_sections(new)))
     if change_count >= entry_count or change_count**2 > DELTA_SIZE_FACTOR * entry_count:
         return None
-    return Delta(delta.snapshot_number, tuple(removed), _build_document(new.operator, entries))
+    return Delta(delta.snapshot_number, tuple(removed), Document(new.operator, *entries))
 
 
 class DocumentRows:
@@ -62,7 +60,7 @@ class DocumentRows:
         """`number` must be above all stored ones."""
         delta = None
         if latest := max(self.documents, default=0):
-            empty = Delta(latest, ((),) * len(_SECTIONS), Document(document.operator, {}))
+            empty = Delta(latest, ((),) * len(_list_sections(document)), Document(document.operator, {}))
             delta = _extend_delta(self._deltas.get(latest, empty), self.documents[latest], document)
         self.documents[number] = document
         if delta is None:

@@ -50,7 +50,6 @@ class LogReplayer:
         if update.epoch > applied or update.cluster_id != header.cluster_id:
             header.cluster_id, header.applied_epoch = update.cluster_id, update.epoch
             header.refuted = update.refuted
-            committed.save_header()
         if state != (header.state_epoch, header.refuted):
             # Otherwise a crash and a lost registry would take back a result that the operator acts on.
             self._context.transaction.require_sync()
@@ -200,4 +199,3 @@ class LogReplayer:
         self._context.revisions.rewrite_documents(partial(add_implied_consent, declarations=ends))
         committed.set_state(header.in_force, header.values)
         header.has_implied_consent = False
-        committed.save_header()
