@@ -1,11 +1,11 @@
 """Write the compatibility fixtures with a released version. Never replace the fixtures of an earlier one.
 
     git worktree add ../released COMMIT
-    PYTHONPATH=../released/src python -m tests.compatibility.create_fixtures DIRECTORY
+    PYTHONPATH=../released/src python -m tests.compatibility.create_fixtures DIRECTORY [NAME ...]
 
 DIRECTORY is `tests/compatibility/fixtures/COMMIT`.
 Each archive holds the data directories of a cooperative, without credentials, and `expected.json`, which
-records what that version answered. Version 12c98d1 ran this script; a later one may need changes to it.
+records what that version answered. Versions 12c98d1 and 1900b0f ran it; a later one may need changes.
 """
 
 import asyncio
@@ -288,6 +288,15 @@ async def record_mail(recording):
         await recording.solve_patch("a", {"cells": {"x": {"channels": [5]}}})
 
 
+async def record_excluded(recording):
+    """A refuted revision of a has a new constraint on b and on e, whose log still holds it."""
+    await recording.solve_patch("e", {"cells": {"x": {"shared_with": ["a", "d"]}}})
+    constraints = {peer: {"type": "separation", "cells": ["x", f"{peer}/x"], "distance": 2} for peer in "be"}
+    patch = {"cells": {name: {"channels": [10]} for name in "pq"}, "constraints": constraints}
+    async with recording.stop_operator("e"):
+        await recording.solve_patch("a", patch, "unsatisfiable")
+
+
 async def record_open_change(recording):
     recording.host.drops_votes = True
     await recording.save_patch("c", {"cells": {"x": {"channels": [3 - recording.get_channel("c")]}}})
@@ -375,13 +384,14 @@ def clear_metadata(member):
     return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
 
 
-async def create_fixtures(output_directory):
-    output_directory.mkdir(parents=True)
+async def create_fixtures(output_directory, names):
+    output_directory.mkdir(parents=True, exist_ok=True)
     for name, record in {
         "solved": record_solved,
         "refuted": record_refuted,
         "counted": record_counted,
         "mail": record_mail,
+        "excluded": record_excluded,
         "open-change": record_open_change,
         "open-cold-solve": record_open_cold_solve,
         "open-refutation": record_open_refutation,
@@ -394,6 +404,8 @@ async def create_fixtures(output_directory):
         "open-rebuild": record_open_rebuild,
         "remembered-link": record_remembered_link,
     }.items():
+        if names and name not in names:
+            continue
         with tempfile.TemporaryDirectory() as path:
             async with Recording(Path(path)) as recording:
                 await record(recording)
@@ -404,4 +416,4 @@ async def create_fixtures(output_directory):
 
 
 if __name__ == "__main__":
-    uvloop.run(create_fixtures(Path(sys.argv[1])))
+    uvloop.run(create_fixtures(Path(sys.argv[1]), sys.argv[2:]))

@@ -14,6 +14,7 @@ import pytest
 from chanmesh.agent import backup as agent_backup
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.agent.host import Host, HostSettings
+from chanmesh.agent.store import _COOPERATIVE_KEY
 from chanmesh.checkers.problem import merge_patch
 from chanmesh.checkers.verify import verify_results
 from chanmesh.coordinator import backup as registry_backup
@@ -60,6 +61,13 @@ class StoredCooperative(Cooperative):
             for member in filter(tarfile.TarInfo.isfile, archive):
                 (path / member.name).parent.mkdir(parents=True, exist_ok=True)
                 (path / member.name).write_bytes(archive.extractfile(member).read())
+        for store_path in (*path.glob("agents/*/store.sqlite"), *path.glob("a.backup")):
+            # The store names the certificate authority of the fixture, which the new credentials replace.
+            with contextlib.closing(sqlite3.connect(store_path, isolation_level=None)) as store:
+                store.execute("DELETE FROM entries WHERE key = ?", (_COOPERATIVE_KEY.encode(),))
+        for marker_path in path.glob("replica0/last-epoch"):
+            # An upgrade keeps the directory, but its change time would show the extracted one to be a copy.
+            marker_path.write_bytes(marker_path.read_bytes().split()[0])
         super().__init__(path)
         self.has_open_attempt = name.startswith("open-")
         self.expected = json.loads((path / "expected.json").read_text())
@@ -225,6 +233,18 @@ async def test_unreadable_proof_is_derived_again(tmp_path, release, name):
         assert (await cooperative.solve_channels("a", "w0", [14])).status == "solved"
 
 
+@parametrize_fixtures("excluded")
+@run_async
+async def test_excluded_constraints_are_listed_from_a_store_and_from_the_log(tmp_path, release, name):
+    async with StoredCooperative(tmp_path, release, name) as cooperative:
+
+        async def are_listed():
+            results = {peer: await cooperative.services[peer].read_assignment() for peer in "be"}
+            return all(result.excluded == (f"a/{peer}",) for peer, result in results.items())
+
+        await wait_until(are_listed)
+
+
 @parametrize_fixtures("mail")
 @run_async
 async def test_offline_operator_opens_its_stored_mail(tmp_path, release, name):
@@ -322,7 +342,7 @@ async def test_registry_backup_is_restored(tmp_path, release, name):
 
 @pytest.mark.parametrize("is_registry", [False, True])
 @pytest.mark.parametrize("name", ["refuted", "mail", "open-change", "unapplied-epoch"])
-@pytest.mark.parametrize("release", ["a9e4e19", "12c98d1"])
+@pytest.mark.parametrize("release", ["a9e4e19", "12c98d1", "1900b0f"])
 @run_async
 async def test_backup_of_unfinished_work_is_restored(tmp_path, release, name, is_registry):
     cooperative = StoredCooperative(tmp_path, release, name)
