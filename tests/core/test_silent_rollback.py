@@ -114,3 +114,14 @@ def test_restart_of_everything_changes_no_result():
         assert {driver.agent.get_result(each.number).status for each in cooperative.history.epochs} == {
             "solved"
         }
+
+
+def test_disk_that_is_replaced_after_its_first_sync_with_the_leader_is_checked_again():
+    cooperative = create_cooperative()
+    snapshot, old_disk = dict(cooperative.cluster.registry), dict(cooperative.agents["n"].store.rows)
+    retune_and_stop(cooperative, "m", 2)
+    cooperative.replace_registry(snapshot)
+    cooperative.run_for(3)
+    cooperative.stop_agent("n", old_disk)
+    cooperative.start_agent("n")
+    cooperative.check_promises()

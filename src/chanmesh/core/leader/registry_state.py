@@ -198,8 +198,8 @@ class RegistryState:
         if summary.neighbours is not None:
             self._neighbours.put(operator, Raw(encode(summary.neighbours)))
 
-    def update_unconfirmed(self, operator: str, peers: Iterable[str] = ()) -> bool:
-        """Have `operator` list `peers` too, and no confirmed name. Return whether it lists a new one."""
+    def update_unconfirmed(self, operator: str, peers: Iterable[str] = ()) -> None:
+        """Have `operator` list `peers` too, and no confirmed name."""
         listed = self.get_record(operator).unconfirmed
         names = tuple(sorted(self.select_unconfirmed({*listed, *peers})))
         if names != listed:
@@ -208,7 +208,6 @@ class RegistryState:
             self.listing[operator] = None
         if not names:
             self.listing.pop(operator, None)
-        return not set(names).issubset(listed)
 
     def resend_exclusions(self, operator: str) -> None:
         for owner, exclusions in self._exclusions.items():

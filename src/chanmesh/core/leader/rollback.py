@@ -22,25 +22,22 @@ from chanmesh.wire.control import Standing, Sync
 class RollbackGuard:
     def __init__(self, tables: LeaderTables, updates: UpdateQueue) -> None:
         self._registry, self._sessions, self._updates = tables.registry, tables.sessions, updates
-        self._seen: set[str] = set()
         self._doubts: dict[str, tuple[int, list[str]]] = {}
         """For each member whose updates are withheld: its first unchecked epoch and awaited neighbours."""
         self._confirmed_count = 0
         self._batch_at = -inf
 
-    def on_sync(self, operator: str, sync: Sync) -> None:
+    def on_sync(self, operator: str, sync: Sync, is_new_session: bool) -> None:
         registry, record = self._registry, self._registry.get_record(operator)
         is_held = sync.state_epoch == record.state_epoch or record.vote_id in sync.stored_votes
         if record.state_epoch and is_held and sync.standing is record.standing is Standing.CURRENT:
             registry.confirmed.add(operator)
-        if operator in self._seen:
-            return
-        self._seen.add(operator)
-        # An earlier leader has made this check for each term of which the member has reported an epoch.
+        # This store has passed the check for each term of which it has reported an epoch.
         first_epoch = registry.find_term_start(max(sync.applied_epoch, record.volatile_epoch))
-        if first_epoch and sync.voted_peers != ():
+        if is_new_session and first_epoch and sync.voted_peers != ():
             named = registry.find_neighbours(operator) or ()
-            if peers := sorted(set(named).intersection(sync.voted_peers or named)):
+            peers = sorted(set(named).intersection(sync.voted_peers or named))
+            if peers or first_epoch < registry.header.base_epoch:
                 self._doubts[operator] = (first_epoch, peers)
                 self._updates.withheld.add(operator)
 
@@ -62,8 +59,8 @@ class RollbackGuard:
         peers[:] = registry.select_unconfirmed(peers)
         if peers and self._sessions.reconnect_deadline:
             return  # After a restart of everything, nearly all of them are about to connect.
-        is_listed = registry.is_in_force(operator) and registry.update_unconfirmed(operator, peers)
-        if is_listed or first_epoch < registry.header.base_epoch:
+        if registry.is_in_force(operator) and (peers or first_epoch < registry.header.base_epoch):
+            registry.update_unconfirmed(operator, peers)
             registry.open_entry(operator).unknown_epoch = first_epoch
         del self._doubts[operator]
         self._updates.withheld.remove(operator)

@@ -245,7 +245,7 @@ class Leader:
         )
         if self._recovery.is_registry_behind(operator, sync):
             self._start_recovery(sync.applied_epoch)
-        self._guard.on_sync(operator, sync)
+        self._guard.on_sync(operator, sync, is_new_session)
         if sync.cluster_id == registry.header.cluster_id:
             registry.truncate_log(operator, sync.durable_epoch)
             self._recovery.on_sync(operator, sync)
