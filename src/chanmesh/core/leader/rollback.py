@@ -29,7 +29,10 @@ class RollbackGuard:
 
     def on_sync(self, operator: str, sync: Sync, is_new_session: bool) -> None:
         registry, record = self._registry, self._registry.get_record(operator)
-        is_held = sync.state_epoch == record.state_epoch or record.vote_id in sync.stored_votes
+        entries = registry.list_entries_after(operator, sync.applied_epoch) if sync.stored_votes else ()
+        is_held = sync.state_epoch == record.state_epoch or any(
+            each.epoch == record.state_epoch and each.votes.keys() & sync.stored_votes for each in entries
+        )
         if record.state_epoch and is_held and sync.standing is record.standing is Standing.CURRENT:
             registry.confirmed.add(operator)
         # This store has passed the check for each term of which it has reported an epoch.
