@@ -3,6 +3,8 @@
 import pytest
 
 from chanmesh.errors import EpochUnavailableError
+from chanmesh.testing.simulator.recorder import decode_message
+from chanmesh.wire.control import Sync
 from tests.core.cooperative import LEADER, Cooperative, create_document
 
 
@@ -125,3 +127,21 @@ def test_disk_that_is_replaced_after_its_first_sync_with_the_leader_is_checked_a
     cooperative.stop_agent("n", old_disk)
     cooperative.start_agent("n")
     cooperative.check_promises()
+
+
+def test_delayed_sync_of_an_earlier_start_takes_back_no_reported_epoch():
+    cooperative = create_cooperative()
+    cooperative.stop_agent("m")
+    cooperative.stop_agent("n")
+    cooperative.replace_leader()
+    syncs = cooperative.hold_messages("n", LEADER, Sync)
+    cooperative.start_agent("n")
+    cooperative.stop_agent("n")
+    syncs.discard()
+    cooperative.start_agent("n")
+    result = cooperative.read_latest("n")
+    cooperative.cluster.leader.leader.receive("n", decode_message("n", LEADER, syncs.deliveries[0][1][-1]))
+    cooperative.cluster.leader.request_step()
+    cooperative.run_for(1)
+    assert cooperative.read_latest("n").epoch > result.epoch
+    assert cooperative.agents["n"].agent.get_result(result.epoch) == result

@@ -302,7 +302,7 @@ class LogEntry(Struct, array_like=True, gc=False):
     unconfirmed: tuple[str, ...] | None = None
     """From now on: the neighbours that a lost epoch may have moved (`core.leader.rollback`)."""
     unknown_epoch: int = 0
-    """The results from that epoch until this one may lack such a neighbour, so the member has none."""
+    """From that epoch until this one, an unapplied result may lack such a neighbour, so there is none."""
 
 
 ALL_MEMBERS = ""

@@ -118,8 +118,8 @@ class LogReplayer:
             header.refuted = entry.refuted
         if entry.unconfirmed is not None:
             header.unconfirmed = entry.unconfirmed
-        if entry.unknown_epoch:
-            self._history.append(Entry(entry.unknown_epoch))
+        if entry.unknown_epoch:  # A delayed sync of an earlier start may have caused it.
+            self._history.append(Entry(max(entry.unknown_epoch, header.applied_epoch + 1)))
         if header.standing is not Standing.UNREPORTED:
             self._record_result(entry.epoch, tuple(moves))
 
