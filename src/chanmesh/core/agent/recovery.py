@@ -12,7 +12,6 @@ from math import inf
 from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
 from chanmesh.core.agent.storage.history import Entry
@@ -21,18 +20,6 @@ from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.model.consent import restore_accepted
 from chanmesh.model.document import Document
 from chanmesh.wire.control import NO_REVISION, ReportAnswer, Standing, StateSummary, Update
-from chanmesh.wire.declaration import NamedConstraints
-from chanmesh.wire.peer import CopyReply
-
-
-class Contact(Enum):
-    """What this start of the agent has exchanged with the leader."""
-
-    RESTORED = auto()
-    """Nothing, and the store is from a backup, so the next revision number is unknown."""
-    STARTED = auto()
-    CHECKED = auto()
-    """The saved revisions have been compared with those that the registry names."""
 
 
 class Event(Enum):
@@ -58,21 +45,19 @@ class StoreRecovery:
         self._context = context
         self._committed = context.committed
         self._header = context.committed.header
-        self._history = context.history
-        is_restored = context.transaction.store.get(RESTORED_KEY) is not None
-        self._contact = Contact.RESTORED if is_restored else Contact.STARTED
-        self._is_replaced = self._header.has_unchecked_replacement and not is_restored
+        self._is_checked = False
+        """Since this start, the saved revisions have been compared with those that the registry names."""
+        self._is_restored = context.store.get(RESTORED_KEY) is not None
+        self._is_replaced = self._header.has_unchecked_replacement and not self._is_restored
         """The operator has replaced the document since any other disk can have saved a revision."""
-        self._copier = LinkCopier(context)
-        self._returned_consent: dict[str, NamedConstraints | None] = {}
-        """The `accepted` entries in each neighbour's copy, or None if there is nothing more to take."""
+        self.copier = LinkCopier(context)
 
     def _apply_event(self, event: Event) -> None:
         self._header.standing = TRANSITIONS[self._header.standing].get(event, self._header.standing)
 
     @property
     def is_report_due(self) -> bool:
-        return self._header.standing is _UNREPORTED and self._contact is Contact.CHECKED
+        return self._header.standing is _UNREPORTED and self._is_checked
 
     # The log
 
@@ -85,7 +70,7 @@ class StoreRecovery:
             header.state_epoch = header.held_epoch = 0
         header.awaits_consent, header.gap_id = False, self._context.random_bytes(8)
         self._apply_event(Event.GAP)
-        self._history.append(Entry(epoch))
+        self._context.history.append(Entry(epoch))
         self._context.transaction.require_sync(delays_report=True)
         for candidate in committed.candidates.values():  # One of the missed epochs may have committed it.
             self.add_links({peer: True for peer, each in candidate.links.items() if each and each.peer})
@@ -98,7 +83,7 @@ class StoreRecovery:
             return
         self._apply_event(Event.STATE_MATCHES if answer.standing is _CURRENT else Event.STATE_DIFFERS)
         header.state_epoch = answer.state_epoch
-        self._copier, self._returned_consent = LinkCopier(self._context), {}
+        self.copier = LinkCopier(self._context)
         if committed.held_revision.number and not answer.state_epoch:
             header.unrecorded_states += ((committed.held_revision, None),)
         links = {
@@ -136,11 +121,9 @@ class StoreRecovery:
 
     def on_new_state(self, epoch: int) -> None:
         header = self._header
-        header.awaits_consent |= header.standing is _LOST and self._is_consent_lost
-        header.state_epoch, header.restored_consent = epoch, None
-        header.unrecorded_states = ()
-        if header.standing is _LOST:
-            self._returned_consent = {}
+        header.awaits_consent |= header.standing is _LOST and self._regains_consent
+        header.restored_consent = header.restored_consent if header.awaits_consent else None
+        header.state_epoch, header.unrecorded_states = epoch, ()
         self._apply_event(Event.NEW_STATE)
 
     def on_update_applied(self, update: Update, first_epoch: int) -> None:
@@ -149,8 +132,7 @@ class StoreRecovery:
         if header.standing is not _UNREPORTED:
             self._committed.fingerprint = update.fingerprint
             if (header.standing, header.state_epoch) != (update.standing, update.state_epoch):
-                self._context.counters["rejoin_count"] += 1
-                self.on_gap(first_epoch)
+                self.on_foreign_entry(first_epoch)
         self._check_revisions(update)
 
     def build_summary(self) -> StateSummary | None:
@@ -180,11 +162,10 @@ class StoreRecovery:
                 header.lost_revision, header.replacement = 0, revisions.saved.number
         is_recorded = any(each.number >= header.replacement and revisions.contains(each) for each in named)
         # A registry without an epoch may stand in for one that knows the earlier disks.
-        is_confirmed = header.has_unchecked_replacement and is_recorded and update.epoch
-        if is_confirmed or self._contact is Contact.RESTORED:
-            header.has_unchecked_replacement = False
+        header.has_unchecked_replacement &= not (self._is_restored or (is_recorded and update.epoch))
+        if self._is_restored:
             self._context.transaction.delete(RESTORED_KEY)
-        self._contact = Contact.CHECKED
+        self._is_checked, self._is_restored = True, False
 
     def describe_loss(self) -> str:
         return (
@@ -192,24 +173,29 @@ class StoreRecovery:
             "which the registry names: restore a newer backup, or replace the whole document"
         )
 
-    def take_revision_number(self, is_replacement: bool, keeps_consent: bool) -> int:
-        """Return the number of a revision that is about to be saved, or raise if none may be."""
-        header = self._header
-        if self._contact is Contact.RESTORED:
+    def prepare_save(self, document: Document, is_replacement: bool, keeps_consent: bool) -> int:
+        """Return the revision number for `document`, or raise if it may not be saved."""
+        header, revisions = self._header, self._context.revisions
+        if self._is_restored:
             raise UndecidedError(
                 f"the store of {self._context.operator!r} was restored and has reached no coordinator yet, "
                 "so it may lack revisions and the next revision number is unknown; nothing was saved"
             )
         if header.lost_revision and not is_replacement:
             raise ConflictError(self.describe_loss())
-        number = max(self._context.revisions.saved.number, header.lost_revision) + 1
-        self._is_replaced = self._is_replaced or is_replacement
+        number = max(revisions.saved.number, header.lost_revision) + 1
+        self._is_replaced |= is_replacement
         if is_replacement and (
-            header.lost_revision or self._contact is Contact.STARTED or not self._committed.is_in_force
+            header.lost_revision or not (self._is_checked and self._committed.is_in_force)
         ):
             header.has_unchecked_replacement = True
             header.restored_consent = () if keeps_consent else None
             header.lost_revision, header.replacement = 0, number
+        if header.awaits_consent:  # No copy may undo what the operator states or withdraws.
+            is_stated = is_replacement and not keeps_consent
+            header.awaits_consent = not (
+                is_stated or revisions.saved_document.accepted.keys() - document.accepted
+            )
         return number
 
     # Lost state
@@ -229,7 +215,7 @@ class StoreRecovery:
         committed, header = self._committed, self._header
         if committed.is_in_force or not committed.links or header.standing is _UNREPORTED:
             return inf
-        if (wake_at := self._copier.step(now)) == inf and not header.state_epoch:
+        if (wake_at := self.copier.step(now)) == inf and not header.state_epoch:
             self._apply_unrecorded_vote()
         return wake_at
 
@@ -250,47 +236,33 @@ class StoreRecovery:
     # Lost consent
 
     @property
-    def _is_consent_lost(self) -> bool:
-        return self._header.restored_consent is not None and not self._committed.index.document.cells
+    def _regains_consent(self) -> bool:
+        is_lost = self._header.restored_consent is not None and not self._committed.index.document.cells
+        return is_lost or self._header.awaits_consent
 
     def owes_consent(self, peer: str) -> bool:
-        """Return whether `peer` has to return its copy before any attempt may replace that."""
-        if not self._header.awaits_consent or peer in self._returned_consent:
-            return False
-        link = self._committed.links.get(peer)
-        return link is not None and link.peer == UNKNOWN_END
-
-    def receive_copy(self, peer: str, reply: CopyReply) -> None:
-        if (declaration := reply.declaration) is not None:
-            validate_declaration(declaration, peer)
-        if self.owes_consent(peer):
-            self._returned_consent[peer] = (declaration and declaration.accepted) or None
-        elif self._copier.receive_copy(peer, reply) and declaration is not None:
-            self._returned_consent[peer] = declaration.accepted
-
-    def on_save(self, document: Document, has_own_consent: bool) -> None:
-        """Stop regaining consent if `document` states or withdraws any. Call it before the save."""
-        saved = self._context.revisions.saved_document
-        if self._header.awaits_consent and (has_own_consent or saved.accepted.keys() - document.accepted):
-            self._header.awaits_consent = False
+        """Return whether `peer` may hold lost `accepted` entries, which an attempt would replace."""
+        link = self._committed.links.get(peer) if self._regains_consent else None
+        return (
+            link is not None
+            and link.peer == UNKNOWN_END
+            and peer not in (self._header.restored_consent or ())
+        )
 
     def find_restored_document(self) -> Document | None:
         """Return the saved document with the lost `accepted` entries of the new copies, if they change it.
 
         Each neighbour's are taken once, so that a later withdrawal lasts.
         """
-        header, restored = self._header, self._header.restored_consent
-        if not (header.awaits_consent or self._is_consent_lost):
-            return None
+        copies = sorted(self.copier.replies.items()) if self._regains_consent else ()
         held = {
-            peer: entries
-            for peer, entries in sorted(self._returned_consent.items())
-            if entries is not None and peer in self._committed.links and peer not in (restored or ())
+            peer: copy.declaration.accepted
+            for peer, copy in copies
+            if copy.declaration and self.owes_consent(peer)
         }
         if not held:
             return None
-        self._returned_consent.update(dict.fromkeys(held))
-        header.restored_consent = None if restored is None else (*restored, *held)
+        self._header.restored_consent = (*(self._header.restored_consent or ()), *held)
         saved = self._context.revisions.saved_document
         try:
             document = restore_accepted(saved, held)

@@ -199,9 +199,8 @@ class Agent:
         With `keeps_consent`, a replacement of a lost revision in force regains that revision's `accepted`.
         """
         committed = self._committed
-        number = self._recovery.take_revision_number(is_replacement, keeps_consent)
+        number = self._recovery.prepare_save(document, is_replacement, keeps_consent)
         old_locks = find_held_locks(self.document, committed.header.values)
-        self._recovery.on_save(document, is_replacement and not keeps_consent)
         self._revisions.save(document, number, idempotency)
         committed.apply_restrictions()
         if find_held_locks(document, committed.header.values).keys() - old_locks.keys():
@@ -460,17 +459,17 @@ class Agent:
         return min(wake_at, auditor.step(now))
 
     def _handle_peer_message(self, sender: str, message: PeerMessage, now: float) -> None:
-        context = self._context
+        context, copier = self._context, self._recovery.copier
         try:
             if isinstance(message, Frame):
-                if self._recovery.owes_consent(sender):
-                    context.output.peer_messages.append((sender, CopyRequest(0)))  # It retransmits the frame.
+                if self._recovery.owes_consent(sender) and sender not in copier.replies:
+                    copier.request_copy(sender)  # It retransmits the frame.
                 else:
                     self._attempts.deliver_frame(sender, message, now)
             elif isinstance(message, AuditMessage):
                 self._auditor.receive_message(sender, message, now)
             elif not isinstance(message, CopyRequest):
-                self._recovery.receive_copy(sender, message)
+                copier.receive_copy(sender, message)
             elif message.epoch > self.applied_epoch:
                 self._session.request_catch_up()
             else:

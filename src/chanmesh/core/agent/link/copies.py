@@ -5,6 +5,7 @@ from math import inf
 from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, hash_declarations
 from chanmesh.core.agent.link.state import UNKNOWN_END, LinkEnd, build_end, map_values
@@ -24,50 +25,47 @@ def build_copy(context: AgentContext, peer: str) -> CopyReply:
 class LinkCopier:
     def __init__(self, context: AgentContext) -> None:
         self._context = context
-        self._answered: set[str] = set()
-        self._asked_at: dict[str, float] = {}
-        self._keys: dict[bytes, None] = {}
+        self.replies: dict[str, CopyReply] = {}
+        """The first current one of each neighbour."""
+        self._request_counts: dict[str, int] = {}
         self._guessed: object = None
         self._retry_at = -inf
 
-    def receive_copy(self, peer: str, reply: CopyReply) -> bool:
-        """Return whether `reply` is the first current one of `peer`."""
-        committed, header = self._context.committed, self._context.committed.header
+    def receive_copy(self, peer: str, reply: CopyReply) -> None:
+        committed = self._context.committed
         link = committed.links.get(peer)
         # A neighbour that has not applied the epoch of the lost state holds an earlier end.
-        if (
-            link is None
-            or peer in self._answered
-            or committed.is_in_force
-            or reply.epoch < header.state_epoch
-        ):
-            return False
+        if link is None or peer in self.replies or reply.epoch < committed.header.state_epoch:
+            return
         if reply.declaration is not None:
+            validate_declaration(reply.declaration, peer)
             if len(reply.values) != len(reply.declaration.cells):
                 raise PeerProtocolError(f"the copy from {peer!r} has the wrong number of values")
-            own = LinkEnd(reply.declaration, reply.values)
-            committed.set_link(peer, replace(link, own=own))
-            committed.set_preferred_values(map_values(own))
-            self._keys[reply.recovery_key] = None
-        self._answered.add(peer)
-        return True
+            if not committed.is_in_force:
+                own = LinkEnd(reply.declaration, reply.values)
+                committed.set_link(peer, replace(link, own=own))
+                committed.set_preferred_values(map_values(own))
+        self.replies[peer] = reply
+
+    def request_copy(self, peer: str) -> None:
+        request = CopyRequest(self._context.committed.header.state_epoch)
+        self._context.output.peer_messages.append((peer, request))
 
     def step(self, now: float) -> float:
         """Return when to step again while a reachable neighbour owes its copy, and otherwise `inf`."""
-        context, peers, links = self._context, self._context.peers, self._context.committed.links
-        awaited = sorted(links.keys() - self._answered - peers.unreachable.keys())
-        asked_at, self._asked_at = self._asked_at, {peer: self._asked_at.get(peer, now) for peer in awaited}
-        is_retry_due = now >= self._retry_at
-        self._retry_at = now + RETRY_INTERVAL_S if is_retry_due else self._retry_at
-        for peer in awaited:
-            if now >= self._asked_at[peer] + context.options.peer_timeout_s:
-                peers.mark_unresponsive(peer, now)
-                del self._asked_at[peer]
-            elif is_retry_due or peer not in asked_at:
-                context.output.peer_messages.append((peer, CopyRequest(context.committed.header.state_epoch)))
+        context, links = self._context, self._context.committed.links
+        awaited = sorted(links.keys() - self.replies.keys() - context.peers.unreachable.keys())
+        if awaited and now >= self._retry_at:
+            self._retry_at = now + RETRY_INTERVAL_S
+            self._request_counts = {peer: self._request_counts.get(peer, 0) + 1 for peer in awaited}
+            for peer, count in self._request_counts.items():
+                self.request_copy(peer)
+                if count * RETRY_INTERVAL_S > context.options.peer_timeout_s:
+                    context.peers.mark_unresponsive(peer, now)
         if awaited:
             return self._retry_at
-        if self._guessed != (inputs := (context.revisions.saved, len(self._answered), len(links))):
+        self._request_counts = {}
+        if self._guessed != (inputs := (context.revisions.saved, len(self.replies), len(links))):
             self._guessed = inputs
             for index in (context.committed.index, context.committed.get_index(context.revisions.saved)):
                 self._confirm_guess(index)
@@ -92,7 +90,7 @@ class LinkCopier:
             for name, cell in index.document.cells.items()
             if cell.domain
         }
-        for key in (committed.recovery_key, *self._keys):
+        for key in sorted({committed.recovery_key, *(each.recovery_key for each in self.replies.values())}):
             declarations_hash = hash_declarations(key, declarations.items())
             for values in (written | committed.header.values | copied, written | copied):
                 if compute_fingerprint(key, declarations_hash, shared, values) == committed.fingerprint:
