@@ -93,9 +93,10 @@ def _is_suspension(history: History, operator: str, earlier: Epoch, later: Epoch
         if each.history_id == later.history_id and each.number < later.number and operator in each.in_force
     ]
     results = [result for each in epochs for result in history.results.get((operator, each.number), ())]
+    # A lock holds from its save on, which needs no epoch.
     return any(set(new.deferred) <= set(result.unverified) for result in results[-1:]) and any(
         has_contradiction_in_force(history, each, operator)
-        for each in reversed(epochs)
+        for each in reversed([*epochs, earlier._replace(time=later.time)])
         if each.in_force[operator] == old
     )
 
