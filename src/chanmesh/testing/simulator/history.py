@@ -213,6 +213,8 @@ class History:
     """For each operator, every key that can seal a literal about its cells, with the link's other end."""
     results: dict[tuple[str, int], list[Result]] = field(default_factory=dict)
     """(operator, epoch) to each distinct answer that the operator's agent gave for the epoch."""
+    unsynced_results: set[tuple[str, int]] = field(default_factory=set)
+    """The keys of `results` that a crash erased before their fsync, so that no read could return them."""
     reads: list[Read] = field(default_factory=list)
     refusals: list[Refusal] = field(default_factory=list)
     """Without those of epochs that more than `history_length` changes have displaced."""

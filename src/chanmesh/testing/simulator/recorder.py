@@ -85,6 +85,8 @@ class Recorder(Observer):
         self._reported: dict[tuple[str, int], Read] = {}
         self._revoked: set[str] = set()
         """Revoked members that no epoch has taken out of force yet."""
+        self._failed_writers: set[str] = set()
+        """The operators whose disk has been full at any time."""
         self._last_channels: dict[str, dict[str, int] | None] = {}
         self._state_epochs: dict[str, int] = {}
         self._last_epoch = self._last_term = 0
@@ -94,6 +96,7 @@ class Recorder(Observer):
             self._trace(f"{self._scheduler.now:8.3f} {text}")
 
     def record_result(self, result: Result) -> None:
+        self.history.unsynced_results.discard((result.operator, result.epoch))
         answers = self.history.results.setdefault((result.operator, result.epoch), [])
         if result not in answers:
             self.log(f"{result}")
@@ -157,8 +160,22 @@ class Recorder(Observer):
     def on_agent_start(self, driver: AgentDriver) -> None:
         self.log(f"{driver.operator} starts")
         self._applied_epochs.pop(driver.operator, None)
+        self._record_unsynced_results(driver)
         self._revoked.discard(driver.operator)
         self.on_start(driver)
+
+    def _record_unsynced_results(self, driver: AgentDriver) -> None:
+        """A read waits for the fsync of its epoch, unless a write has failed."""
+        operator = driver.operator
+        if driver.epoch_on_full_disk is not None:
+            self._failed_writers.add(operator)
+        if operator in self._failed_writers:
+            return
+        read_epochs = [each.result.epoch for each in self.history.reads if each.result.operator == operator]
+        last_epoch = max([driver.agent.applied_epoch, *read_epochs])
+        self.history.unsynced_results.update(
+            key for key in self.history.results if key[0] == operator and key[1] > last_epoch
+        )
 
     def on_agent_step(self, driver: AgentDriver, output: AgentOutput) -> None:
         self._record_attempts(driver, output)

@@ -47,6 +47,7 @@ def _check_unverified_moves(history: History) -> Iterator[str]:
                         each
                         for each in history.iterate_states(operator, epoch)
                         if (operator, each.epoch.number) in history.results
+                        and (operator, each.epoch.number) not in history.unsynced_results
                     ][:1]
                     if (
                         old
