@@ -50,7 +50,8 @@ Also removed, because no promise grants them:
 | An agent saves a revision by itself, to move off a withdrawn channel. | Simulator | The band plan's interface. |
 | Two operators have no link, if one only declines the other's constraints. | Both | Nothing is bound between them. |
 | A what-if that `fits` need not cover a constraint that it lists in `requests`. | Simulator | The what-if's interface. |
-| A test cluster's first solve refutes all members together. | Both | The interface of `chanmesh run`. |
+| A commit is not protected if its agent crashed before the fsync and the registry then lost it. The agent's disk must never have been full. | Simulator | P12 covers channels that an operator was told, and a read waits for that fsync. |
+| An epoch suspends an unverified link of a revision in force. The oracle must find a contradiction, with the locks and band plans up to that epoch. | Simulator | P12: the result says so, and a lock holds at once. |
 
 ## Exemptions that no promise grants
 
@@ -65,7 +66,7 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 | After a lost registry, a link stays unverified towards any member without channels. | Simulator | An old disk from before the first commit looks like that of a new member. |
 | An unverified link blocks a change with the earlier state of a lost member that it holds. | Simulator | The updates of that link were lost too. |
 | An old disk counts as lost rules, if the registry forgot its revision or its revocation, if it has only that revision's identifier, if it held a withdrawn channel, or if the revisions in force of its component contradict each other. | Simulator | Nothing shows that its document was in force, or no channels satisfy it. The oracle still has to confirm each blocked change. |
-| After a lost registry, the cooperative removes unknown names, after all other checks. Until then a what-if may be undecided on such a name. | Simulator | An unknown name cannot be told from an offline member. |
+| After a lost registry, the cooperative removes unknown names, after all other checks. Until then a what-if may be undecided on such a name, so a second one follows. | Simulator | An unknown name cannot be told from an offline member. |
 | `operator/*` stands for nothing beside a declared constraint, while the two ends share no key. Once all are online, that needs an end that has lost its channels. | Both | The terms cannot be sealed. It errs towards `incomplete`. |
 | An agent whose last write failed may forget an epoch that it reported, if the registry then loses it too. | Both | It keeps answering with a full disk. Its channels are still checked. |
 | A what-if is undecided on a lossy network, or if the neighbour's stored budget is really exceeded. | Simulator | What-ifs have a timeout and a privacy budget. |
@@ -85,25 +86,25 @@ narrowed, if no product could, or if nothing promises what the check demanded.
 | 73fbf64, 0a1ef3d, 71fbc6a | Confirmed, as they were | P3 is about the revisions of the verdict. The oracle mixed in a lost epoch's channels and saves (800003033 at 377fcab). |
 | 1222a55, 74637d6 | Confirmed, narrowed | No promise keeps a past epoch readable. The registry must now have lost it too. A loss or a revocation in another order fails (801003670, `--faults` 802214332). |
 | 28fc23f | Confirmed, narrowed | In one execution m stays on x. In the other it moves to y while b is offline. Then m's disk and the registry are lost, and the surviving state is equal. P6 blocks b's claim of x in one and commits it in the other. The link must now hold that state, after a second loss. 801007344 fails although its link does, and is not diagnosed. |
-| 636fc04, 3a6e11e | Confirmed, narrowed | After a lost registry, a name that never joined looks like an offline member whose link an old disk lacks. P12 forbids `solved` beside the latter. Names are now removed last, and no operator with a solution may list one afterwards. A refuted owner still does (seed 66), which no check reports. |
+| 636fc04, 3a6e11e | Confirmed, narrowed | After a lost registry, a name that never joined looks like an offline member whose link an old disk lacks. P12 forbids `solved` beside the latter. Names are now removed last, and no operator with a solution may list one afterwards. Since e3b9b4a, no refuted owner may either. |
 
 | Change to a check | Review by a reader who did not write it |
 | --- | --- |
-| a191d71 accepts a suspension. | Confirmed. The contradiction must now be in an epoch with that revision in force. This misses a lock saved after the last epoch (719012633). |
+| a191d71 accepts a suspension. | Confirmed. The contradiction must now be in an epoch with that revision in force. That missed a lock saved after the last epoch (719012633), until the third review. |
 | e5fbfae asserts an audit's outcome. | Confirmed. |
 | 8055d2a, 6465af6, 822805d, 846c06e, 01eea64, a303360, 8417fac, 2a1d806, f396cf3 | Confirmed. |
 | 0e373da protected only channels that a client had read. | Rejected and undone. The product cannot know of a read. |
 | 4fc2d77 let any earlier loss excuse a full disk. | Rejected and undone. |
 | ed59532 removed unknown names before the what-if. | Rejected, and replaced by eafc9b0. |
-| 5c106fc lets a refuted owner list a removed name, as 377fcab did. | Rejected. Undoing it fails loss seed 66. |
-| eafc9b0; 899b456, which corrects a303360 towards deferred neighbours (4 of 28 runs failed wrongly). | Not reviewed yet. |
+| 5c106fc lets a refuted owner list a removed name, as 377fcab did. | Rejected. Undoing it failed loss seed 66. e434c83 fixed the product, and e3b9b4a undid it. |
+| eafc9b0; 899b456, which corrects a303360 towards deferred neighbours (4 of 28 runs failed wrongly). | Confirmed later, by another reader. |
 
 | Gap | Now |
 | --- | --- |
 | A short search never stored the codebook of a nogood that it sent. | The recorder reads the unwritten rows. The seeds that failed so pass on the product of 377fcab. |
 | The consent listing of a blocked or refuted revision. | It is compared with the saved revision. |
 | A blocked change was undecided, because the lost state was unknown. | The history records the lost store's votes, and each state is solved. New runs of 633005, 634700 and 603205 are decided. |
-| A refutation was undecided, because a participant was not read at its epoch. | The clients bisect for each commit. A participant that lost its disk can still leave it open (802200014, 802200023). |
+| A refutation was undecided, because a participant was not read at its epoch. | The clients bisect for each commit. A participant that lost its disk still left it open (802200014, 802200023). Since 452beb6, the leaders' logged decisions select among the documents that the reads allow. |
 
 Chaos 633006 and 634906 passed when repeated, so `op/*` was not diagnosed on that run. Loss seeds 800017086 and 800019628 show the symptom at 377fcab,
 just after the reporter lost its disk. In the latter, the registry resends an exclusion that was sealed before the loss.
@@ -124,7 +125,7 @@ change of 14 operators needs over 300 simulated seconds and 66,000 frames.
 | An epoch moves a fixed cell during an attempt, or a premise names a channel outside that conjunction. | Nogoods that assume it hold vacuously. They can only block a change. |
 | An operator is offline after a lost registry, or beside an old disk. | Its constraints are those of every epoch that the link can be of. |
 | An operator that was taken for offline sent other channels. | A nogood must hold for one combination of the channels that it had. |
-| A history lacks an operator's result for an epoch. | Its revision is bounded by its other results. A verdict that this leaves open is `undecided`, and the run exits with 4. |
+| A history lacks an operator's result for an epoch. | Its revision is bounded by its other results, and `chaos run` takes the one that the leader logged. A verdict that this leaves open is `undecided`, and the run exits with 4. |
 | An operator has no result for an epoch, after a loss. | A history checks only channels that it has before and after, or that its lost store held last. |
 | A neighbour lost the revision in force. | A history does not check `unbound` and omitted exclusions towards it. The simulator does. |
 | An operator loses its disk and the registry, and then saves a document without its earlier consent. | P12 judges by the present documents, and the simulated client always supplies its whole file. The lost consent is not checked. |

@@ -105,3 +105,28 @@ SIGKILL, with a refuted revision, an offline member and old backups. Every item 
 | Restore the registry. Later, b shares a cell with a newcomer that has no document, and the newcomer then demands b's channel. | The newcomer gets the channel, and b is refuted. Without the restore, the newcomer is refuted. | Fixed in b6bb744, and repeated on real processes. |
 | Accept a conflicting constraint while its declarer is offline. | The acceptor moves, against P9. | Open, by [choice](protections.md). |
 | Lose the registry while a neighbour is offline, then remove an own constraint on it. | Blocked until it returns, with every later edit. | Open, by design: the link is pinned. |
+
+## Third review
+
+Also by a language model, which wrote none of these changes. It read each difference against the promises.
+
+| Commit | Verdict |
+| --- | --- |
+| 5e8d348, 3eb7e90 | Stricter. Each only removes an exemption or narrows its condition. |
+| 5636429 | Stricter, except that the refutation oracle used the channels of hidden epochs again. That was wrong in both directions, and the second review restored the filter. |
+| 0cb427a | The same seeds fail as before. It counts what an exemption had hidden. |
+| 7ba2ec2 | Stricter in four checks. It also moved the removal of unknown names behind the what-if, so that no what-if had to be decided beside such a name. edb1b11 adds one after the removal. |
+| 694037f | A new safeguard with its own switch. It made one of the hub's two votes global, so two ordinary votes were no longer searched. edb1b11 runs both bounds. |
+| de31735 | Stricter: two assertions now hold in every state, and an empty registry is added. The pin's assertion is off for a deferred link, which P12 grants, and the new assertion forbids `solved` there. |
+| 470744a | Looser. The spaces could let a follower decode 0.05 more than backtracking, where the test had allowed nothing. The means are equal, so the old test passed by its seeds. afe1e29 allows 0.03 over eight seeds instead of three, which is 2.4 standard errors. Accepted: `docs/privacy.md` claims no inequality, and gives both shares. The edit of `test_lanes.py` only fixes an option's value. |
+| c51c76e, 26ad917, 33a00e9, c4176de, 93ecac5 | They follow renamed or retyped code. The seeded bugs must still give the same violations. |
+| 1524a45 | As strict. `Cooperative` accepts later epochs only after a refuted first solve. `test_malformed_messages` now expects a new leader to keep the accepted proof of an attempt, where the second had replaced it. The launcher builds the lines of a contradictory scenario from the leader's verdict, so they are no longer agents' answers. |
+| 6ac4d75, e434c83, f35dd15, fd27ec5, 4d2fb8a | New tests only. |
+| 452beb6, b63c393, edb1b11, afe1e29, 5f9d351, e3b9b4a | Accepted by a second reader. With 452beb6, the chaos checker trusts the leader's log, but only to select among the documents that the reads allow. The six undecided runs (900000029, 031, 034, 035, 066 and 082) each ran once more at 26ad917, and all exit with 0. |
+
+Two checks were wrong. The corrections have another reader than their authors.
+
+| Loss seeds | The check | Why it was wrong | Now |
+| --- | --- | --- | --- |
+| 900015808, 719012633 | A suspension needed a contradiction at the time of an earlier epoch. | Both ends were locked on conflicting channels, one of them after that epoch. A lock holds at once. | The oracle also takes the locks up to the suspension. |
+| 900024844, 2015000655 | A result counted as told once its agent had applied the epoch in memory. | The agent crashed 6 ms later, before the fsync for which every read waits, and the registry was lost. No client could have read it, and no cell moved. | Such a result is not told. The first version of this correction also excused a full disk, which answers without an fsync. That was the rejected 0e373da again, and is excluded. |
