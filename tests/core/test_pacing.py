@@ -76,6 +76,30 @@ def test_stream_to_an_overdue_peer_only_coalesces_until_it_acknowledges():
     assert sender.take_frame(14)[2] == {"value": 3}
 
 
+def test_lost_frame_is_retransmitted_once_for_each_reported_gap_without_a_timeout():
+    sender, receiver, attempt = ReliableStream(), ReliableStream(), AttemptId(1, 1, AttemptKind.CHANGE)
+
+    def deliver_frame(base, sequence, _):
+        """Return the retransmission that the receiver's answer causes, if any."""
+        receiver.accept(Frame(attempt, 1, 1, base, sequence, 0, (), None, None, []), 1, 10)
+        assert receiver.take_frame(10)
+        answer = Frame(attempt, 1, 1, 0, 0, receiver.received, (), None, None, [], 0, receiver.gap_end)
+        sender.accept(answer, 1, 10)
+        return sender.take_frame(10)
+
+    def send_item(key):
+        sender.enqueue(key, 0)
+        return sender.take_frame(10)
+
+    _, second, third = map(send_item, "abc")
+    assert deliver_frame(*second) == (0, 4, dict.fromkeys("abc", 0))
+    assert deliver_frame(*third) is None
+    retransmission = deliver_frame(*send_item("d"))
+    assert retransmission == (0, 6, dict.fromkeys("abcd", 0))
+    assert deliver_frame(*retransmission) is None
+    assert not sender.awaits_ack
+
+
 def test_peer_hears_of_the_pacing_before_an_acknowledgement_is_due():
     cooperative = Cooperative(
         create_document("a", [1], differs_from="b"),

@@ -174,7 +174,9 @@ class Exchange:
             has_items = len(payload) > (handshake is not None) + (values is not None)
             items = [item for key, item in payload.items() if key not in _LINK_KEYS] if has_items else []
             numbers = (self._incarnation, session.peer_incarnation, base, sequence, session.received)
-            frames.append((peer, Frame(self._attempt, *numbers, priority, handshake, values, items, pace_ms)))
+            frame = Frame(self._attempt, *numbers, priority, handshake, values, items, pace_ms)
+            frame.gap_end = session.gap_end
+            frames.append((peer, frame))
             session.is_paced = pace_ms > 0
         self.outgoing = dict.fromkeys(paced)
         self.wake_at = min(paced.values()) if paced else inf

@@ -2,7 +2,8 @@
 
 A stream carries state, not a log: a queued entry is replaced by a newer one with the same key, and a
 retransmission merges everything unacknowledged into one frame. A frame covers the sequence numbers
-(base, sequence], so the receiver can use any frame whose base it has reached.
+(base, sequence], so the receiver can use any frame whose base it has reached. It reports a gap at once, and
+the sender retransmits without a timeout, because a lost frame blocks all later ones.
 """
 
 from collections.abc import Hashable
@@ -41,6 +42,7 @@ class ReliableStream(Struct, eq=False, gc=False):
     _acknowledged: int = 0
     _reported: int = 0
     _is_resending: bool = False
+    _resent_sequence: int = 0
     _queued: Payload = {}
     _unacknowledged: list[tuple[int, Payload]] = []
     _early: dict[int, Frame] | None = None
@@ -56,6 +58,10 @@ class ReliableStream(Struct, eq=False, gc=False):
     @property
     def has_queued(self) -> bool:
         return bool(self._queued)
+
+    @property
+    def gap_end(self) -> int:
+        return max(self._early) if self._early else 0
 
     def enqueue(self, key: Hashable, entry: object) -> None:
         self._queued.pop(key, None)
@@ -89,6 +95,8 @@ class ReliableStream(Struct, eq=False, gc=False):
                 while self._unacknowledged and self._unacknowledged[0][0] <= frame.ack:
                     del self._unacknowledged[0]
                 self.sent_at, self.silent_since, self.retransmit_count = now, now, 0
+            if frame.gap_end > self._acknowledged and frame.gap_end >= self._resent_sequence:
+                self._is_resending = self.is_frame_due = True
         elif frame.peer_incarnation:
             self.is_frame_due = True  # The peer has yet to learn of this end's restart.
         if frame.base == frame.sequence:
@@ -97,8 +105,7 @@ class ReliableStream(Struct, eq=False, gc=False):
             self.is_frame_due = True
             return []
         if frame.base > self.received:
-            if self._early is None:
-                self._early = {}
+            self._early, self.is_frame_due = self._early or {}, True
             if len(self._early) < WINDOW_FRAMES:
                 self._early[frame.base] = frame
             return []
@@ -123,7 +130,7 @@ class ReliableStream(Struct, eq=False, gc=False):
             self.silent_since = now
         is_window_open = base - self._acknowledged < WINDOW_FRAMES and not self.retransmit_count
         if self._is_resending:
-            self._is_resending, base = False, self._acknowledged
+            self._is_resending, self._resent_sequence, base = False, base + 1, self._acknowledged
             unsent, self._queued = self._queued, {}
             for _, entries in (*self._unacknowledged, (0, unsent)):
                 for key, entry in entries.items():
