@@ -56,7 +56,7 @@ def ignore_refutations(monkeypatch):
 
 def require_a_unanimous_night(monkeypatch):
     def decide_if_unanimous(decide, self, registry, now):
-        return self._answered >= registry.records.keys() and decide(self, registry, now)
+        return self.answered >= registry.records.keys() and decide(self, registry, now)
 
     wrap_method(NightlyRun, "decide_if_finished", decide_if_unanimous)(monkeypatch)
     monkeypatch.setattr(NightlyRun, "deadline", property(lambda _: 1e9, lambda *_: None), raising=False)

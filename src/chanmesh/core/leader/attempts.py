@@ -4,15 +4,15 @@ from collections import OrderedDict
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
-from typing import Literal
+from typing import cast
 
 from msgspec.structs import replace
 
 from chanmesh.core.leader.audits import Audit
-from chanmesh.core.leader.status import AttemptStatus, format_attempt_id
+from chanmesh.core.leader.status import AttemptKindName, AttemptStatus, format_attempt_id
 from chanmesh.core.options import LeaderOptions
 from chanmesh.wire.control import Closure, Sync, Vote
-from chanmesh.wire.peer import DIGEST_MODULUS, AttemptId, AttemptKind
+from chanmesh.wire.peer import DIGEST_MODULUS, AttemptId
 
 KEPT_VOTE_NUMBER = 0
 """The number of a vote that has outlived its session. A newer vote or revision replaces it."""
@@ -20,11 +20,6 @@ MAX_CLOSURE_COUNT = 100_000
 MAX_STALL_TIMEOUT_S = 180.0
 MAX_LISTED_NAME_COUNT = 100
 _SEARCHING_INTERVAL_S = 12.0
-_KIND_NAMES: dict[AttemptKind, Literal["change", "what-if", "cold"]] = {
-    AttemptKind.CHANGE: "change",
-    AttemptKind.WHAT_IF: "what-if",
-    AttemptKind.COLD: "cold",
-}
 
 
 @dataclass(eq=False, slots=True)
@@ -94,7 +89,7 @@ class OpenAttempt:
         recent_at = self.active_at - _SEARCHING_INTERVAL_S
         return AttemptStatus(
             format_attempt_id(self.id.number),
-            _KIND_NAMES[self.id.kind],
+            cast(AttemptKindName, self.id.kind.name.lower().replace("_", "-")),
             self.id.initiators,
             now - self.opened_at,
             len(self.votes),
@@ -182,9 +177,8 @@ class AttemptTable:
         """Withdraw the votes of `operator`. Keep a global attempt's, unless `stored_votes` lacks it."""
         for attempt, vote in list(self.get_votes(operator).items()):
             if attempt.id.is_global and (stored_votes is None or vote.vote_id in stored_votes):
-                attempt.votes[operator] = self._voted[operator][attempt] = replace(
-                    vote, number=KEPT_VOTE_NUMBER
-                )
+                kept = replace(vote, number=KEPT_VOTE_NUMBER)
+                attempt.votes[operator] = self._voted[operator][attempt] = kept
             else:
                 self.withdraw_vote(attempt, operator)
 

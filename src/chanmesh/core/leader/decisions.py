@@ -2,12 +2,13 @@
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from math import inf
 
 from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER, OpenAttempt, is_withdrawn
 from chanmesh.core.leader.commit import CommitRule
+from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.reservations import find_delay, list_conflicting, record_conflict
-from chanmesh.core.leader.rows import ProofRecord
 from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import LeaderOptions
@@ -15,20 +16,21 @@ from chanmesh.wire.control import Abort, Closure, Outcome, Progress, ProofReport
 from chanmesh.wire.peer import AttemptId, AttemptKind
 
 
+@dataclass(eq=False)
 class AttemptDecider:
-    def __init__(
-        self, tables: LeaderTables, updates: UpdateQueue, options: LeaderOptions, counters: Counter[str]
-    ) -> None:
-        self._registry, self._sessions, self._attempts, self._proofs, self._changes = tables
-        self._updates = updates
-        self._counters = counters
-        self._rule = CommitRule(tables.registry)
-        self._options = options
+    _tables: LeaderTables
+    _updates: UpdateQueue
+    _recovery: RegistryRecovery
+    _options: LeaderOptions
+    _counters: Counter[str]
+
+    def __post_init__(self) -> None:
+        self._registry, self._sessions, self._attempts, self._proofs, self._changes = self._tables
+        self._rule = CommitRule(self._registry)
         self._undecided: dict[OpenAttempt, None] = {}
         """The attempts that may be ready to commit."""
-        self._closed: list[tuple[OpenAttempt, Closure]] = []
-        self.ownerless_proofs: list[ProofRecord] = []
-        """Audited proofs against no saved revision, until the leader has looked at them."""
+        self.closed: list[tuple[OpenAttempt, Closure]] = []
+        """The attempts that this step has closed."""
 
     def handle_sync(self, operator: str, sync: Sync, is_new_session: bool, now: float) -> None:
         attempts = self._attempts
@@ -99,12 +101,8 @@ class AttemptDecider:
         attempt, header = self._attempts.open.get(attempt_id.number), self._registry.header
         if attempt is None:
             closure = self._attempts.closures.get(attempt_id.number)
-            if (
-                closure
-                or header.is_held
-                or attempt_id.is_global
-                or attempt_id.cluster_id != header.cluster_id
-            ):
+            may_open = attempt_id.cluster_id == header.cluster_id and not attempt_id.is_global
+            if closure or header.is_held or not may_open:
                 self._updates.add_closure(operator, closure or Closure(attempt_id.number, Outcome.ABORTED))
                 return None
             attempt = self._attempts.open_attempt(attempt_id, now)
@@ -129,8 +127,12 @@ class AttemptDecider:
             self.close_attempt(attempt, Outcome.REFUTED)
         else:
             self._counters["outdated_proof_count"] += 1
-            self.ownerless_proofs.append(proofs.build_proof(attempt.id, audit.digests, 0))
             self.close_attempt(attempt, Outcome.ABORTED)
+            proof = proofs.build_proof(attempt.id, audit.digests, 0)
+            for name, peers in self._recovery.select_suspensions(proof).items():
+                self._counters["contradiction_count"] += 1
+                closure = Closure(attempt.id.number, Outcome.ABORTED, contradicting=peers)
+                self._updates.add_closure(name, closure)
 
     def close_attempt(
         self,
@@ -142,20 +144,15 @@ class AttemptDecider:
         closure = Closure(attempt.id.number, outcome, waiting_for, retuned_count)
         self._attempts.close_attempt(attempt, closure)
         self._undecided.pop(attempt, None)
-        self._closed.append((attempt, closure))
+        self.closed.append((attempt, closure))
         for operator in attempt.listeners:
             self._updates.add_closure(operator, closure)
-
-    def take_closed(self) -> list[tuple[OpenAttempt, Closure]]:
-        closed, self._closed = self._closed, []
-        return closed
 
     def expire_attempts(self, now: float) -> None:
         for attempt in list(self._attempts.open.values()):
             if now >= self._attempts.get_deadline(attempt):
-                self._counters[
-                    "stall_count" if attempt.confirmed or attempt.is_announced else "orphan_count"
-                ] += 1
+                has_owner = attempt.confirmed or attempt.is_announced
+                self._counters["stall_count" if has_owner else "orphan_count"] += 1
                 self.close_attempt(attempt, Outcome.ABORTED)
 
     def commit_attempts(self, now: float) -> float:
@@ -201,9 +198,11 @@ class AttemptDecider:
         ]
         for operator in stale:
             self._counters["stale_vote_count"] += 1
-            self._updates.add_stale_vote(operator, votes[operator].number)
+            self._updates.add_recipients((operator,))
             if votes[operator].number == KEPT_VOTE_NUMBER:
                 self._attempts.withdraw_vote(attempt, operator)
+            else:
+                sessions[operator].stale_votes.append(votes[operator].number)
         if stale:
             self._record_conflict(attempt, now)
             return False

@@ -9,17 +9,14 @@ class NightlyRun:
     def __init__(self, number: int, members: Iterable[str], quiet_s: float, now: float) -> None:
         self.number = number
         self.missing = dict.fromkeys(members)
-        self._answered: set[str] = set()
+        self.answered: set[str] = set()
         self._quiet_s = quiet_s
         self._started_at = now
         self.deadline = now + quiet_s
 
-    def is_awaiting(self, operator: str) -> bool:
-        return operator not in self._answered
-
     def add_answer(self, operator: str, now: float) -> None:
-        if operator not in self._answered:
-            self._answered.add(operator)
+        if operator not in self.answered:
+            self.answered.add(operator)
             self.missing.pop(operator, None)
             self.deadline = now + self._quiet_s
 
@@ -29,8 +26,8 @@ class NightlyRun:
             return False
         epoch = registry.open_epoch()
         epoch.kind, epoch.duration_s = "nightly", now - self._started_at
-        epoch.unanswered = tuple(sorted((registry.records.keys() | self.missing.keys()) - self._answered))
-        epoch.voter_count = len(self._answered)
+        epoch.unanswered = tuple(sorted((registry.records.keys() | self.missing.keys()) - self.answered))
+        epoch.voter_count = len(self.answered)
         epoch.initiator_count = epoch.voter_count + len(epoch.unanswered)
         registry.update_header(is_nightly_due=False)
         return True

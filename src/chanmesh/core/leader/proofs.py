@@ -6,6 +6,7 @@ from collections.abc import Collection, Mapping
 from msgspec.structs import replace
 
 from chanmesh.core.leader import verdicts
+from chanmesh.core.leader.audits import RepeatedAudit
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import SessionTable
@@ -30,6 +31,7 @@ class ProofTable:
         self.notices: dict[int, ProofNotice] = {}
         self._by_member: defaultdict[str, dict[int, None]] = defaultdict(dict)
         self._notified: dict[str, None] = {}
+        self.audit: RepeatedAudit | None = None
         self.is_changed = True
         for proof in self.proofs.values():
             self._index_proof(proof)
@@ -37,9 +39,13 @@ class ProofTable:
     def list_proofs(self, operator: str) -> list[int]:
         return list(self._by_member.get(operator, ()))
 
-    def build_notice(self, number: int, operator: str, round_number: int) -> ProofNotice:
-        _, digest = self.proofs[number].audits.get(operator, _NO_AUDIT)
-        return replace(self.notices[number], round=round_number, digest=digest)
+    def list_notices(self, operator: str) -> tuple[ProofNotice, ...]:
+        notices, audit = [], self.audit
+        for number in self.list_proofs(operator):
+            _, digest = self.proofs[number].audits.get(operator, _NO_AUDIT)
+            round_number = audit.round if audit and number in audit.remaining else 0
+            notices.append(replace(self.notices[number], round=round_number, digest=digest))
+        return tuple(notices)
 
     def list_standing(self) -> list[int]:
         return [number for number, notice in self.notices.items() if not notice.waiting_for]
@@ -149,7 +155,7 @@ class ProofTable:
     def _publish_exclusions(self, owner: str, revision: Revision) -> None:
         """A refuted `owner` can learn further keys, forget some in a restart, or regain its state."""
         is_new, exclusions = self._registry.refuted.get(owner) != revision, self._find_exclusions(owner)
-        published = {} if is_new else self._registry.get_exclusions(owner)
+        published = {} if is_new else self._registry.exclusions.get(owner, {})
         merged = {
             peer: published.get(peer, each) if each in (b"", UNSEALED_WITHOUT_CONSTRAINTS) else each
             for peer, each in (published if exclusions is None else exclusions).items()

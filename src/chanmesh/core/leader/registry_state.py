@@ -51,7 +51,7 @@ class RegistryState:
         self._reset_epochs = {name: epoch for epoch, names in self._resets.items() for name in names}
         self._neighbours = Table(transaction, "neighbours/", str, Raw)
         """The encoded names, which take a tenth of the memory and are read only in a recovery."""
-        self._exclusions = Table(transaction, "exclusions/", str, dict[str, bytes])
+        self.exclusions = Table(transaction, "exclusions/", str, dict[str, bytes])
         self.summaries = Table(transaction, "epoch/", int, EpochSummary)
         self.timeline = VerdictTimeline(transaction.load("verdicts", list[tuple[int, int]]) or ())
         self._skipped = transaction.load("skipped", list[tuple[int, int]]) or []
@@ -59,9 +59,7 @@ class RegistryState:
         self._is_new = header is None
         self.header = header or RegistryHeader(FORMAT_VERSION, int.from_bytes(random_bytes(4)) + 1)
         self.update_header(term=max(self.header.term + 1, minimum_epoch))
-        self.refuted = {
-            name: record.refuted for name, record in self.records.items() if record.refuted.number
-        }
+        self.refuted = {name: each.refuted for name, each in self.records.items() if each.refuted.number}
         self.confirmed: set[str] = set()
         """The names for which no lost epoch can hold another state (`core.leader.rollback`)."""
         self.listing = {name: None for name, record in self.records.items() if record.unconfirmed}
@@ -96,14 +94,8 @@ class RegistryState:
 
     def list_members_naming(self, operator: str) -> list[str]:
         encoded = encode(operator)
-        return [
-            name
-            for name, row in self._neighbours.items()
-            if encoded in bytes(row) and operator in decode(row)
-        ]
-
-    def get_exclusions(self, owner: str) -> dict[str, bytes]:
-        return self._exclusions.get(owner, {})
+        rows = self._neighbours.items()
+        return [name for name, row in rows if encoded in bytes(row) and operator in decode(row)]
 
     def get_head_epoch(self, operator: str) -> int:
         """Return the last epoch that concerned `operator`."""
@@ -147,9 +139,8 @@ class RegistryState:
     @property
     def verdict(self) -> Verdict | None:
         """None before the first epoch, and while a recovering registry has no member's report."""
-        is_unknown = self.header.base_epoch and all(
-            r.standing is Standing.UNREPORTED for r in self.records.values()
-        )
+        has_report = any(record.standing is not Standing.UNREPORTED for record in self.records.values())
+        is_unknown = self.header.base_epoch and not has_report
         if is_unknown or not self.header.epoch or self.header.is_held:
             return None
         return "partial" if self.refuted else "solved"
@@ -210,7 +201,7 @@ class RegistryState:
             self.listing.pop(operator, None)
 
     def resend_exclusions(self, operator: str) -> None:
-        for owner, exclusions in self._exclusions.items():
+        for owner, exclusions in self.exclusions.items():
             if operator in exclusions:
                 self.open_entry(operator).exclusions[owner] = exclusions[operator]
 
@@ -220,14 +211,14 @@ class RegistryState:
         self.open_entry(operator).refuted = self.refuted[operator] = revision
         if not revision.number:
             del self.refuted[operator]
-        previous = self.get_exclusions(operator)
+        previous = self.exclusions.get(operator, {})
         for peer in previous | exclusions:
             if self.is_in_force(peer) and previous.get(peer) != exclusions.get(peer):
                 self.open_entry(peer).exclusions[operator] = exclusions.get(peer)
         if exclusions:
-            self._exclusions.put(operator, exclusions)
+            self.exclusions.put(operator, exclusions)
         else:
-            self._exclusions.remove(operator)
+            self.exclusions.remove(operator)
 
     def remove_member(self, operator: str) -> None:
         """Announce a reset also for a member without a record, whose neighbours may hold links."""
@@ -276,9 +267,8 @@ class RegistryState:
         self.summaries.put(summary.epoch, summary)
         is_solve = summary.kind in _SOLVE_KINDS
         epochs = [epoch for epoch, each in self.summaries.items() if (each.kind in _SOLVE_KINDS) is is_solve]
-        self.summaries.remove(
-            *epochs[: -(MAX_SOLVE_SUMMARY_COUNT if is_solve else self._options.history_length)]
-        )
+        kept_count = MAX_SOLVE_SUMMARY_COUNT if is_solve else self._options.history_length
+        self.summaries.remove(*epochs[:-kept_count])
         return entries
 
     def _add_reset(self, operator: str) -> None:

@@ -1,19 +1,23 @@
 """The leader's sessions with agents, and the presence that follows from them."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.wire.control import Presence, Standing, Sync
+from chanmesh.wire.control import Closure, Presence, Standing, Sync
 
 SECONDS_PER_MEMBER = 0.000_5
 """A replica verifies the keys of co-hosted members one by one, so a large cooperative reconnects slowly."""
 
 
-@dataclass(slots=True)
-class MemberSession:
+class MemberSession(Struct):
     sync: Sync
     id: int
+    sent_epoch: int = 0
+    """The epoch from which the next update continues."""
+    closures: list[Closure] = []
+    stale_votes: list[int] = []
 
 
 class SessionTable:
@@ -40,13 +44,12 @@ class SessionTable:
         """Return False for a sync that a later one has overtaken."""
         session = self.sessions.get(operator)
         if session is None or session.sync.boot_id != sync.boot_id:
-            self.sessions[operator] = MemberSession(sync, self.take_number())
+            session = self.sessions[operator] = MemberSession(sync, self.take_number())
             self._unseen.pop(operator, None)
         elif sync.sequence < session.sync.sequence:
             return False
-        else:
-            session.sync = sync
-        self._unpublished[operator] = None
+        session.sync, self._unpublished[operator] = sync, None
+        session.sent_epoch = sync.applied_epoch if sync.cluster_id == self._registry.header.cluster_id else 0
         for table, is_listed in (
             (self._unavailable, sync.standing is not Standing.CURRENT or not sync.is_available),
             (self.followers, sync.is_following),
@@ -81,9 +84,6 @@ class SessionTable:
         if (deadline := self.reconnect_deadline) is not None and now >= deadline:
             self.republish(self._unseen)
             self._unseen = {}
-
-    def list_offline(self) -> list[str]:
-        return sorted(self._registry.records.keys() - self.sessions.keys())
 
     def list_unavailable(self) -> list[str]:
         return sorted(name for name in self._unavailable if not self.get_presence(name).is_connected)

@@ -8,6 +8,7 @@ namely the committed one.
 
 from collections import Counter
 from collections.abc import Iterable
+from dataclasses import InitVar, dataclass
 from math import inf
 
 from chanmesh.core.leader.attempts import OpenAttempt
@@ -23,21 +24,17 @@ MIN_BROADCAST_INTERVAL_S = 1.0
 MAX_UNKNOWN_COUNT = 1_000
 
 
+@dataclass(eq=False)
 class SolveScheduler:
-    def __init__(
-        self,
-        tables: LeaderTables,
-        updates: UpdateQueue,
-        decider: AttemptDecider,
-        options: LeaderOptions,
-        counters: Counter[str],
-        now: float,
-    ) -> None:
-        self._registry, self._sessions, self._attempts, *_ = tables
-        self._updates = updates
-        self._decider = decider
-        self._options = options
-        self._counters = counters
+    _tables: LeaderTables
+    _updates: UpdateQueue
+    _decider: AttemptDecider
+    _options: LeaderOptions
+    _counters: Counter[str]
+    now: InitVar[float]
+
+    def __post_init__(self, now: float) -> None:
+        self._registry, self._sessions, self._attempts, *_ = self._tables
         self._retry_count = 0
         if (attempt_id := self._registry.header.global_attempt) is not None:
             members = self._list_participants(self._registry.records)
@@ -115,9 +112,8 @@ class SolveScheduler:
         # A new leader does not know a member that was removed, and whose neighbours still wait for it.
         accepts_unknown = len(attempt.detached) < MAX_UNKNOWN_COUNT
         for name in due:
-            if name not in attempt.detached and (
-                accepts_unknown or name in self._members or name in self._fixed
-            ):
+            is_known = name in self._members or name in self._fixed
+            if name not in attempt.detached and (accepts_unknown or is_known):
                 self._detach_member(attempt, name, needs_broadcast=name not in self._fixed)
                 attempt.active_at, self._settled_at = now, inf
         self._counters["stall_count"] += is_stalled and attempt.active_at == now

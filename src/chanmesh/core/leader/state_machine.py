@@ -22,7 +22,7 @@ from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rollback import RollbackGuard
-from chanmesh.core.leader.rows import RESTORED_KEY, ProofRecord
+from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.solves import SolveScheduler
 from chanmesh.core.leader.status import (
@@ -37,7 +37,7 @@ from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import ConflictError
-from chanmesh.wire.control import AgentMessage, ChangeState, Closure, Outcome, Presence, Rechecked, Sync
+from chanmesh.wire.control import AgentMessage, ChangeState, Outcome, Presence, Rechecked, Sync
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND
 
 MAINTENANCE_INTERVAL_S = 0.5
@@ -67,13 +67,12 @@ class Leader:
         rows.clear()  # The tables are loaded, and the transaction would keep outdated rows alive.
         tables = LeaderTables(registry, self._sessions, self._attempts, self._proofs, self._changes)
         self._updates = UpdateQueue(tables, options.max_step_update_count)
-        self._decider = AttemptDecider(tables, self._updates, options, self.counters)
+        self._recovery = RegistryRecovery(registry, self._sessions, self._changes)
+        self._decider = AttemptDecider(tables, self._updates, self._recovery, options, self.counters)
         self._solves = SolveScheduler(tables, self._updates, self._decider, options, self.counters, now)
         self._joint = JointScheduler(tables, self._decider, options, self.counters)
-        self._recovery = RegistryRecovery(registry, self._sessions, self._changes)
         self._guard = RollbackGuard(tables, self._updates)
         self._nightly: NightlyRun | None = None
-        self._audit: RepeatedAudit | None = None
         self._events: list[tuple[str, AgentMessage | None]] = []
         self._removed: dict[str, None] = {}
         """The members that were removed in this term, in case it starts a recovery."""
@@ -131,10 +130,10 @@ class Leader:
         """Have the participants of every standing refutation recheck it. Return the audit's round."""
         if not (standing := self._proofs.list_standing()):
             raise ConflictError(f"epoch {self.epoch} leaves out no refuted revision, so it has no refutation")
-        self._audit = RepeatedAudit(self.epoch, self._sessions.take_number(), standing)
+        self._proofs.audit = RepeatedAudit(self.epoch, self._sessions.take_number(), standing)
         for number in standing:
             self._updates.add_recipients(self._proofs.proofs[number].members)
-        return self._audit.round
+        return self._proofs.audit.round
 
     # Queries
 
@@ -161,7 +160,7 @@ class Leader:
             attempts=self.list_attempts(now),
             changes=tuple(self._changes.list_statuses(sessions, self._proofs.list_dependencies())),
             online_count=len(sessions.sessions),
-            offline=tuple(sessions.list_offline()),
+            offline=tuple(sorted(registry.records.keys() - sessions.sessions.keys())),
             unavailable=tuple(sessions.list_unavailable()),
             refuted=tuple(sorted(registry.refuted)),
             audit=self._get_audit_status(),
@@ -171,7 +170,7 @@ class Leader:
 
     def _get_audit_status(self) -> AuditStatus | None:
         depths = [self._proofs.proofs[number].depth for number in self._proofs.list_standing()]
-        status = None if self._audit is None else self._audit.get_status(self._proofs.proofs)
+        status = self._proofs.audit.get_status(self._proofs.proofs) if self._proofs.audit else None
         if status is not None and (depths or status.failed_at):
             return status
         return AuditStatus(self.epoch, FIRST_AUDIT_ROUND, "verified", max(depths)) if depths else None
@@ -182,15 +181,14 @@ class Leader:
         """Handle the queued events. A step decides at most one epoch."""
         registry, sessions, updates = self._registry, self._sessions, self._updates
         self._handle_events(now)
-        while self._decider.ownerless_proofs:
-            self._resolve_contradiction(self._decider.ownerless_proofs.pop())
         if now >= self._maintenance_at:
             self._run_maintenance(now)
         sessions.expire_unseen(now)
         wake_at = min(self._recovery.step(now), self._decider.commit_attempts(now), self._guard.step(now))
-        for attempt, closure in self._decider.take_closed():
+        for attempt, closure in self._decider.closed:
             self._joint.on_attempt_closed(attempt, closure, now)
             self._on_attempt_closed(attempt, closure.outcome, now)
+        self._decider.closed.clear()
         if self._proofs.is_changed:
             updates.add_recipients(self._proofs.publish_refuted())
             self._joint.open_joint_attempts(now)
@@ -202,17 +200,13 @@ class Leader:
         if now >= self._followers_due_at:
             updates.add_broadcast(sessions.followers)
             self._followers_pushed_at, self._followers_due_at = now, inf
-        if self._maintenance_at == inf and self._needs_maintenance():
-            self._maintenance_at = now + MAINTENANCE_INTERVAL_S
-        output = LeaderOutput(messages=updates.take_updates(self._nightly, self._audit))
-        wake_at = min(
-            wake_at, self._maintenance_at, self._followers_due_at, sessions.reconnect_deadline or inf
-        )
-        output.wake_at = now if updates.has_recipients else wake_at if wake_at < inf else None
-        output.presence = sessions.take_presence_changes()
-        output.writes = registry.transaction.take_writes()
-        output.needs_fence = bool(output.messages)
-        return output
+        if self._attempts.open or self._joint.has_cycles or self._changes.has_unstored:
+            self._maintenance_at = min(self._maintenance_at, now + MAINTENANCE_INTERVAL_S)
+        messages, presence = updates.take_updates(self._nightly), sessions.take_presence_changes()
+        timers = (self._maintenance_at, self._followers_due_at, sessions.reconnect_deadline or inf)
+        wake_at = now if updates.has_recipients else min(wake_at, *timers)
+        writes = registry.transaction.take_writes()
+        return LeaderOutput(writes, bool(messages), messages, presence, wake_at if wake_at < inf else None)
 
     def _handle_events(self, now: float) -> None:
         events, self._events = self._events, []
@@ -240,9 +234,7 @@ class Leader:
         if not sessions.accept_sync(operator, sync):
             return
         is_new_session = sessions.sessions[operator] is not previous
-        self._updates.answer_sync(
-            operator, sync.applied_epoch * (sync.cluster_id == registry.header.cluster_id)
-        )
+        self._updates.add_recipients((operator,))
         if self._recovery.is_registry_behind(operator, sync):
             self._start_recovery(sync.applied_epoch)
         self._guard.on_sync(operator, sync, is_new_session)
@@ -254,18 +246,16 @@ class Leader:
         self._decider.handle_sync(operator, sync, is_new_session, now)
         self._solves.update_member(operator, now)
         self._proofs.update_roles(operator)
-        if self._audit is not None and self._audit.remaining:
-            self._continue_audit(self._audit, operator, sync, is_new_session)
+        self._continue_audit(operator, sync, is_new_session)
         if sync.state is ChangeState.BLOCKED:
             self._maintenance_at = min(self._maintenance_at, now + MAINTENANCE_INTERVAL_S)
 
-    def _continue_audit(self, audit: RepeatedAudit, operator: str, sync: Sync, is_new_session: bool) -> None:
-        proofs = self._proofs
-        if (
-            is_new_session
-            and audit.remaining.keys() & proofs.list_proofs(operator)
-            and proofs.list_standing()
-        ):
+    def _continue_audit(self, operator: str, sync: Sync, is_new_session: bool) -> None:
+        proofs, audit = self._proofs, self._proofs.audit
+        if audit is None or not audit.remaining:
+            return
+        is_audited = not audit.remaining.keys().isdisjoint(proofs.list_proofs(operator))
+        if is_new_session and is_audited and proofs.list_standing():
             self.request_audit()  # A restarted participant has lost its part of the round.
             return
         for report in sync.proofs:
@@ -286,12 +276,6 @@ class Leader:
             self._registry.remove_member(operator)
         self._updates.add_broadcast(self._sessions.sessions)
 
-    def _resolve_contradiction(self, proof: ProofRecord) -> None:
-        for operator, peers in self._recovery.select_suspensions(proof).items():
-            self.counters["contradiction_count"] += 1
-            closure = Closure(proof.attempt.number, Outcome.ABORTED, contradicting=peers)
-            self._updates.add_closure(operator, closure)
-
     def _on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome, now: float) -> None:
         self._solves.on_attempt_closed(attempt, outcome)
 
@@ -306,9 +290,6 @@ class Leader:
         if self._nightly is not None and self._nightly.decide_if_finished(self._registry, now):
             self._nightly = None
         return inf if self._nightly is None else self._nightly.deadline
-
-    def _needs_maintenance(self) -> bool:
-        return bool(self._attempts.open) or self._joint.has_cycles or self._changes.has_unstored
 
     def _run_maintenance(self, now: float) -> None:
         self._maintenance_at = inf

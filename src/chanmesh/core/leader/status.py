@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 EpochKind = Literal["change", "nightly", "cold", "recovery"]
+AttemptKindName = Literal["change", "what-if", "cold"]
 ChangeStateName = Literal["queued", "searching", "blocked", "cancelled", "refuted", "offline"]
 Verdict = Literal["solved", "partial", "unsatisfiable"]
 """A partial epoch leaves out refuted revisions. Only a test cluster's first solve can be unsatisfiable."""
@@ -26,7 +27,7 @@ class EpochSummary(Struct):
 
 class AttemptStatus(Struct, frozen=True):
     id: str
-    kind: Literal["change", "what-if", "cold"]
+    kind: AttemptKindName
     initiators: tuple[str, ...]
     """Empty if the attempt covers the whole cooperative."""
     age_s: float

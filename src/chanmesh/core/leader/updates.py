@@ -4,11 +4,9 @@ from collections.abc import Iterable
 from itertools import filterfalse, islice
 
 from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER
-from chanmesh.core.leader.audits import RepeatedAudit
 from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.wire.control import Closure, ProofNotice, Standing, Update
-from chanmesh.wire.peer import AttemptId
+from chanmesh.wire.control import Closure, Standing, Update
 
 
 class UpdateQueue:
@@ -20,9 +18,6 @@ class UpdateQueue:
         """Recipients of an update for all members, who wait behind the others."""
         self.withheld: set[str] = set()
         """The members that get no update yet."""
-        self._sent_epochs: dict[str, int] = {}
-        self._closures: dict[str, list[Closure]] = {}
-        self._stale_votes: dict[str, list[int]] = {}
 
     @property
     def has_recipients(self) -> bool:
@@ -34,21 +29,12 @@ class UpdateQueue:
     def add_broadcast(self, operators: Iterable[str]) -> None:
         self._broadcast.update(dict.fromkeys(operators))
 
-    def answer_sync(self, operator: str, applied_epoch: int) -> None:
-        self._sent_epochs[operator] = applied_epoch
-        self._recipients[operator] = None
-
     def add_closure(self, operator: str, closure: Closure) -> None:
-        self._closures.setdefault(operator, []).append(closure)
-        self._recipients[operator] = None
+        if (session := self._sessions.sessions.get(operator)) is not None:
+            session.closures.append(closure)
+            self._recipients[operator] = None
 
-    def add_stale_vote(self, operator: str, number: int) -> None:
-        self._stale_votes.setdefault(operator, []).append(number)
-        self._recipients[operator] = None
-
-    def take_updates(
-        self, nightly: NightlyRun | None, audit: RepeatedAudit | None
-    ) -> list[tuple[str, Update]]:
+    def take_updates(self, nightly: NightlyRun | None) -> list[tuple[str, Update]]:
         """Return one step's share of the updates. A recipient without a session gets none."""
         registry, header = self._registry, self._registry.header
         if not self.has_recipients:
@@ -57,14 +43,14 @@ class UpdateQueue:
         global_attempt = self._attempts.global_attempt
         detached = tuple(global_attempt.detached) if global_attempt else ()
         for operator in filterfalse(self.withheld.__contains__, self._take_recipients()):
-            closures, stale_votes = self._closures.pop(operator, ()), self._stale_votes.pop(operator, ())
             if (session := self._sessions.sessions.get(operator)) is None:
                 continue
-            previous, self._sent_epochs[operator] = self._sent_epochs[operator], header.epoch
+            previous, session.sent_epoch = session.sent_epoch, header.epoch
             record, votes = registry.get_record(operator), self._attempts.get_votes(operator)
             if not session.sync.is_available and operator in registry.records:
                 registry.mark_volatile(operator)
             vote = votes.get(global_attempt) if global_attempt else None
+            announced = [each.id for each in self._attempts.list_initiated(operator) if each.is_announced]
             update = Update(
                 header.cluster_id,
                 version,
@@ -83,11 +69,11 @@ class UpdateQueue:
                 registry.list_resets_after(previous),
                 header.is_held,
                 tuple([each.number for each in votes.values()]),
-                tuple(stale_votes),
-                tuple(closures),
-                self._list_announced(operator),
-                self._list_proofs(operator, audit) if self._proofs.proofs else (),
-                nightly.number if nightly is not None and nightly.is_awaiting(operator) else 0,
+                tuple(session.stale_votes),
+                tuple(session.closures),
+                (*announced, header.global_attempt) if header.global_attempt else tuple(announced),
+                self._proofs.list_notices(operator) if self._proofs.proofs else (),
+                nightly.number if nightly is not None and operator not in nightly.answered else 0,
                 registry.get_fingerprint(operator),
                 detached,
                 vote.vote_id if vote is not None and vote.number == KEPT_VOTE_NUMBER else b"",
@@ -95,30 +81,17 @@ class UpdateQueue:
                 is_diverged=not registry.has_decided(previous),
                 state_vote=record.vote_id if record.standing is Standing.UNREPORTED else b"",
             )
+            session.closures, session.stale_votes = [], []
             updates.append((operator, update))
         return updates
 
     def _take_recipients(self) -> list[str]:
         recipients = dict.fromkeys(islice(self._recipients, self._max_step_update_count))
-        recipients.update(
-            dict.fromkeys(islice(self._broadcast, self._max_step_update_count - len(recipients)))
-        )
+        remaining_count = self._max_step_update_count - len(recipients)
+        recipients |= dict.fromkeys(islice(self._broadcast, remaining_count))
         for operator in recipients:
             self._recipients.pop(operator, None)
             self._broadcast.pop(operator, None)
         # An emptied dictionary keeps its table, which makes each later iteration slow.
         self._recipients, self._broadcast = self._recipients or {}, self._broadcast or {}
         return list(recipients)
-
-    def _list_announced(self, operator: str) -> tuple[AttemptId, ...]:
-        announced = [each.id for each in self._attempts.list_initiated(operator) if each.is_announced]
-        global_attempt = self._registry.header.global_attempt
-        return (*announced, global_attempt) if global_attempt else tuple(announced)
-
-    def _list_proofs(self, operator: str, audit: RepeatedAudit | None) -> tuple[ProofNotice, ...]:
-        return tuple(
-            self._proofs.build_notice(
-                number, operator, audit.round if audit and number in audit.remaining else 0
-            )
-            for number in self._proofs.list_proofs(operator)
-        )
