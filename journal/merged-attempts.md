@@ -1,5 +1,7 @@
 # Merging attempts that search the same area
 
+This describes 0.4.0. [Joint attempts](joint-attempts.md) replaced its rules.
+
 ## Problem
 
 Each change is an attempt of its own. `withdrawal-disk` leaves about 240 of them open in 35 towns, and 109 to 240 had no verdict at 600 s.

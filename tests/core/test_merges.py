@@ -1,17 +1,18 @@
-"""Lasting attempts that search the same operators become one, and no change shares the others' verdict."""
+"""Lasting attempts in one area get a joint attempt, and no change depends on its outcome."""
 
 from functools import partial
 from math import inf
 
 import pytest
+from msgspec.msgpack import decode, encode
 
 from chanmesh.core.agent.attempt import search_pool
 from chanmesh.core.leader.attempts import OpenAttempt
 from chanmesh.core.leader.merges import iterate_merges
-from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, MERGE_TIMEOUT_S
+from chanmesh.core.options import DEFAULT_LEADER_OPTIONS
 from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
 from chanmesh.wire.peer import AttemptId, AttemptKind
-from tests.core.cooperative import SlowSearch, create_star
+from tests.core.cooperative import Cooperative, SlowSearch, create_document, create_separation
 
 
 class SlowHubSearch(SlowSearch):
@@ -48,7 +49,12 @@ def create_cooperative(monkeypatch):
         monkeypatch.setattr(search_pool, "SearchEngine", partial(SlowHubSearch, durations_s))
         options = partial(SimulatedLeaderOptions, min_merge_overlap=1)
         monkeypatch.setattr("tests.core.cooperative.SimulatedLeaderOptions", options)
-        return create_star()
+        cells = {name: {"channels": [2, 3], "shared_with": [name], "current": 2} for name in durations_s}
+        leaves = [
+            create_document(name, [1]) | {"constraints": {"h": create_separation("x", f"h/{name}")}}
+            for name in durations_s
+        ]
+        return Cooperative({"operator": "h", "cells": cells}, *leaves)
 
     return create
 
@@ -57,102 +63,147 @@ def list_initiators(cooperative):
     return sorted("".join(attempt.initiators) for attempt in cooperative.get_leader_status().attempts)
 
 
+def list_states(cooperative):
+    return {change.operator: change.state for change in cooperative.get_leader_status().changes}
+
+
+def cancel_attempt(cooperative, initiators):
+    (attempt,) = [each for each in cooperative.get_leader_status().attempts if each.initiators == initiators]
+    cooperative.cluster.leader.leader.cancel_attempt(attempt.id)
+    cooperative.cluster.leader.request_step()
+
+
 def save_until_merged(cooperative, operators):
     cooperative.set_channels_together({operator: [2] for operator in operators})
     cooperative.run_for(12)
-    assert list_initiators(cooperative) == [operators]
+    assert list_initiators(cooperative) == sorted([operators, *operators])
     return cooperative
 
 
-def test_overlapping_changes_are_searched_once_and_commit_in_one_epoch(create_cooperative):
-    cooperative = save_until_merged(create_cooperative(a=30, b=30, c=30), "abc")
-    assert {each.state for each in cooperative.get_leader_status().changes} == {"searching"}
-    assert all(cooperative.wait_for_commit(operator, 30) for operator in "abc")
-    assert len(cooperative.history.epochs) == 2
-    cooperative.check_promises()
+def save_until_yielded(cooperative, operators):
+    """The hub's inbox stays late, so only the joint attempt remains after 15 s."""
+    save_until_merged(cooperative, operators).agents["h"].agent.set_inbox_delay(0.5)
+    cooperative.run_for(3)
+    assert list_initiators(cooperative) == [operators]
+    assert list_states(cooperative) == dict.fromkeys(operators, "searching")
+    return cooperative
 
 
-def test_change_that_takes_seconds_is_not_merged(create_cooperative):
-    cooperative = create_cooperative(a=inf, b=6)
-    cooperative.set_channels_together({"a": [2], "b": [2]})
-    assert cooperative.wait_for_commit("b", 7)
-
-
-def test_late_change_does_not_restart_a_nearly_finished_search(create_cooperative):
-    cooperative = create_cooperative(a=100, b=100)
-    cooperative.set_channels("a", [2])
-    cooperative.run_for(60)
-    cooperative.set_channels("b", [2])
-    assert cooperative.wait_for_commit("a", 42)
-
-
-def test_undecidable_change_delays_a_merged_one_only_until_the_timeout(create_cooperative):
-    cooperative = save_until_merged(create_cooperative(a=inf, b=20, c=40), "abc")
-    assert cooperative.wait_for_commit("b", MERGE_TIMEOUT_S + 20)
-    assert cooperative.wait_for_commit("c", 25)
-    cooperative.set_channels("a", [1])
+@pytest.mark.parametrize("others", ["", "efgijklm"])
+def test_change_commits_in_its_own_time_beside_undecidable_ones(create_cooperative, others):
+    cooperative = create_cooperative(a=inf, b=20, c=40, d=inf, **dict.fromkeys(others, inf))
+    save_until_merged(cooperative, f"abcd{others}")
+    assert cooperative.wait_for_commit("b", 9)
+    assert cooperative.wait_for_commit("c", 21)
+    cooperative.set_channels_together({operator: [1] for operator in f"ad{others}"})
     cooperative.run_for(3)
     assert list_initiators(cooperative) == []
     cooperative.check_promises()
 
 
-def test_merged_search_continues_after_the_timeout(create_cooperative):
-    duration_s = MERGE_TIMEOUT_S + 20
-    cooperative = save_until_merged(create_cooperative(a=duration_s, b=duration_s), "ab")
-    assert cooperative.wait_for_commit("a", duration_s)
+@pytest.mark.parametrize("durations_s", [dict.fromkeys("abcd", 2), dict.fromkeys("abc", 30)])
+def test_quick_or_few_changes_get_no_joint_attempt(create_cooperative, durations_s):
+    cooperative = create_cooperative(**durations_s)
+    cooperative.set_channels_together({operator: [2] for operator in durations_s})
+    assert all(cooperative.wait_for_commit(name, 1 + durations_s[name]) for name in durations_s)
+    assert not cooperative.sum_counters()["merge_count"]
+
+
+def test_joint_attempt_ends_when_few_changes_remain(create_cooperative):
+    cooperative = save_until_merged(create_cooperative(a=inf, b=20, c=inf, d=inf), "abcd")
+    cooperative.run_for(11)
+    assert list_initiators(cooperative) == ["a", "c", "d"]
+
+
+def test_changes_at_an_overloaded_agent_are_searched_once_and_commit_in_one_epoch(create_cooperative):
+    cooperative = save_until_yielded(create_cooperative(a=30, b=30, c=30, d=30), "abcd")
+    assert all(cooperative.wait_for_commit(operator, 20) for operator in "abcd")
+    assert len(cooperative.history.epochs) == 2
+    cooperative.check_promises()
+
+
+def test_changes_at_an_overloaded_agent_take_turns_beside_an_undecidable_one(create_cooperative):
+    cooperative = save_until_yielded(create_cooperative(a=inf, b=15, c=30, d=60, e=inf), "abcde")
+    assert cooperative.wait_for_commit("b", 40)
+    assert cooperative.wait_for_commit("c", 110)
+    assert cooperative.wait_for_commit("d", 62)
+    cooperative.check_promises()
+
+
+def test_no_attempt_yields_in_a_short_overload(create_cooperative):
+    cooperative = save_until_merged(create_cooperative(**dict.fromkeys("abcd", inf)), "abcd")
+    for delay_s in (0.5, 0) * 3:
+        cooperative.agents["h"].agent.set_inbox_delay(delay_s)
+        cooperative.run_for(1)
+    assert list_initiators(cooperative) == ["a", "abcd", "b", "c", "d"]
+    assert min(attempt.age_s for attempt in cooperative.get_leader_status().attempts) > 6
 
 
 def test_reverted_change_commits_at_once_and_does_not_restart_the_others(create_cooperative):
-    cooperative = save_until_merged(create_cooperative(a=inf, b=30), "ab")
-    cooperative.run_for(20)
+    cooperative = save_until_yielded(create_cooperative(a=inf, b=20, c=20, d=20, e=20), "abcde")
     cooperative.set_channels("a", [1])
     assert cooperative.wait_for_commit("a", 0.2)
-    assert cooperative.wait_for_commit("b", 10)
+    assert all(cooperative.wait_for_commit(operator, 10) for operator in "bcde")
     cooperative.check_promises()
 
 
 def test_only_the_unsatisfiable_change_is_refuted(create_cooperative):
-    cooperative = create_cooperative(a=20, b=20, c=20)
+    cooperative = create_cooperative(a=20, b=20, c=20, d=20, e=20)
     cooperative.patch_document("h", {"cells": {"a": {"channels": [2]}}})
     cooperative.run_for(1)
-    save_until_merged(cooperative, "abc")
-    assert all(cooperative.wait_for_commit(operator, 60) for operator in "bc")
+    save_until_yielded(cooperative, "abcde")
+    assert cooperative.run_until(lambda: "bcde" in list_initiators(cooperative), 20)
+    assert "e" not in list_initiators(cooperative)
+    assert all(cooperative.wait_for_commit(operator, 25) for operator in "bcde")
     assert {name for epoch in cooperative.history.epochs for name in epoch.refuted} == {"a"}
     cooperative.check_promises()
 
 
-def test_initiator_that_goes_offline_does_not_block_the_others(create_cooperative):
-    cooperative = save_until_merged(create_cooperative(a=20, b=20), "ab")
+def test_initiator_that_goes_offline_does_not_delay_the_others(create_cooperative):
+    cooperative = save_until_merged(create_cooperative(a=20, b=20, c=20, d=20), "abcd")
     cooperative.stop_agent("a")
-    assert cooperative.wait_for_commit("b", 60)
+    assert cooperative.wait_for_commit("b", 5)
     cooperative.check_promises()
 
 
-def test_merged_attempt_survives_a_change_of_leader(create_cooperative):
-    cooperative = save_until_merged(create_cooperative(a=30, b=30), "ab")
+def test_joint_attempt_survives_a_change_of_leader(create_cooperative):
+    cooperative = save_until_yielded(create_cooperative(a=25, b=25, c=25, d=25), "abcd")
     cooperative.replace_leader()
-    assert cooperative.wait_for_commit("a", 29)
+    assert all(cooperative.wait_for_commit(operator, 15) for operator in "abcd")
     cooperative.check_promises()
 
 
-def test_cancelling_a_merged_attempt_cancels_its_changes(create_cooperative):
-    cooperative = save_until_merged(create_cooperative(a=30, b=30), "ab")
-    cooperative.cluster.leader.leader.cancel_attempt(cooperative.get_leader_status().attempts[0].id)
-    cooperative.cluster.leader.request_step()
-    cooperative.run_for(5)
-    assert [each.state for each in cooperative.get_leader_status().changes] == ["cancelled"] * 2
+def test_cancellation_stops_only_its_change(create_cooperative):
+    cooperative = save_until_merged(create_cooperative(a=1000, b=30, c=30, d=30, e=30), "abcde")
+    cancel_attempt(cooperative, ("a",))
+    cooperative.run_for(3)
+    assert list_initiators(cooperative) == ["b", "bcde", "c", "d", "e"]
+    assert all(cooperative.wait_for_commit(operator, 16) for operator in "bcde")
+    assert list_states(cooperative) == {"a": "cancelled"}
+
+
+def test_cancelling_a_joint_attempt_cancels_no_change(create_cooperative):
+    cooperative = save_until_yielded(create_cooperative(a=10_000, b=15, c=15, d=15), "abcd")
+    cancel_attempt(cooperative, tuple("abcd"))
+    cooperative.run_for(12)
+    assert list_initiators(cooperative) == list("abcd")
+    assert all(cooperative.wait_for_commit(operator, 4) for operator in "bcd")
 
 
 def test_hubs_do_not_merge_their_towns():
-    def create_attempt(initiator, towns):
-        operators = ["hub0", "hub1", *(f"{town}{index}" for town in towns for index in range(20))]
-        attempt = OpenAttempt(AttemptId(0, 0, AttemptKind.CHANGE, (initiator,)), 0, 0, 0, 0, {})
-        attempt.listeners, attempt.progress = dict.fromkeys(operators), dict.fromkeys(operators, 0)
-        return attempt
+    def create_entry(initiator, towns):
+        attempt = OpenAttempt(AttemptId(0, 0, AttemptKind.CHANGE, (initiator,)), 0, 0, 0, {})
+        return attempt, ["hub0", "hub1", *(f"{town}{index}" for town in towns for index in range(20))]
 
-    attempts = [create_attempt(hub, "abcd") for hub in ("hub0", "hub1")]
-    attempts += [create_attempt(f"{town}{index}", town) for town in "abcd" for index in range(2)]
-    groups = iterate_merges(attempts, lambda initiators: "d1" in initiators, DEFAULT_LEADER_OPTIONS, 10)
+    areas = dict(create_entry(hub, "abcdef") for hub in ("hub0", "hub1"))
+    areas |= dict(create_entry(f"{town}{index}", town) for town in "abcd" for index in range(2))
+    groups = iterate_merges(areas, lambda initiators: "d1" in initiators, DEFAULT_LEADER_OPTIONS, 10)
     assert [[each.id.initiators[0] for each in group] for group in groups] == [
         [f"{prefix}0", f"{prefix}1"] for prefix in ("hub", *"abc")
     ]
+
+
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_attempt_id_that_0_4_0_stored_is_decoded(is_merged):
+    attempt = decode(encode([1, 2, AttemptKind.CHANGE, ["a", "b"], 3, is_merged]), type=AttemptId)
+    assert (attempt.number, attempt.initiators, attempt.retry_count) == (2, ("a", "b"), 3)

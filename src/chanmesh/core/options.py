@@ -6,9 +6,8 @@ from chanmesh.search.options import SearchOptions
 
 MAX_RETRY_COUNT = 4
 """An attempt's timeouts double with each retry, this many times."""
-MERGE_TIMEOUT_S = 480.0
-"""The initiators of an older merged attempt also search alone again, because one change may be undecidable.
-A change is merged only within the first half of that time."""
+FIRST_TURN_S = 8.0
+"""A change's own attempt never yields to a joint attempt sooner. That time doubles after each yield."""
 
 
 def scale_offline_timeout(timeout_s: float, age_s: float) -> float:
@@ -72,9 +71,11 @@ class LeaderOptions:
     """How long an attempt that keeps losing races first holds back the younger ones that conflict with it."""
     max_reservation_s: float = 4.0
     merge_delay_s: float = 8.0
-    """The least total time for which attempts repeat the search of an older one, before all are merged."""
+    """The least total time for which attempts repeat an older one's search, before a joint one opens."""
     min_merge_overlap: int = 8
-    """The least number of operators that search in both of two merged attempts. Fewer may all be hubs."""
+    """The least number of operators in the areas of both of two merged attempts. Fewer may all be hubs."""
+    min_merged_count: int = 4
+    """For fewer changes, a joint attempt costs more than it saves (journal/joint-attempts.md)."""
     nightly_quiet_s: float = 3.0
     """A nightly run ends once no further member has answered for this long."""
     follower_interval_s: float = 0.1

@@ -238,6 +238,8 @@ class Abort(Struct, frozen=True, array_like=True, tag=3, gc=False):
 
     attempt: AttemptId
     waiting_for: WaitingFor = ()
+    is_yield: bool = False
+    """The sender is overloaded, and also searches for this change in a joint attempt."""
 
 
 class Rechecked(Struct, frozen=True, array_like=True, tag=4, gc=False):
@@ -251,7 +253,8 @@ class Outcome(IntEnum):
     REFUTED = 1
     ABORTED = 2
     CANCELLED = 3
-    MERGED = 4
+    YIELDED = 4
+    """A joint attempt searches for its changes."""
 
 
 class Closure(Struct, frozen=True, array_like=True, gc=False):

@@ -36,8 +36,12 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     """Empty if the attempt covers the whole cooperative."""
     retry_count: Annotated[int, Meta(ge=0, le=16)] = 0
     """How many earlier attempts at the same revisions timed out. Timeouts double with it."""
-    is_merged: bool = False
-    """It replaces the initiators' own attempts."""
+    yield_count: Annotated[int, Meta(ge=0, le=32)] | bool = 0
+    """How many earlier attempts at the same revision yielded to a joint one. 0.4.0 stored a flag here."""
+
+    @property
+    def is_joint(self) -> bool:
+        return len(self.initiators) > 1
 
     @property
     def is_global(self) -> bool:

@@ -7,7 +7,7 @@ from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.options import MAX_RETRY_COUNT, MERGE_TIMEOUT_S
+from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT
 from chanmesh.wire.control import (
     MAX_WAITING_FOR_COUNT,
     NO_REVISION,
@@ -64,7 +64,8 @@ class ChangeScheduler:
         self._is_proved = False
         self._joint_blockers: tuple[str, ...] = ()
         self._abort_count = self._retry_count = self._block_count = self._repair_count = 0
-        self._retry_at = self._repair_at = -inf
+        self._yield_count = 0
+        self._retry_at = self._repair_at = self._yielded_at = -inf
         self._repair: AttemptState | None = None
         self._repair_proof: int | None = None
         """The proof that refuted the last repair, while it holds. Another repair would only add a copy."""
@@ -89,7 +90,7 @@ class ChangeScheduler:
             return
         if saved != self._revision or self.state is _COMMITTED:
             self._revision, self._retry_at, self._joint_blockers = saved, -inf, ()
-            self._abort_count = self._retry_count = self._block_count = 0
+            self._abort_count = self._retry_count = self._block_count = self._yield_count = 0
             self._apply_event(Event.SAVE)
         if committed.header.refuted == saved:
             self._apply_event(Event.REFUTE)
@@ -102,9 +103,10 @@ class ChangeScheduler:
         self._is_proved = bool(owned) or committed.header.refuted == saved
 
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
-        is_cycle = len(attempt.id.initiators) > 1 and not attempt.id.is_merged
-        if is_cycle and self._context.operator in attempt.id.initiators:
-            self._joint_blockers = closure.waiting_for
+        if attempt.id.is_joint:
+            if self._is_proved and self._is_own(attempt):
+                self._joint_blockers = closure.waiting_for
+            return
         if attempt is self._repair and closure.outcome is Outcome.SOLVED:
             self._repair_count, self._repair_at = 0, -inf
             self.request_retry(now)  # It may have suspended a link that the saved revision has.
@@ -115,7 +117,9 @@ class ChangeScheduler:
         if closure.outcome is Outcome.CANCELLED:
             self._apply_event(Event.CANCEL)
             self._retry_at = inf
-        elif closure.waiting_for and not attempt.id.is_merged:
+        elif closure.outcome is Outcome.YIELDED:
+            self._yield_count, self._yielded_at = self._yield_count + 1, now
+        elif closure.waiting_for:
             self._block_count += 1
             self._block_change(closure.waiting_for, now + _BLOCKED_BACKOFF.get_delay_s(self._block_count))
             self._context.peers.watch_peers(self.waiting_for)
@@ -143,27 +147,29 @@ class ChangeScheduler:
         self._repair_at = now + _REPAIR_DELAY_S
 
     def _is_own(self, attempt: AttemptState) -> bool:
-        is_change = attempt.id.kind is AttemptKind.CHANGE and self._context.operator in attempt.id.initiators
-        return is_change and (attempt.id.is_merged or len(attempt.id.initiators) == 1)
+        return attempt.id.kind is AttemptKind.CHANGE and self._context.operator in attempt.id.initiators
 
     def _is_latest(self, attempt: AttemptState) -> bool:
         return attempt.revision.number == self._revision.number
 
-    def _get_search_deadline(self, attempt: AttemptState) -> float:
-        """Return until when the saved revision needs no attempt besides `attempt`."""
-        if not self._is_latest(attempt):
+    def _get_turn_start(self, joint: AttemptState) -> float:
+        """Return when the change searches alone again. The initiators of `joint` return one after another."""
+        if not (self._yield_count and self._is_latest(joint)):
             return -inf
-        return attempt.started_at + MERGE_TIMEOUT_S if attempt.id.is_merged else inf
+        index = joint.id.initiators.index(self._context.operator)
+        return self._yielded_at + FIRST_TURN_S * (1 << self._yield_count) * (1 + index / 2)
 
     def schedule_attempts(self, now: float) -> float:
         """Start and withdraw the own attempts. Return when to call again."""
         return min(self._schedule_repair(now), self._schedule_change(now))
 
     def _schedule_change(self, now: float) -> float:
-        options, own = self._context.options, self._withdraw_outdated(now)
+        options, attempts = self._context.options, self._withdraw_outdated(now)
+        own = [each for each in attempts if not each.id.is_joint]
         if self.state in (_BLOCKED, _CANCELLED) and now >= self._retry_at:
             self._apply_event(Event.RETRY)
-        searched_until = max(map(self._get_search_deadline, own), default=-inf)
+        turn_at = max((self._get_turn_start(each) for each in attempts if each.id.is_joint), default=-inf)
+        searched_until = inf if any(map(self._is_latest, own)) else turn_at
         self._apply_event(Event.START if now < searched_until else Event.ABORT)
         if self.state is _SEARCHING:
             return searched_until
@@ -181,7 +187,9 @@ class ChangeScheduler:
             ages = [max(now - each.started_at, 1e-3) for each in own]
             index = max(range(1, len(own)), key=lambda index: ages[index] / ages[index - 1], default=0)
             self._attempts.leave_attempt(own[index].id.number)
-        self._attempts.start_attempt(AttemptKind.CHANGE, revision, self._retry_count, now)
+        self._attempts.start_attempt(
+            AttemptKind.CHANGE, revision, self._retry_count, now, None, self._yield_count
+        )
         self._apply_event(Event.START)
         return inf
 
@@ -196,9 +204,10 @@ class ChangeScheduler:
             is_young = now < attempt.started_at + self._context.options.peer_timeout_s
             defers_too_few = is_young and attempt.revision.is_newer_than(self._attempts.select_saved())
             is_pending = attempt.revision.is_newer_than(in_force)
-            if is_pending and not defers_too_few and self.state is not _REFUTED:
+            is_stopped = self.state is _REFUTED or (self.state is _CANCELLED and attempt.id.is_joint)
+            if is_pending and not defers_too_few and not is_stopped:
                 remaining.append(attempt)
-            elif is_pending or not attempt.id.is_merged:  # It goes on at the revision in force.
+            elif is_pending or not attempt.id.is_joint:  # It goes on at the revision in force.
                 self._attempts.leave_attempt(attempt.id.number)
         return sorted(remaining, key=lambda attempt: attempt.started_at)
 

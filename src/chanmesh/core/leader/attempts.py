@@ -28,8 +28,6 @@ class OpenAttempt:
     opened_at: float
     active_at: float
     orphaned_at: float
-    first_opened_at: float
-    """The earliest `opened_at` of itself and the attempts that were merged into it."""
     missing: dict[str, None]
     """The initiators that have no vote."""
     voters: set[str] = field(default_factory=set)
@@ -124,7 +122,7 @@ class AttemptTable:
     def open_attempt(self, attempt_id: AttemptId, now: float) -> OpenAttempt:
         attempt = self.open.get(attempt_id.number)
         if attempt is None:
-            attempt = OpenAttempt(attempt_id, now, now, now, now, dict.fromkeys(attempt_id.initiators))
+            attempt = OpenAttempt(attempt_id, now, now, now, dict.fromkeys(attempt_id.initiators))
             self.open[attempt_id.number] = attempt
             attempt.listeners.update(attempt.missing)
             for operator in attempt_id.initiators:

@@ -76,17 +76,16 @@ class AttemptDecider:
             attempt.detach_requests.append(operator)
         else:
             self._counters["blocked_count" if message.waiting_for else "retry_count"] += 1
-            self.close_attempt(attempt, Outcome.ABORTED, message.waiting_for)
+            outcome = Outcome.YIELDED if message.is_yield else Outcome.ABORTED
+            self.close_attempt(attempt, outcome, message.waiting_for)
 
     def start_attempt(
-        self, kind: AttemptKind, members: Sequence[str], retry_count: int, now: float, is_merged: bool = False
+        self, kind: AttemptKind, members: Sequence[str], retry_count: int, now: float
     ) -> OpenAttempt:
         """Open an attempt that no single agent can start, and tell `members` to join it."""
         is_global = kind is AttemptKind.COLD
         number, initiators = self._attempts.draw_number(), () if is_global else tuple(members)
-        attempt_id = AttemptId(
-            self._registry.header.cluster_id, number, kind, initiators, retry_count, is_merged
-        )
+        attempt_id = AttemptId(self._registry.header.cluster_id, number, kind, initiators, retry_count)
         (self._updates.add_broadcast if is_global else self._updates.add_recipients)(members)
         return self._attempts.announce_attempt(attempt_id, members, now)
 

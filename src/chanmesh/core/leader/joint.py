@@ -1,24 +1,25 @@
-"""Opens the attempts that have several initiators.
+"""Opens the joint attempts, which have several initiators.
 
-Changes that wait for each other may be satisfiable only together, so each such cycle gets an attempt. Lasting
-attempts that search the same area are replaced by one (`merges`).
+Changes that wait for each other may be satisfiable only together, and lasting attempts in one area repeat
+each other's search (`merges`). A joint attempt runs beside its initiators' own attempts, so a change does not
+depend on its outcome (journal/joint-attempts.md).
 """
 
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
+from itertools import chain
 
+from chanmesh.backoff import Backoff
 from chanmesh.core.leader.attempts import OpenAttempt
 from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.merges import iterate_merges
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.core.options import MAX_RETRY_COUNT, MERGE_TIMEOUT_S, LeaderOptions
+from chanmesh.core.options import MAX_RETRY_COUNT, LeaderOptions
 from chanmesh.wire.control import ChangeState, Closure, Outcome
 from chanmesh.wire.peer import AttemptKind
 
-FIRST_RETRY_DELAY_S = 4.0
-MERGED_RETRY_COUNT = 3
-"""A merged attempt starts with long timeouts, because the attempts that it replaces have loaded its hubs."""
-MAX_MERGE_RETRY_COUNT = 2
+MAX_RETRY_DELAY_S = 64.0
+_RETRY_BACKOFF = Backoff(4.0, MAX_RETRY_DELAY_S)
 
 
 def find_cycles(dependencies: Mapping[str, Collection[str]]) -> list[tuple[str, ...]]:
@@ -51,52 +52,49 @@ class JointScheduler:
     def __init__(
         self, tables: LeaderTables, decider: AttemptDecider, options: LeaderOptions, counters: Counter[str]
     ) -> None:
-        _, self._sessions, self._attempts, self._proofs, self._changes = tables
+        self._registry, self._sessions, self._attempts, self._proofs, self._changes = tables
+        self._is_contradictory = self._proofs.is_contradictory
         self._decider = decider
         self._options = options
         self._counters = counters
         self._retries: dict[tuple[str, ...], tuple[int, float]] = {}
-        """For each cycle whose attempts had no verdict: the next one's retry count and earliest start."""
+        """For initiators whose attempts had no verdict: the next one's retry count and earliest start."""
         self._blockers: dict[tuple[str, ...], tuple[str, ...]] = {}
-        self._failed_merge_counts: Counter[str] = Counter()
         self.has_cycles = False
 
     def on_attempt_closed(self, attempt: OpenAttempt, closure: Closure, now: float) -> None:
-        initiators, counts = attempt.id.initiators, self._failed_merge_counts
+        if not attempt.id.is_joint:
+            return
         if closure.outcome in (Outcome.SOLVED, Outcome.REFUTED):
-            self._retries.pop(initiators, None)
-        if closure.outcome is Outcome.SOLVED:
-            for operator in initiators:
-                del counts[operator]
-        elif attempt.id.is_merged and closure.outcome is not Outcome.MERGED:
-            counts.update(initiators)
-            # After a timeout, separate retries would multiply the load on the peer that was too slow.
-            may_retry = closure.outcome is Outcome.ABORTED and not closure.waiting_for
-            remaining = [
-                name
-                for name in initiators
-                if counts[name] <= MAX_MERGE_RETRY_COUNT and self._may_merge(name, attempt, now)
-            ]
-            if may_retry and len(remaining) > 1:
-                self._start_merged_attempt(remaining, attempt.first_opened_at, now)
-        elif closure.waiting_for and len(initiators) > 1:
-            self._blockers[initiators] = closure.waiting_for
+            self._retries.pop(attempt.id.initiators, None)
+        if closure.outcome is Outcome.CANCELLED:
+            self._retries[attempt.id.initiators] = (MAX_RETRY_COUNT, now + MAX_RETRY_DELAY_S)
+        elif closure.waiting_for:
+            self._blockers[attempt.id.initiators] = closure.waiting_for
+        elif closure.outcome in (Outcome.ABORTED, Outcome.REFUTED):
+            self._merge_changes([attempt], now)  # Or all that have yielded return to the overloaded agent.
+
+    def _open_attempt(self, initiators: tuple[str, ...], min_retry_count: int, now: float) -> bool:
+        """Return False if an attempt of `initiators` has started too recently."""
+        retry_count, due_at = self._retries.get(initiators, (0, now))
+        if now >= due_at:
+            next_at = now + _RETRY_BACKOFF.get_delay_s(retry_count + 1)
+            self._retries[initiators] = (min(retry_count + 1, MAX_RETRY_COUNT), next_at)
+            self._decider.start_attempt(
+                AttemptKind.CHANGE, initiators, max(retry_count, min_retry_count), now
+            )
+        return now >= due_at
 
     def open_joint_attempts(self, now: float) -> None:
-        cycles = [
-            each for each in find_cycles(self._list_dependencies()) if not self._proofs.is_contradictory(each)
-        ]
+        cycles = [each for each in find_cycles(self._list_dependencies()) if not self._is_contradictory(each)]
         self.has_cycles = bool(cycles)
-        longest_s = FIRST_RETRY_DELAY_S * (1 << MAX_RETRY_COUNT)
-        self._retries = {key: retry for key, retry in self._retries.items() if now < retry[1] + 4 * longest_s}
+        self._retries = {
+            key: each for key, each in self._retries.items() if now < each[1] + 4 * MAX_RETRY_DELAY_S
+        }
         for cycle in cycles:
-            retry_count, due_at = self._retries.get(cycle, (0, now))
-            running = [each.id for operator in cycle for each in self._attempts.list_initiated(operator)]
-            if now >= due_at and all(len(each.initiators) == 1 or each.is_merged for each in running):
-                self._counters["joint_attempt_count"] += 1
-                due_at = now + FIRST_RETRY_DELAY_S * (1 << retry_count)
-                self._retries[cycle] = (min(retry_count + 1, MAX_RETRY_COUNT), due_at)
-                self._decider.start_attempt(AttemptKind.CHANGE, cycle, retry_count, now)
+            running = [each.id for name in cycle for each in self._attempts.list_initiated(name)]
+            if not any(each.is_joint and set(each.initiators) <= set(cycle) for each in running):
+                self._counters["joint_attempt_count"] += self._open_attempt(cycle, 0, now)
 
     def _list_dependencies(self) -> dict[str, list[str]]:
         dependencies = self._proofs.list_dependencies()
@@ -114,39 +112,43 @@ class JointScheduler:
         return dependencies
 
     def merge_attempts(self, now: float) -> None:
-        owners = set(self._changes.list_owners())
-        for attempt in list(self._attempts.open.values()):
-            if attempt.id.is_merged and owners.isdisjoint(attempt.id.initiators):
-                self._decider.close_attempt(attempt, Outcome.ABORTED)
-        candidates = [each for each in self._attempts.open.values() if self._is_mergeable(each, now)]
-        for group in iterate_merges(candidates, self._proofs.is_contradictory, self._options, now):
-            self._counters["merge_count"] += 1
-            for attempt in group:
-                self._decider.close_attempt(attempt, Outcome.MERGED)
-            initiators = {operator for attempt in group for operator in attempt.id.initiators}
-            self._start_merged_attempt(initiators, min(attempt.first_opened_at for attempt in group), now)
+        """Open a joint attempt for each area with several lasting attempts. It replaces the joint ones."""
+        merged: set[str] = set()
+        for attempt in [each for each in self._attempts.open.values() if each.id.is_joint]:
+            pending = [name for name in attempt.id.initiators if self._changes.get_saved(name).number]
+            if len(pending) < min(len(attempt.id.initiators), self._options.min_merged_count):
+                self._decider.close_attempt(attempt, Outcome.YIELDED)  # The rest do better alone.
+            else:
+                merged.update(pending)
+        areas = {
+            each: self._find_area(each)
+            for each in self._attempts.open.values()
+            if each.id.kind is AttemptKind.CHANGE
+            and now >= each.opened_at + self._options.merge_delay_s / 4
+            and (each.id.is_joint or merged.isdisjoint(each.id.initiators))
+            and len(each.listeners) > 1
+            and any(map(self._is_searching, each.confirmed))
+        }
+        for group in iterate_merges(areas, self._is_contradictory, self._options, now):
+            if self._merge_changes(group, now):
+                for attempt in [each for each in group if each.id.is_joint]:
+                    self._decider.close_attempt(attempt, Outcome.YIELDED)
 
-    def _start_merged_attempt(self, initiators: Collection[str], first_opened_at: float, now: float) -> None:
-        attempt = self._decider.start_attempt(
-            AttemptKind.CHANGE, sorted(initiators), MERGED_RETRY_COUNT, now, is_merged=True
-        )
-        attempt.first_opened_at = first_opened_at
+    def _merge_changes(self, group: list[OpenAttempt], now: float) -> bool:
+        """Return whether an attempt opens. Its timeouts are long, because the area's hubs are loaded."""
+        initiators = sorted({name for each in group for name in filter(self._is_searching, each.confirmed)})
+        if len(initiators) < self._options.min_merged_count or self._is_contradictory(initiators):
+            return False
+        is_open = self._open_attempt(tuple(initiators), MAX_RETRY_COUNT - 1, now)
+        self._counters["merge_count"] += is_open
+        return is_open
 
-    def _is_mergeable(self, attempt: OpenAttempt, now: float) -> bool:
-        """Each failed merge doubles the time for which its initiators search alone."""
-        min_age_s = self._options.merge_delay_s / 4
-        return attempt.id.kind is AttemptKind.CHANGE and all(
-            now - attempt.opened_at >= min_age_s * 2 ** self._failed_merge_counts[operator]
-            and self._may_merge(operator, attempt, now)
-            for operator in attempt.id.initiators
-        )
+    def _find_area(self, attempt: OpenAttempt) -> Collection[str]:
+        """The initiators' neighbours count too, which reveals a hub's attempt before it has spread."""
+        neighbours = (self._registry.find_neighbours(name) or () for name in attempt.id.initiators)
+        return attempt.listeners | dict.fromkeys(chain(*neighbours))
 
-    def _may_merge(self, operator: str, attempt: OpenAttempt, now: float) -> bool:
-        sync, attempts = (
-            self._sessions.find_sync(operator),
-            [attempt, *self._attempts.list_initiated(operator)],
-        )
-        is_searching = (
-            sync is not None and sync.state is ChangeState.SEARCHING and operator in attempt.confirmed
-        )
-        return is_searching and all(now - each.first_opened_at < MERGE_TIMEOUT_S / 2 for each in attempts)
+    def _is_searching(self, operator: str) -> bool:
+        sync = self._sessions.find_sync(operator)
+        is_pending = self._changes.get_saved(operator).number and not self._is_contradictory((operator,))
+        return bool(is_pending and sync and sync.state is ChangeState.SEARCHING)

@@ -52,6 +52,7 @@ _ALTERNATIVES: dict[type, dict[str, list[Any]]] = {
         "is_held": [True],
         "merge_delay_s": [0.1],
         "min_merge_overlap": [0],
+        "min_merged_count": [2],
     },
     Timing: {"max_step_message_count": [1, 3], "vote_grant_s": [0.05, 1.0]},
 }

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.options import FIRST_TURN_S
 from chanmesh.model.what_if import NeighbourWhatIf
 from chanmesh.wire.control import Abort, Closure, Outcome, Presence, Revision, Update
 from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
@@ -15,6 +16,9 @@ from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
 MAX_CLOSED_COUNT = 1_024
 MAX_WHAT_IF_COUNT = 100
 YOUNG_AGE_S = 1.0
+MAX_STEP_DELAY_S = 0.2
+OVERLOAD_DURATION_S = 2.0
+"""An agent is overloaded once all its steps of this long were over `MAX_STEP_DELAY_S` late."""
 
 
 class AttemptTable:
@@ -29,6 +33,7 @@ class AttemptTable:
         self._closed: dict[int, None] = {}
         self._kept_values: dict[int, dict[str, int]] = {}
         self._has_skipped_old = False
+        self._wake_at = self._late_since = inf
 
     def list_ids(self) -> tuple[AttemptId, ...]:
         return (*(each.id for each in self.open.values()), *(attempt for attempt, _ in self.dormant.values()))
@@ -52,11 +57,12 @@ class AttemptTable:
         retry_count: int,
         now: float,
         index: DeclarationIndex | None = None,
+        yield_count: int = 0,
     ) -> AttemptState:
         context = self._context
         number = int.from_bytes(context.random_bytes(7))
         attempt = AttemptId(
-            context.committed.header.cluster_id, number, kind, (context.operator,), retry_count
+            context.committed.header.cluster_id, number, kind, (context.operator,), retry_count, yield_count
         )
         return self._add_attempt(attempt, revision, now, index)
 
@@ -89,7 +95,7 @@ class AttemptTable:
             revision = self.dormant[attempt.number][1]
             is_usable = revision.number >= in_force.number and context.revisions.find_document(revision)
             return revision if is_usable else None
-        if len(attempt.initiators) == 1:
+        if not attempt.is_joint:
             return None
         return committed.held_revision if committed.header.refuted == saved else self.select_saved()
 
@@ -172,6 +178,12 @@ class AttemptTable:
 
         With `has_backlog`, old searches wait. So do retries, or the timeouts that it causes would prolong it.
         """
+        if max(now - self._wake_at, self._context.load.inbox_delay_s) > MAX_STEP_DELAY_S:
+            self._late_since = min(self._late_since, now)
+            if now >= self._late_since + OVERLOAD_DURATION_S:
+                self._yield_attempts(now)
+        elif now >= self._wake_at or not self.open:
+            self._late_since = inf
         old, has_young = [], False
         for state in self.open.values():
             if now < state.wake_at and not state.is_vote_postponed:
@@ -187,9 +199,21 @@ class AttemptTable:
             self.open[state.id.number] = self.open.pop(state.id.number)
             if state.wake_at <= now:
                 break  # It has used a whole slice of local solving, and such searches take turns.
-        wake_at = inf
+        self._wake_at = inf
         for number, state in self.open.items():
-            wake_at = min(wake_at, state.wake_at)
+            self._wake_at = min(self._wake_at, state.wake_at)
             if state.is_batching:
                 self._context.output.batched_attempts.append(number)
-        return wake_at
+        return self._wake_at
+
+    def _yield_attempts(self, now: float) -> None:
+        """End the attempts that have had their turn, and whose changes a joint attempt searches for."""
+        merged = {(name,) for each in self.open.values() if each.id.is_joint for name in each.id.initiators}
+        for state in self.open.values():
+            is_merged = state.id.kind is AttemptKind.CHANGE and state.id.initiators in merged
+            if (
+                is_merged
+                and state.is_searching
+                and now >= state.started_at + FIRST_TURN_S * 2**state.id.yield_count
+            ):
+                state.abort = state.abort or Abort(state.id, is_yield=True)

@@ -1,0 +1,46 @@
+# Joint attempts that do not replace a change's own
+
+## Problem
+
+In 0.4.0 a [merged attempt](merged-attempts.md) replaced its initiators' attempts. That broke P8 in two ways: an undecidable change delayed the others by 480 s,
+even on idle agents, and cancelling the attempt cancelled every change in it. `tests/core/test_merges.py` shows both with a search of known duration.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| No merging | A town is solved once for each change. `withdrawal-disk` left 109 to 240 changes open. |
+| A shorter timeout than 480 s | At 240 s the hubs had four attempts over all towns. Any timeout delays a change that could have searched on idle agents. |
+| Bisecting a lasting merged attempt | Not built. It cannot tell a long search from an undecidable one, and cancellation stays shared. |
+| A joint attempt beside the own ones, which always continue | P8 holds trivially, but the load that merging was to remove stays. |
+| **The same, and an own attempt yields only at an overloaded agent** | Chosen. On idle agents no change waits. At an overloaded one the changes share its CPU anyway, and turns replace equal shares. |
+
+A change's state now depends only on its own attempt, on epochs and on proofs. Merges and dependency cycles use one kind of attempt and one backoff table, so the
+merged attempts' timeout, failure counts and flag are gone.
+
+What remains: among n changes at an overloaded agent, the last one waits 8(n + 1) s for its first turn of 16 s, and both times double with each yield. Equal shares would give it
+16 s of that agent in 16n s. A change that needs much less than a turn therefore waits longer than with equal shares.
+
+The minimum of four changes is a judgement: for three, the joint attempt is a quarter of the load and can save at most two searches. Its measurements were not kept.
+
+## Why there is no new Spin model
+
+A joint attempt adds no rule for committing or refuting, and the models already allow every behaviour that it has.
+
+- `commit.pml` has no initiators. Any votes of distinct agents may form an attempt, an agent may have several live votes, and each may change its own
+  channels. A joint attempt is such a set of votes. A change that is in its own attempt and in a joint one has two live votes, and the state version makes the
+  second stale once the first commits (`NO_STATE_VERSION`, `NO_STATE_REBASE`).
+- `refutation.pml` lets the search claim any proof at any time, also one with several owners. `NO_FAILURE_ALONE` shows that refuting all its owners is wrong.
+- A yield and a cancellation are aborts. In both models no vote or proof ever has to be used, so every abort is covered.
+
+The models check no delays. Those are tested with searches of known duration, for 4 to 12 changes.
+
+## Wrong guesses
+
+- `yield_count` took the position of `is_merged` in `AttemptId`, which proofs and resumed attempts store. Every such row of 0.4.0 would have failed to decode.
+- At first any overloaded participant made an attempt yield, and one of four operators without a search did. Now only an agent that searches in it does.
+
+## Checks
+
+With `merge_delay_s=0.05`, `min_merge_overlap=0`, `min_merged_count=2`, turns of 0.1 s and every agent overloaded, seeds 7120000 to 7120399 pass plain, with `--faults` and with `--losses`.
+They have 753 merges and 7,192 yields.
