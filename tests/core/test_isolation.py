@@ -4,6 +4,7 @@ import pytest
 
 from chanmesh.core.agent.attempt import search_pool
 from chanmesh.errors import ConflictError
+from chanmesh.wire.peer import Frame
 from tests.core.cooperative import CONTRADICTION, SlowSearch, create_document, create_pair, create_star
 
 UNDISTURBED_S = 0.2
@@ -169,3 +170,18 @@ def test_cancelled_change_is_retried_only_after_a_save_or_in_the_nightly_run(tri
     else:
         leader.request_solve(is_cold=False)
     assert cooperative.wait_for_commit("a", 6)
+
+
+def test_late_participant_of_a_closed_attempt_takes_no_peer_for_unresponsive():
+    """h has a refuted revision, so its polls are 30 s apart. Its next searches would fix the peer."""
+    cooperative = create_star()
+    cooperative.patch_document("h", CONTRADICTION)
+    cooperative.run_for(100)
+    hold = cooperative.hold_messages("a", "h", Frame)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(0.2)
+    cooperative.set_channels("a", [1])
+    assert cooperative.wait_for_commit("a", 2)
+    hold.release()
+    cooperative.run_for(6)
+    assert not cooperative.sum_counters()["peer_timeout_count"]

@@ -348,6 +348,10 @@ class AttemptState:
     def _check_timers(self, now: float) -> None:
         silent, deadline = self._exchange.check_timers(self.started_at, now)
         self._timer_at = max(deadline, now + MIN_TIMER_INTERVAL_S)
+        if not self.id.is_global:
+            # A peer ignores a closed attempt. The leader answers this report with the closure in time.
+            overdue = [peer for peer, each in self._exchange.sessions.items() if each.retransmit_count == 1]
+            self._blocking_peers = dict.fromkeys(filter(self._is_needed, overdue))
         for peer in silent:
             link = self._overlay.links[peer]
             if self._is_refuted or not self._is_needed(peer):
