@@ -18,12 +18,12 @@ from chanmesh.core.agent.audit.unsat_core import build_explanation
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
-from chanmesh.core.agent.link.binding import find_unbound
 from chanmesh.core.agent.link.copies import build_copy
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.reporter import StateReporter
+from chanmesh.core.agent.status import build_status
 from chanmesh.core.agent.storage.replay import LogReplayer
 from chanmesh.core.agent.storage.rows import HEADER_KEY
 from chanmesh.core.agent.what_if import WhatIf, WhatIfTable
@@ -32,10 +32,10 @@ from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.core.transaction import Table
 from chanmesh.errors import ConflictError, EpochUnavailableError, PeerProtocolError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
-from chanmesh.model.document import Document, split_reference
+from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.restrictions import find_held_locks
-from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest, InForce, Result
+from chanmesh.model.result import AgentState, AgentStatus, InForce, Result
 from chanmesh.wire.control import ChangeState, LeaderMessage, Presence, Rechecked, Standing, Update
 from chanmesh.wire.peer import AttemptId, AuditMessage, CopyMessage, CopyRequest, Frame, PeerMessage
 
@@ -44,7 +44,6 @@ MAX_WAITING_MESSAGE_COUNT = 50_000
 WRITE_PROBE_DELAY_S = 2.0
 MAX_READ_DELAY_S = 3.0
 """After a report, reads wait this long for the links, most of which are verified within a second."""
-_PRESENCE_NAMES = {Presence.ABSENT: "absent", Presence.ONLINE: "online", Presence.JOINING: "online"}
 
 
 class Agent:
@@ -68,7 +67,8 @@ class Agent:
         self._context = context
         self.metadata = Table(context.transaction, "metadata/", str, bytes)
         """Rows that the core stores for its driver, and never reads."""
-        self.history = context.history
+        self.history, self.counters = context.history, context.counters
+        self.links: Mapping[str, Link] = context.committed.links
         self._revisions = context.revisions
         self._committed = context.committed
         self._recovery = recovery = StoreRecovery(context)
@@ -84,7 +84,6 @@ class Agent:
         self._write_probe_at: float | None = None
         self._resume_at = inf
         self._nightly_number = 0
-        self._announced: tuple[AttemptId, ...] = ()
         self._updates: list[Update] = []
         self._messages: list[tuple[str, Frame | AuditMessage]] = []
         self._copy_messages: dict[tuple[str, type], CopyMessage] = {}
@@ -159,10 +158,6 @@ class Agent:
         return InForce(header.in_force.number, header.values) if self._committed.is_in_force else None
 
     @property
-    def links(self) -> Mapping[str, Link]:
-        return self._committed.links
-
-    @property
     def applied_epoch(self) -> int:
         return self._committed.header.applied_epoch
 
@@ -182,10 +177,6 @@ class Agent:
     def attempt_documents(self) -> dict[AttemptId, Document]:
         """The document with which this agent takes part in each open attempt."""
         return {state.id: state.index.document for state in self._attempts.open.values()}
-
-    @property
-    def counters(self) -> dict[str, int]:
-        return dict(self._context.counters)
 
     def save_document(
         self,
@@ -270,40 +261,7 @@ class Agent:
         self._what_ifs.remove_what_if(what_if)
 
     def get_status(self) -> AgentStatus:
-        committed, header, retunings = self._committed, self._committed.header, self.history.list_retunings()
-        last = [each for each in retunings if each.epoch == retunings[-1].epoch]
-        lost = (min(self.saved_revision + 1, header.lost_revision), header.lost_revision)
-        searches = [number for number, attempt in self._attempts.open.items() if attempt.is_searching]
-        state = self._get_state()
-        peers = sorted(self.declarations.declarations | committed.links)
-        presence = {} if state == "connecting" else self._context.peers.presence
-        return AgentStatus(
-            operator=self.operator,
-            state="searching" if searches and state in ("idle", "queued") else state,
-            epoch=self.applied_epoch,
-            saved_revision=self.saved_revision,
-            covered_revision=header.covered_number,
-            solved_revision=header.in_force.number,
-            attempt=searches[0] if searches else None,
-            neighbours={
-                peer: _PRESENCE_NAMES.get(presence[peer], "offline") if peer in presence else "unknown"
-                for peer in peers
-            },
-            waiting_for=self._change.waiting_for,
-            lost_revisions=lost if header.lost_revision else None,
-            unbound=committed.list_unbound(),
-            consent_requests=tuple(
-                ConsentRequest(peer, name, split_reference(constraint.cells[1])[1], constraint)
-                for peer, link in committed.links.items()
-                for name, constraint in find_unbound(link.peer.declaration, link.own.declaration)
-            ),
-            retuned={each.cell: (each.previous_channel, each.channel) for each in last},
-            retuned_epoch=last[0].epoch if last else None,
-            counters=self.counters,
-            excluded=committed.list_excluded(),
-            unverified=committed.list_unverified(),
-            what_ifs=tuple(self._attempts.what_ifs),
-        )
+        return build_status(self._context, self._attempts, self._get_state(), self._change.waiting_for)
 
     def _get_state(self) -> AgentState:
         if self._committed.header.lost_revision or not self._is_reported:
@@ -384,7 +342,7 @@ class Agent:
         if not was_reported:
             self._read_deadline = now + MAX_READ_DELAY_S
             self._change.delay_repair(now)
-        attempts.is_held, self._announced = update.is_held, update.attempts
+        attempts.is_held, attempts.announced = update.is_held, update.attempts
         self._reporter.on_update(update, now)
         if update.nightly_number:
             self._answer_nightly_run(update.nightly_number, now)
@@ -411,7 +369,7 @@ class Agent:
             self._nightly_number = number
             self._change.request_retry(now)
             if self._committed.is_in_force and not self._committed.passes_recheck():
-                self._context.counters["recheck_failure_count"] += 1
+                self.counters["recheck_failure_count"] += 1
                 self._recovery.on_gap(self.applied_epoch + 1, is_state_lost=True)
                 self._attempts.leave_all_attempts()
         self._context.output.control_messages.append(Rechecked(number))
@@ -444,11 +402,7 @@ class Agent:
         if now < self._resume_at and not self._context.peers.is_complete:
             return self._resume_at
         self._resume_at = -inf
-        if attempts.dormant:
-            attempts.resume_attempts(now)
-        for attempt in self._announced:
-            attempts.join_attempt(attempt, now)
-        self._announced = ()
+        attempts.join_known_attempts(now)
         messages, self._messages = self._messages, []
         for sender, message in messages:
             self._handle_peer_message(sender, message, now)
@@ -475,7 +429,7 @@ class Agent:
             else:
                 context.output.peer_messages.append((sender, build_copy(context, sender)))
         except PeerProtocolError:
-            context.counters["bad_message_count"] += 1
+            self.counters["bad_message_count"] += 1
 
     def _exchange_copies(self, now: float) -> float:
         """Return when to step again while copies of lost ends are awaited, and otherwise `inf`."""

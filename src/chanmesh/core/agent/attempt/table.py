@@ -27,6 +27,7 @@ class AttemptTable:
         self.open: dict[int, AttemptState] = {}
         self.dormant = dict(context.rows.stored)
         """The attempts that were open before a restart, until they are resumed."""
+        self.announced: tuple[AttemptId, ...] = ()
         self.incarnation = 0
         self.is_held = False
         self.what_ifs: deque[NeighbourWhatIf] | tuple[()] = ()
@@ -139,10 +140,12 @@ class AttemptTable:
         if number in self._closed and context.operator not in update.detached:
             context.output.control_messages.append(Abort(attempt))
 
-    def resume_attempts(self, now: float) -> None:
-        for attempt, _ in list(self.dormant.values()):
-            if self.join_attempt(attempt, now) is None:
+    def join_known_attempts(self, now: float) -> None:
+        """Resume the dormant attempts, and join those that the leader has announced."""
+        for attempt in [*(each for each, _ in self.dormant.values()), *self.announced]:
+            if self.join_attempt(attempt, now) is None and attempt.number in self.dormant:
                 self.leave_attempt(attempt.number)
+        self.announced = ()
 
     def leave_attempt(self, number: int) -> AttemptState | None:
         self.dormant.pop(number, None)
@@ -211,9 +214,6 @@ class AttemptTable:
         merged = {(name,) for each in self.open.values() if each.id.is_joint for name in each.id.initiators}
         for state in self.open.values():
             is_merged = state.id.kind is AttemptKind.CHANGE and state.id.initiators in merged
-            if (
-                is_merged
-                and state.is_searching
-                and now >= state.started_at + FIRST_TURN_S * 2**state.id.yield_count
-            ):
+            turn_ends_at = state.started_at + FIRST_TURN_S * 2**state.id.yield_count
+            if is_merged and state.is_searching and now >= turn_ends_at:
                 state.abort = state.abort or Abort(state.id, is_yield=True)

@@ -106,9 +106,8 @@ class DeclarationIndex:
             if new.declined or peer in self._refusals
         }
         self._refusals = derive_dict(self._refusals, refusals)
-        self.declarations = derive_dict(
-            self.declarations, {peer: new if new.cells else None for peer, new in changes.items()}
-        )
+        linked = {peer: new if new.cells else None for peer, new in changes.items()}
+        self.declarations = derive_dict(self.declarations, linked)
 
     def derive_index(self, document: Document) -> "DeclarationIndex":
         return DeclarationIndex(document, self._secret, self)

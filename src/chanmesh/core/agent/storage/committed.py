@@ -14,7 +14,7 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion
-from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkState, build_end, compute_link_digest
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link, build_end, compute_link_digest
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header
 from chanmesh.core.transaction import Table, Transaction
@@ -117,15 +117,11 @@ class CommittedState:
     ) -> StateSummary:
         """Unless `is_whole`, it omits unchanged neighbours. Only changed declarations are hashed."""
         (old, total), new, key = self._hashed, index.declarations, self.recovery_key
-        changed = find_changed_names(old, new)
-        for sign, declarations in ((-1, old), (1, new)):
-            total += sign * hash_declarations(
-                key, [(n, declarations[n]) for n in changed if n in declarations]
-            )
-        self._hashed, named = (new, total), self.index.declarations
-        is_whole = is_whole or any(
-            (peer in named) != (peer in new) for peer in find_changed_names(named, new)
-        )
+        changed, named = find_changed_names(old, new), self.index.declarations
+        total -= hash_declarations(key, [(peer, old[peer]) for peer in changed if peer in old])
+        total += hash_declarations(key, [(peer, new[peer]) for peer in changed if peer in new])
+        self._hashed = (new, total)
+        is_whole |= any((peer in named) != (peer in new) for peer in find_changed_names(named, new))
         fingerprint = compute_fingerprint(key, total, index.peers_by_cell, values)
         return StateSummary(revision, fingerprint, tuple(sorted(new)) if is_whole else None)
 
@@ -138,11 +134,7 @@ class CommittedState:
         self.restrictions.retain_revisions(self._indexes)
 
     def collect_verified_declarations(self) -> dict[str, Declaration]:
-        return {
-            peer: link.peer.declaration
-            for peer, link in self.links.items()
-            if link.state is LinkState.VERIFIED
-        }
+        return {peer: link.peer.declaration for peer, link in self.links.items() if not link.state}
 
     def list_unbound(self) -> tuple[str, ...]:
         unbound = [name for names in self._unbound.values() for name in names]
@@ -152,10 +144,8 @@ class CommittedState:
         return tuple(sorted(unbound))
 
     def list_unverified(self) -> tuple[str, ...]:
-        unconfirmed = (peer for peer in self.header.unconfirmed if peer in self.index.declarations)
-        return tuple(
-            sorted({*self.link_digests, *self._suspending, *self.header.in_force.deferred, *unconfirmed})
-        )
+        listed = {peer for peer in self.header.unconfirmed if peer in self.index.declarations}
+        return tuple(sorted(listed.union(self.link_digests, self._suspending, self.header.in_force.deferred)))
 
     def list_excluded(self) -> tuple[str, ...]:
         """Return the constraints that would bind if the neighbours' refuted revisions were in force."""

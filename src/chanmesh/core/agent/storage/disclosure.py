@@ -41,20 +41,13 @@ class DisclosureLog:
 
     def count_channels(self, document: Document, links: Mapping[str, Link]) -> dict[str, dict[str, int]]:
         """Return, for each cell of `document` and each neighbour, how many of its channels were shown."""
-        known: dict[str, dict[str, set[int]]] = {cell: {} for cell in document.cells}
-        for cell in known.keys() & self._cells.keys():
-            indexes = self._cells[cell].indexes.items()
-            for peer, data in self._cells[cell].masks.items():
+        shown = {(peer, *item) for peer, link in links.items() for item in map_values(link.own).items()}
+        for cell, row in self._cells.items():
+            for peer, data in row.masks.items():
                 mask = int.from_bytes(data)
-                known[cell][peer] = {channel for channel, index in indexes if mask >> index & 1}
-        for peer, link in links.items():
-            for cell, channel in map_values(link.own).items():
-                if cell in known:
-                    known[cell].setdefault(peer, set()).add(channel)
-        return {
-            cell: {
-                peer: len(peers[peer].intersection(document.cells[cell].channels)) for peer in sorted(peers)
-            }
-            for cell, peers in known.items()
-            if peers
-        }
+                shown.update((peer, cell, each) for each, index in row.indexes.items() if mask >> index & 1)
+        counts: dict[str, dict[str, int]] = {cell: {} for cell in document.cells}
+        for peer, cell, channel in sorted(shown):
+            if cell in counts:
+                counts[cell][peer] = counts[cell].get(peer, 0) + (channel in document.cells[cell].channels)
+        return {cell: row for cell, row in counts.items() if row}

@@ -94,11 +94,8 @@ class History:
         for entry in self._entries:
             if (values := entry.values) is None:
                 continue
-            moves = entry.moves
-            if moves is None:
-                moves = tuple(
-                    Move(cell, old) for cell, old in previous.items() if values.get(cell, old) != old
-                )
+            derived = (Move(cell, old) for cell, old in previous.items() if values.get(cell, old) != old)
+            moves = tuple(derived) if entry.moves is None else entry.moves
             retunings += [move.build_retuning(entry.epoch, entry.time, values[move.cell]) for move in moves]
             previous = values
         return retunings

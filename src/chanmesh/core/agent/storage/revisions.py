@@ -56,11 +56,9 @@ class RevisionLog:
 
     def find_idempotent_revision(self, key: str, fingerprint: bytes) -> int | None:
         number = next((number for number, (name, _) in self._requests.items() if name == key), None)
-        if number is not None and self._requests[number][1] != fingerprint:
-            raise ConflictError(
-                f"Idempotency-Key {key!r} was used for a different request, revision {number}"
-            )
-        return number
+        if number is None or self._requests[number][1] == fingerprint:
+            return number
+        raise ConflictError(f"Idempotency-Key {key!r} was used for a different request, revision {number}")
 
     def rewrite_documents(self, convert: Callable[[Document], Document]) -> None:
         converted = {number: convert(document) for number, document in self._rows.documents.items()}
@@ -78,6 +76,5 @@ class RevisionLog:
         self._rows.retain_documents({in_force, self.saved.number, *retained})
         documents = self._rows.documents
         self._reduced = {key: row for key, row in self._reduced.items() if key.number in documents}
-        self._identifiers.remove(
-            *[each for each in self._identifiers if each < in_force and each not in documents]
-        )
+        pruned = [number for number in self._identifiers if number < in_force and number not in documents]
+        self._identifiers.remove(*pruned)
