@@ -1,0 +1,48 @@
+"""What an agent shows its own operator. Building it changes no protocol state."""
+
+from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.binding import find_unbound
+from chanmesh.model.document import split_reference
+from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest
+from chanmesh.wire.control import Presence
+
+_PRESENCE_NAMES = {Presence.ABSENT: "absent", Presence.ONLINE: "online", Presence.JOINING: "online"}
+
+
+def build_status(
+    context: AgentContext, attempts: AttemptTable, state: AgentState, waiting_for: tuple[str, ...]
+) -> AgentStatus:
+    committed, saved = context.committed, context.revisions.saved
+    header, retunings = committed.header, context.history.list_retunings()
+    last = [each for each in retunings if each.epoch == retunings[-1].epoch]
+    lost = (min(saved.number + 1, header.lost_revision), header.lost_revision)
+    presence = {} if state == "connecting" else context.peers.presence
+    searches = [number for number, attempt in attempts.open.items() if attempt.is_searching]
+    return AgentStatus(
+        operator=context.operator,
+        state="searching" if searches and state in ("idle", "queued") else state,
+        epoch=header.applied_epoch,
+        saved_revision=saved.number,
+        covered_revision=header.covered_number,
+        solved_revision=header.in_force.number,
+        attempt=searches[0] if searches else None,
+        neighbours={
+            peer: _PRESENCE_NAMES.get(presence[peer], "offline") if peer in presence else "unknown"
+            for peer in sorted(committed.get_index(saved).declarations | committed.links)
+        },
+        waiting_for=waiting_for,
+        lost_revisions=lost if header.lost_revision else None,
+        unbound=committed.list_unbound(),
+        consent_requests=tuple(
+            ConsentRequest(peer, name, split_reference(constraint.cells[1])[1], constraint)
+            for peer, link in committed.links.items()
+            for name, constraint in find_unbound(link.peer.declaration, link.own.declaration)
+        ),
+        retuned={each.cell: (each.previous_channel, each.channel) for each in last},
+        retuned_epoch=last[0].epoch if last else None,
+        counters=dict(context.counters),
+        excluded=committed.list_excluded(),
+        unverified=committed.list_unverified(),
+        what_ifs=tuple(attempts.what_ifs),
+    )
