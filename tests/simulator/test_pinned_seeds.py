@@ -20,6 +20,14 @@ from chanmesh.testing.simulator.seeds import run_seed
 from tests.core.cooperative import wrap_method
 
 SCENARIOS = [json.loads(line) for line in Path(__file__).with_name("pinned_seeds.jsonl").open()]
+SEEDS = {
+    "plain": [2008000170],
+    "faults": [900011737, 900055893, 900079547, 900086145, 900096497, 2010000361],
+    "losses": [
+        *(900018053, 900021670, 900032035, 900054024, 900055423, 900064465, 900079870, 900091416),
+        *(2002000373, 2003000498),
+    ],
+}
 
 
 def apply_options(options, values):
@@ -71,3 +79,9 @@ def test_fault_seed_that_once_failed_passes(scenario, monkeypatch):
     edits = pin_scenario(monkeypatch, scenario)
     assert run_seed(scenario["seed"], has_faults=True).violations == []
     assert zlib.crc32(json.dumps(edits).encode()) == scenario["edit_checksum"]
+
+
+@pytest.mark.parametrize(("mode", "seed"), [(mode, seed) for mode, seeds in SEEDS.items() for seed in seeds])
+def test_seed_that_once_failed_passes(mode, seed):
+    """It keeps its instance and edits, but not its faults. tests/core has a scripted race for each cause."""
+    assert run_seed(seed, has_faults=mode != "plain", has_losses=mode == "losses").violations == []

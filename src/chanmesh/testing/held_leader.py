@@ -2,7 +2,7 @@
 
 It holds the members until that solve commits, is refuted or is cancelled, and is an ordinary leader from then
 on. A refutation is an ordinary joint proof: the members go on to join one by one, and only those that fail
-alone are refuted. The solve's epoch summary has the verdict on the scenario.
+alone are refuted. The solve's epoch summary has the verdict on the revisions with which they joined it.
 """
 
 from collections.abc import Mapping, Sequence
@@ -13,7 +13,7 @@ from chanmesh.core.leader import Leader
 from chanmesh.core.leader.attempts import OpenAttempt
 from chanmesh.core.leader.rows import HEADER_KEY
 from chanmesh.model.result import Result
-from chanmesh.wire.control import Outcome, Sync
+from chanmesh.wire.control import Outcome
 
 
 def build_refuted_results(results: Sequence[Result], epoch: int) -> list[Result]:
@@ -32,7 +32,6 @@ def build_refuted_results(results: Sequence[Result], epoch: int) -> list[Result]
 
 class HeldLeader(Leader):
     def __init__(self, stored: Mapping[str, bytes], *arguments: Any, **keywords: Any) -> None:
-        self._is_solve_outdated = False
         super().__init__(stored, *arguments, **keywords)
         if HEADER_KEY not in stored and not self._registry.has_open_epoch:
             self._registry.update_header(is_held=True)
@@ -44,27 +43,8 @@ class HeldLeader(Leader):
     def request_solve(self, is_cold: bool) -> None:
         super().request_solve(is_cold or self._is_held)
 
-    def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
-        previous = self._sessions.find_sync(operator)
-        super()._handle_sync(operator, sync, now)
-        if self._is_held:
-            is_solving = self._registry.header.global_attempt is not None
-            self._is_solve_outdated |= is_solving and previous is not None and previous.saved != sync.saved
-
-    def _run_maintenance(self, now: float) -> None:
-        """A search that ignores newer revisions gets twice as long with each retry."""
-        attempt = self._attempts.global_attempt
-        if attempt is None or not self._is_held:
-            self._is_solve_outdated = False
-        elif self._is_solve_outdated:
-            timeout_s = self._options.stall_timeout_s * (1 << attempt.id.retry_count)
-            if now >= attempt.opened_at + timeout_s:
-                self._decider.close_attempt(attempt, Outcome.ABORTED)
-        super()._run_maintenance(now)
-
     def _on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome, now: float) -> None:
         super()._on_attempt_closed(attempt, outcome, now)
-        self._is_solve_outdated = False
         if not self._is_held or outcome is Outcome.ABORTED:
             return
         self._registry.update_header(is_held=False, is_cold_due=False)
