@@ -4,8 +4,10 @@ from itertools import product
 from random import Random
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
+from chanmesh.checkers.problem import merge_patch
 from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import UNKNOWN_END, LinkState
@@ -13,7 +15,7 @@ from chanmesh.core.leader.joint import find_cycles
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.control import Sync
-from chanmesh.wire.peer import Frame, TraceReply, TraceRequest
+from chanmesh.wire.peer import Frame, NonceMessage, TraceReply, TraceRequest
 from tests.core.cooperative import (
     CONTRADICTION,
     LEADER,
@@ -218,3 +220,13 @@ def test_neighbour_that_lacks_the_other_end_of_the_link_learns_the_excluded_cons
     cooperative.run_for(5)
     result = cooperative.read_latest("a")
     assert (result.excluded, result.unverified) == (("b/new",), ("b",))
+
+
+def test_neighbour_offers_its_nonce_again_after_a_delayed_one_of_its_earlier_store():
+    cooperative = Cooperative(create_document("a", [1], differs_from="b"))
+    cooperative.add_member(merge_patch(create_document("b", [2], "a"), CONTRADICTION))
+    cooperative.run_for(10)
+    assert cooperative.read_latest("a").excluded == ("b",)
+    cooperative.agents["b"].deliver("a", msgpack.encode(NonceMessage(bytes(16))))
+    cooperative.run_for(15)
+    assert cooperative.read_latest("a").excluded == ("b",)

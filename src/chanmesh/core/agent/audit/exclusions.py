@@ -9,7 +9,7 @@ from math import inf
 
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.sealing import Exclusion, seal_exclusion
+from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion, seal_exclusion
 from chanmesh.wire.control import Presence
 from chanmesh.wire.peer import NonceMessage
 
@@ -51,7 +51,8 @@ class ExclusionSealer:
 
     def _offer_nonces(self, now: float) -> float:
         """Return when to offer them again."""
-        owners = [peer for peer, each in self._context.committed.exclusions.items() if not each.refuted]
+        exclusions = self._context.committed.exclusions
+        owners = [peer for peer, each in exclusions.items() if each.refuted in (None, UNKNOWN_CONSENT)]
         if owners and now >= self._offer_at:
             self._offer_at = now + OFFER_INTERVAL_S
             for owner in owners:
