@@ -5,19 +5,14 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
+from chanmesh import limits
 from chanmesh.core.leader import verdicts
 from chanmesh.core.leader.audits import RepeatedAudit
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.transaction import Table
-from chanmesh.wire.control import (
-    MAX_WAITING_FOR_COUNT,
-    NO_REVISION,
-    UNSEALED_WITHOUT_CONSTRAINTS,
-    ProofNotice,
-    Revision,
-)
+from chanmesh.wire.control import NO_REVISION, UNSEALED_WITHOUT_CONSTRAINTS, ProofNotice, Revision
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND, AttemptId
 
 _NO_AUDIT = (None, b"")
@@ -78,7 +73,7 @@ class ProofTable:
     def list_relaxations(self, attempt: AttemptId, digests: Mapping[str, bytes]) -> tuple[str, ...]:
         """Return the other participants whose saved revisions may end the contradiction of `attempt`."""
         relaxations = verdicts.list_relaxations(self.build_proof(attempt, digests, 0), attempt.initiators)
-        return tuple(sorted(relaxations)[:MAX_WAITING_FOR_COUNT])
+        return tuple(sorted(relaxations)[: limits.MAX_WAITING_FOR_COUNT])
 
     def add_proof(self, attempt: AttemptId, digests: Mapping[str, bytes], depth: int) -> bool:
         """Return False if the proof is about no saved revision any more."""
@@ -137,16 +132,7 @@ class ProofTable:
         for operator, revision in refuted.items():
             self._publish_exclusions(operator, revision)
         for number, proof in self.proofs.items():
-            owners = verdicts.list_owners(proof, refuted)
-            waiting_for = owners and (verdicts.list_relaxations(proof, refuted) or owners)
-            is_joint, is_relaxed = (
-                len(verdicts.list_owners(proof)) > 1,
-                bool(verdicts.list_relaxations(proof)),
-            )
-            notice = ProofNotice(
-                number, 0, tuple(waiting_for[:MAX_WAITING_FOR_COUNT]), is_joint, b"", is_relaxed
-            )
-            if self.notices.get(number) != notice:
+            if self.notices.get(number) != (notice := verdicts.derive_notice(proof, refuted)):
                 self.notices[number] = notice
                 self._notified.update(dict.fromkeys(proof.members))
         notified, self._notified = self._notified, {}

@@ -9,7 +9,7 @@ rests on a proof that holds on the latest saved revisions. `models/refutation.pm
 from collections.abc import Container, Iterable, Mapping
 
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
-from chanmesh.wire.control import ProofReport, Revision
+from chanmesh.wire.control import MAX_WAITING_FOR_COUNT, ProofNotice, ProofReport, Revision
 
 
 def derive_role(report: ProofReport | None, in_force: Revision, saved: Revision) -> ProofRole:
@@ -37,6 +37,13 @@ def list_relaxations(proof: ProofRecord, refuted: Container[str] = ()) -> list[s
 
 def is_void(proof: ProofRecord) -> bool:
     return bool(_list_members(proof, ProofRole.VOID)) or not list_owners(proof)
+
+
+def derive_notice(proof: ProofRecord, refuted: Container[str]) -> ProofNotice:
+    owners = list_owners(proof, refuted)
+    waiting_for = tuple(owners and (list_relaxations(proof, refuted) or owners))[:MAX_WAITING_FOR_COUNT]
+    is_joint, is_relaxed = len(list_owners(proof)) > 1, bool(list_relaxations(proof))
+    return ProofNotice(proof.attempt.number, 0, waiting_for, is_joint, b"", is_relaxed)
 
 
 def find_failing_alone(proofs: Iterable[ProofRecord]) -> dict[str, Revision]:
