@@ -65,7 +65,15 @@ Each used new seeds of `--losses`. The checkers lost exemptions in between, so t
 Open in the last sweep: a deferred link stays deferred while its change waits for a lost member (719005056, 719008022), a change gets no verdict (719009414),
 a link that holds an earlier state of a lost member blocks a change (719003235), and a rolled-back test cluster stays refuted (719001549).
 
-## Not fixed
+## A suspension moves nothing
+
+The repair that suspended a link also verified all the other links of its member. If one of those needed a lost member to move, it was blocked, while
+that member's own change ended in the same contradiction: nobody could proceed (one of 1,500 loss seeds with mostly silent rollbacks). The other
+unverified links are now fixed in that attempt, so it needs only the two ends.
+
+## Not fixed at first
+
+[Silent rollbacks](silent-rollbacks.md) has the later fix.
 
 After a snapshot of the coordinator's file system, and until any member that applied a later epoch connects, a result can be `solved` on an offline
 neighbour's channel: 33 of 7,300 loss seeds. Listing a neighbour as unverified after each commit beside it, until it has synced with the present leader, was
