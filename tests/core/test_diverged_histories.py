@@ -2,9 +2,10 @@
 
 import pytest
 
+from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.wire.control import Presence, Vote
-from chanmesh.wire.peer import CopyReply, NonceMessage
+from chanmesh.wire.peer import AttemptId, AttemptKind, CopyReply, Frame, LinkHandshake, NonceMessage
 from tests.core.cooperative import (
     CONTRADICTION,
     LEADER,
@@ -341,3 +342,34 @@ def test_suspension_does_not_wait_for_the_blocked_repair_of_another_link():
     cooperative.run_for(60)
     assert cooperative.history.epochs[-1].in_force["a"].deferred == ("b",)
     cooperative.check_promises()
+
+
+def test_lock_that_completes_a_contradiction_after_the_last_epoch_suspends_the_link():
+    cooperative = Cooperative(create_document("a", [1, 3], "b", "b"), create_document("b", [2], "a"))
+    channel = cooperative.read_latest("a").assignment["x"]
+    backup = dict(cooperative.agents["a"].store.rows)
+    cooperative.set_channels("b", [channel])
+    assert cooperative.wait_for_commit("b", 5)
+    cooperative.run_for(1)
+    cooperative.stop_agent("a", backup)
+    cooperative.replace_registry(RESTORED)
+    frames = cooperative.hold_messages(message_type=Frame)
+    cooperative.start_agent("a")
+    cooperative.patch_document("a", {"cells": {"x": {"locked": channel}}})
+    frames.discard()
+    cooperative.run_for(30)
+    result = cooperative.read_latest("a")
+    assert (result.status, result.channels, result.unverified) == ("unsatisfiable", {"x": channel}, ("b",))
+    cooperative.check_promises()
+
+
+def test_peer_that_takes_part_is_drawn_in_and_not_pinned_although_it_has_gone_offline():
+    cooperative = create_pair()
+    cooperative.stop_agent("b")
+    cooperative.replace_registry(RESTORED)
+    cooperative.run_for(10)
+    context = cooperative.agents["a"].agent._context
+    overlay = LinkOverlay(context, AttemptId(1, 1, AttemptKind.CHANGE, ("c",)), context.committed.index)
+    overlay.receive_end("b", LinkHandshake(), None)
+    overlay.open_unverified_links()
+    assert overlay.links["b"].is_full

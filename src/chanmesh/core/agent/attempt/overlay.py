@@ -90,7 +90,8 @@ class LinkOverlay:
         """Draw in the reachable ends of the unverified links, which would otherwise pin the own cells."""
         if not self._verifies_links:
             self._verifies_links = True
-            self.update_links(filter(self.is_reachable, self._committed.link_digests))
+            unverified = self._committed.link_digests
+            self.update_links(peer for peer in unverified if peer in self.links or self.is_reachable(peer))
 
     def reset_links(self, detached: frozenset[str]) -> None:
         """Forget what the `detached` and the fixed peers have sent, for a new search."""
