@@ -95,3 +95,31 @@ A lost registry was not measured at 20,000 operators. The leader's share of the 
 - A newcomer can still commit first, if its document is saved before it connects and its neighbour had already deferred it.
 - Seed 130043 with losses still fails. A `LOST` member's joint attempt waits for a name that never reported after a registry loss, and its status names only the other initiator.
 - If a registry's rollback went unnoticed and that registry is then lost too, nothing shows which of two contradictory states is the later one. Either may yield.
+
+## Later faults
+
+| Seeds | Cause | Rule |
+| --- | --- | --- |
+| `--faults` 900036753, 900058329, 900079114 at b0b3df8 | An agent with a full disk reported epochs from memory, and its revocation deleted the log that held them. | The log of such a member outlasts its removal. |
+| `--faults` 900000371, 900042511, 900080718 and `--losses` 900073206, 900099225 | After a restart, such an agent took the answer to its own report for that of another disk. | The answer is part of the log entry, and is replayed. |
+| `--losses` 2000000093 at 26ad917, one seed in 2,500 | The rule above identified a report by its epochs. A restored copy of the store had the same ones, but other links, and changed an epoch's answer. | Each gap draws a random id, which the answer repeats. |
+| None | That rule also changed the type of a field of the log entry, so no registry of 0.4.0 with a log would have opened. No fixture of 0.4.0 existed. | The field takes both types. |
+| `--losses` 900024844 | A member completed its revision beside a name without a recorded state, and dropped those constraints from `unbound`. | The constraints of an assumed link are unbound. |
+| `--losses` 2024001833 at 32aae32 | A peer sent a frame over an unverified link, and went offline. It was pinned but not fixed, so a nogood named the pin. | A peer that has taken part is drawn in. |
+
+To tell a fix from a shifted schedule, the first two rules were applied to b0b3df8. All eight seeds then pass, and five have the same events up to the
+former failure. The other three diverge at an earlier replay, and their old traces show the same replayed answer just before the failure.
+
+`--losses` 900015808 and 900078607 were errors of the checkers: a lock that was saved after the last epoch, and a result that a crash erased before any
+client could read it.
+
+## Simplification
+
+The aim was 250 lines less, and the result is about 30. Lost consent had one path for a lost state and one for a state in force. It now has one, which
+reads the copies that the agent keeps anyway. These were rejected on reading:
+
+| Candidate | Reason |
+| --- | --- |
+| One variable for a replaced document | Each of the four tells apart two cases that a seed found. A flag that is never cleared would let an old disk overwrite later revisions. |
+| One stored field for lost consent | A replacement before the first contact cannot know yet whether the document in force is lost. |
+| Assumed links in place of the listing after a rollback, or the reverse | It saves about 20 lines, but an assumed link also starts a repair and is stored by 0.4.0. |

@@ -1,0 +1,56 @@
+# Protecting channels after a silent rollback
+
+## Problem
+
+A snapshot of a coordinator's whole file system looks like an ordinary change of leader. Until a member that applied a lost epoch connected, a
+neighbour could be `solved` on a channel that an offline member had been told to use. That breaks P12. A checker's exemption hid it in 112 of 100,000 seeds.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Treat every new leader as a recovery | Rejected by estimate. Every failover would unverify every link, pin the cells beside offline members, and make their neighbours `incomplete`. |
+| List every neighbour that has not synced with the new leader | Rejected by estimate. It pins nothing, but nearly every hub has an offline neighbour. |
+| List an unseen neighbour only after a commit beside it | Rejected earlier. It misses a member that gave up its channel in a lost epoch and never heard of that. |
+| List it after a commit, a stored vote, or a restart | Chosen. |
+
+The argument: whatever a lost epoch gave the offline member fits its neighbour's end in that epoch. A neighbour that applied such an epoch reveals
+the rollback. Otherwise its end can differ only if it commits now, if a lost epoch committed a vote that it still holds, or if its disk went back too.
+A process that has kept running cannot have had its disk replaced. Each of the three cases is a safeguard in `models/recovery.pml`, and Spin finds a
+violation without it. [Protocol](../docs/protocol.md#silent-rollbacks) has the rule.
+
+The listing has to be in the epochs that it concerns, because an epoch's answer never changes. The leader therefore withholds a doubtful member's updates
+until it has decided, and tells it that it has no result for the epochs in between.
+
+## Measurements
+
+One run each, in the simulator. The workload is `medium` with 1,000 operators and seed 1, of which 10 are offline, with a delay of 10 ms.
+
+| Event | All running agents answer after | `incomplete` of 990 |
+| --- | --- | --- |
+| Failover | 2.1 s, the simulator's reconnection delay | 0 |
+| Restart of the leader and of every agent | 4.6 s | 47, and 0 within 2 s of the return of the 10 |
+
+An addition has no further message, round trip or fsync. Its latency on real processes was not measured again, and nothing was measured at 20,000
+operators, where a restarted member beside an offline neighbour waits up to 14 s for its first update.
+
+| Seeds | Unprotected channels without the rule | With it |
+| --- | --- | --- |
+| The loss mix, with two thirds of the lost registries rolled back silently | 3 of 500 | 0 of 3,500 |
+| The same, and each member that applied a lost epoch goes offline or gets an old disk | 3 of 120 | 0 of 1,250 |
+
+## Costs
+
+- After any change of leader, a new share with a name that is not in force is `incomplete` until that name has channels, because it may have joined in a
+  lost epoch. Before, only a constraint on such a name was.
+- `core` grew by about 110 lines.
+
+## What failed
+
+| Finding | Cause | Rule |
+| --- | --- | --- |
+| `--losses` 2006001073 at 238dcc6: a past epoch was `solved` | The check ran once in each term, and the disk was replaced after it. | It runs for each new session. |
+| `--faults` 2007001326 at e7436f2: a reported epoch became unknown | The fix above let a delayed sync of an earlier start cause the check. | An agent keeps the results that it had applied. |
+| An upgrade from 0.1.0 or 0.2.0 listed an online member | A converted record does not name the vote of its state. | The leader takes the vote from the log. |
+
+Not covered: a member whose disk was full and is then replaced within one term is not checked again, because it may have reported epochs from memory.
