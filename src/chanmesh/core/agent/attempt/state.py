@@ -13,14 +13,13 @@ from chanmesh.core.agent.attempt.exchange import Exchange
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.search_run import SearchRun
 from chanmesh.core.agent.attempt.vote_builder import VoteBuilder
-from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.guard import satisfies_link
 from chanmesh.core.agent.link.state import build_end
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.control import MAX_WAITING_FOR_COUNT, Abort, Progress, Revision, Vote
 from chanmesh.wire.declaration import Declaration
-from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
+from chanmesh.wire.peer import AttemptKind, Frame
 from chanmesh.wire.search import Backtrack, SearchItem
 
 MIN_TIMER_INTERVAL_S = 0.5
@@ -41,17 +40,8 @@ def _remove_nogoods_about(owners: frozenset[str], frame: Frame) -> Frame:
 
 
 class AttemptState:
-    def __init__(
-        self,
-        context: AgentContext,
-        attempt: AttemptId,
-        incarnation: int,
-        revision: Revision,
-        now: float,
-        unsaved_index: DeclarationIndex | None = None,
-    ) -> None:
-        """`unsaved_index` is that of a what-if's document, which replaces the document of `revision`."""
-        self.id = attempt
+    def __init__(self, overlay: LinkOverlay, incarnation: int, revision: Revision, now: float) -> None:
+        self.id = attempt = overlay.attempt
         self.revision = revision
         self.started_at = self.wake_at = now
         self.vote: Vote | None = None
@@ -62,10 +52,10 @@ class AttemptState:
         """Frames need no step before `wake_at`."""
         self.abort: Abort | None = None
         self.empty_nogood_id: bytes | None = None
-        self._context = context
-        self._overlay = LinkOverlay(context, attempt, unsaved_index or context.committed.get_index(revision))
-        self._exchange = Exchange(self._overlay, incarnation, now)
-        self._builder = VoteBuilder(self._overlay)
+        self._context = context = overlay.context
+        self._overlay = overlay
+        self._exchange = Exchange(overlay, incarnation, now)
+        self._builder = VoteBuilder(overlay)
         self._run: SearchRun | None = None
         self.start_values: Mapping[str, int] | None = None
         """The candidate before a restart of the process or of the search."""
@@ -82,10 +72,10 @@ class AttemptState:
         self._progress_at = now + self._progress_interval_s
         self._timer_at = inf
         self._vote_count = 0
-        if self._overlay.is_initiator:
-            self._overlay.open_changed_links()
+        if overlay.is_initiator:
+            overlay.open_changed_links()
         elif not self._needs_search:
-            self._overlay.set_values(context.committed.header.values)
+            overlay.set_values(context.committed.header.values)
         if attempt.number in context.rows.stored:
             self._exchange.announce_changes()
             self._exchange.resend_ends(context.committed.links)
@@ -153,14 +143,14 @@ class AttemptState:
             self._builder.invalidate_vote(reached)
         if is_state_changed:
             is_cold_solve = self.id.is_global and committed.is_in_force
-            is_change = self._overlay.is_initiator and self.revision.is_newer_than(committed.header.in_force)
+            is_change = overlay.is_initiator and self.revision.is_newer_than(committed.header.in_force)
             if is_cold_solve or not is_change:
                 self.revision = committed.header.in_force
             is_unsaved = overlay.is_initiator and self.id.kind is AttemptKind.WHAT_IF
             overlay.rebase_state(overlay.index if is_unsaved else committed.get_index(self.revision))
             if run is not None:
                 run.rebase_state()
-            elif not self._overlay.is_initiator:
+            elif not overlay.is_initiator:
                 overlay.set_values(committed.header.values)
         overlay.update_links(reached)
         if run is not None:
@@ -329,7 +319,7 @@ class AttemptState:
             context.counters["guard_rejection_count"] += 1
         elif blockers := builder.list_blockers():
             self._request_abort(tuple(peer for peer in blockers if peer in context.peers.unreachable))
-        elif builder.is_revised and (self._overlay.is_initiator or builder.has_joint_link):
+        elif builder.is_revised and (overlay.is_initiator or builder.has_joint_link):
             self._vote_count, self.voted_values = self._vote_count + 1, overlay.values
             self.vote = builder.cast_vote(self.revision)
         return inf

@@ -5,6 +5,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
@@ -60,11 +61,9 @@ class AttemptTable:
         index: DeclarationIndex | None = None,
         yield_count: int = 0,
     ) -> AttemptState:
-        context = self._context
+        context, cluster_id = self._context, self._context.committed.header.cluster_id
         number = int.from_bytes(context.random_bytes(7))
-        attempt = AttemptId(
-            context.committed.header.cluster_id, number, kind, (context.operator,), retry_count, yield_count
-        )
+        attempt = AttemptId(cluster_id, number, kind, (context.operator,), retry_count, yield_count)
         return self._add_attempt(attempt, revision, now, index)
 
     def join_attempt(self, attempt: AttemptId, now: float) -> AttemptState | None:
@@ -121,7 +120,9 @@ class AttemptTable:
     def _add_attempt(
         self, attempt: AttemptId, revision: Revision, now: float, index: DeclarationIndex | None = None
     ) -> AttemptState:
-        state = AttemptState(self._context, attempt, self.incarnation, revision, now, index)
+        """`index` is that of a what-if's document, which replaces the document of `revision`."""
+        overlay = LinkOverlay(self._context, attempt, index or self._context.committed.get_index(revision))
+        state = AttemptState(overlay, self.incarnation, revision, now)
         self.open[attempt.number], state.start_values = state, self._kept_values.pop(attempt.number, None)
         return state
 

@@ -38,11 +38,8 @@ class LogReplayer:
         if is_diverged or update.truncated_epoch > applied:
             self._counters["new_history_count" if is_diverged else "rejoin_count"] += 1
             self._recovery.on_gap(applied + 1)
-        if update.verdicts:
-            changes = [(max(epoch, applied + 1), verdict) for epoch, verdict in update.verdicts]
-            self._history.add_verdicts(
-                changes if is_diverged else (c for c in update.verdicts if c[0] > applied)
-            )
+        verdicts = [each for each in update.verdicts if is_diverged or each[0] > applied]
+        self._history.add_verdicts((max(epoch, applied + 1), verdict) for epoch, verdict in verdicts)
         is_removed = bool(update.entries or update.resets) and self._apply_entries(update, applied)
         is_missed = header.standing is Standing.UNREPORTED and update.state_epoch > header.held_epoch
         if is_missed and update.state_vote in committed.candidates:
@@ -127,16 +124,13 @@ class LogReplayer:
         link = self._committed.links.get(peer)
         if link is None or link.state is not LinkState.VERIFIED:
             return
+        old_epoch = entry.epoch if entry.is_migrated else None
         try:
-            updated = open_link_update(
-                link, sealed, peer, self._operator, entry.epoch if entry.is_migrated else None
-            )
+            link = open_link_update(link, sealed, peer, self._operator, old_epoch)
         except PeerProtocolError:
-            self._counters["bad_link_update_count"] += 1
-            self._committed.set_link(peer, replace(link, state=LinkState.UNVERIFIED))
-        else:
-            self._counters["link_update_count"] += 1
-            self._committed.set_link(peer, updated)
+            link = replace(link, state=LinkState.UNVERIFIED)
+        self._counters["bad_link_update_count" if link.state else "link_update_count"] += 1
+        self._committed.set_link(peer, link)
 
     def _commit_candidate(self, vote_id: bytes, joint: set[str], epoch: int) -> list[Move]:
         committed, header = self._committed, self._committed.header
