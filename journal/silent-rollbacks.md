@@ -54,3 +54,5 @@ operators, where a restarted member beside an offline neighbour waits up to 14 s
 | An upgrade from 0.1.0 or 0.2.0 listed an online member | A converted record does not name the vote of its state. | The leader takes the vote from the log. |
 
 Not covered: a member whose disk was full and is then replaced within one term is not checked again, because it may have reported epochs from memory.
+Conversely, if the first write after a failover fails beside an offline neighbour, the epoch that the agent gave from memory can later answer 404. The
+leader cannot tell that restart from an old disk. This follows from reading the code, and no run has shown it.

@@ -85,6 +85,7 @@ class AgentDriver(Process):
         if self.session is not None:
             self.session.close_session(self.operator, random.choice([0.05, 3.0]) * random.random())
         self.session = None
+        self._failed_write_count = 0  # A new process does not know of them, so it syncs before it answers.
         return self._discard_agent(random)
 
     def _discard_agent(self, random: Random) -> int:
