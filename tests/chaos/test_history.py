@@ -392,6 +392,42 @@ def test_decision_must_agree_with_the_reads(history):
     assert_violation(history, "P2", "but the leader decided")
 
 
+@pytest.mark.parametrize("has_log", [False, True])
+@pytest.mark.parametrize(
+    ("term_start", "neighbour_read_at", "channel", "expected_text"),
+    [
+        (100, None, 2, None),
+        (100, 8, 2, None),
+        (100, 3, 2, "has 'b' unverified"),
+        (2, None, 2, "has 'b' unverified"),
+        (100, None, 1, "separation is violated"),
+    ],
+)
+def test_new_leader_lists_a_member_only_until_it_connects(
+    history, has_log, term_start, neighbour_read_at, channel, expected_text
+):
+    """Epochs from 2 on are of the first leader, and those from 100 on of another."""
+    members = {"a": InForce(1, "a1"), "b": InForce(1, "b1")}
+    epochs = range(term_start, term_start + 3)
+    events = [history[name] for name in ("initial_a", "initial_b", "a1", "b1")] + [
+        build_read("a", 9, epochs[0], 1, {"x": 2, "y": 3}),
+        build_read("a", 10, epochs[1], 1, {"x": 2, "y": 3}),
+        build_read("a", 11, epochs[2], 1, {"x": 2, "y": 3}, status="incomplete", unverified=["b"]),
+        Healed(12, 5),
+        build_read("a", 13, epochs[2] + 1, 1, {"x": 2, "y": 3}),
+        build_read("b", 13, epochs[2] + 1, 1, {"x": 1}),
+        build_read("b", 14, epochs[2], 1, {"x": 3 - channel}, is_by_number=True),
+    ]
+    if neighbour_read_at:
+        events.append(build_read("b", neighbour_read_at, term_start, 1, {"x": 1}))
+    if has_log:
+        events += [Decision(0, each, members, is_first=each in (1, 100)) for each in (1, *epochs)]
+    if expected_text:
+        assert_violation(dict(enumerate(events)), "P1", expected_text)
+    else:
+        assert check_history(events).violations == []
+
+
 def test_channel_of_an_offline_member_is_protected_after_a_lost_registry(history):
     events = [history[name] for name in ("initial_a", "initial_b", "a1", "b1", "retry", "a2")]
     events += [build_read("b", 9, 3, 1, {"x": 1}), Fault(2, "registry_loss", is_registry_lost=True)]

@@ -28,6 +28,9 @@ from chanmesh.testing.history.format import (
     Write,
 )
 
+MAX_BATCH_DELAY_S = 2.0
+"""A leader acts on a member's sync in the first epoch that it opens this much later."""
+
 
 class _Answer(NamedTuple):
     at: float
@@ -121,6 +124,13 @@ class HistoryIndex:
                 for version in versions:
                     if earlier.in_force.invoked_at <= version.invoked_at <= report.in_force.invoked_at:
                         linked &= list_named_neighbours(version.document)
+                if decided := self.decisions.find_in_force(operator, epoch):
+                    linked.update(
+                        name
+                        for name in unverified.difference(decided.deferred)
+                        if self.may_hide_state(name, epoch)
+                        and not self.has_lost_link((operator, name), report.completed_at)
+                    )
                 deferred = (unverified - linked) & list_named_neighbours(report.in_force.document)
                 report = reports[epoch] = self.by_epoch[epoch][operator] = report._replace(deferred=deferred)
             earlier = report
@@ -134,6 +144,34 @@ class HistoryIndex:
         return self.has_lost_registry(-math.inf, until) or any(
             log.has_lost_disk(-math.inf, until) for log in logs
         )
+
+    def may_hide_state(self, operator: str, epoch: int) -> bool:
+        """Return whether the leader of `epoch` is not the first, and may not have heard from `operator`.
+
+        Such a leader cannot exclude that a silent rollback lost an epoch which moved that operator's cells.
+        """
+        term_start = self._find_term_start(epoch)
+        deadline = self.get_earliest_decision(epoch - 1) - MAX_BATCH_DELAY_S
+        return term_start > 1 and not any(
+            term_start <= number and read_at < deadline for number, read_at in self._shown_states[operator]
+        )
+
+    def _find_term_start(self, epoch: int) -> int:
+        """A new leader skips epoch numbers. Without its log, any gap in the reads may be such a skip."""
+        if self.decisions.has_epoch(epoch):
+            return self.decisions.term_starts[epoch]
+        while self.by_epoch.get(epoch - 1):
+            epoch -= 1
+        return epoch
+
+    @cached_property
+    def _shown_states(self) -> dict[str, list[tuple[int, float]]]:
+        """For each operator, the epoch and the end of each read of the latest epoch that gave channels."""
+        states = defaultdict(list)
+        for read, result in self.reads:
+            if read.epoch is None and get_in_force(result):
+                states[read.operator].append((result["epoch"], read.completed_at))
+        return states
 
     def _add_report(self, read: AssignmentRead, result: JsonObject, prefix: str) -> Iterator[Violation]:
         operator, epoch, in_force = read.operator, result["epoch"], get_in_force(result)

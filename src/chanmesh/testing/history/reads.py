@@ -79,7 +79,10 @@ def check_retained_channels(history: HistoryIndex) -> Iterator[Violation]:
             yield Violation("P12", f"{prefix} has no in_force, but epoch {solved.result['epoch']} was solved")
         report = history.by_operator[operator].get(epoch)
         for neighbour in set(result.get("unverified", ())) - (report.deferred if report else set()):
-            if not history.has_lost_link((operator, neighbour), until):
+            if not (
+                history.has_lost_link((operator, neighbour), until)
+                or history.may_hide_state(neighbour, epoch)
+            ):
                 yield Violation("P1", f"{prefix} has {neighbour!r} unverified, but neither lost its disk")
 
 
