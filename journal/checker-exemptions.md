@@ -43,6 +43,7 @@ Also removed, because no promise grants them:
 | A constraint is violated, if every end that answers lists the other as `unverified`, or the declarer lists it as `unbound` or `excluded`. That needs a lost registry or a lost disk. | Both | P12: the result says so and is not `solved`. |
 | `unbound` and `excluded` are inexact towards an unverified neighbour. | Both | P12 |
 | A link stays unverified while one end has lost its channels, or towards a name that has not reported since a lost registry. | Both | P12 |
+| After any change of leader, a result lists a member as unverified until that member has shown this leader its state. A history takes a read of that member, 2 s earlier, as the proof. Without the leaders' log, it takes any gap in the epochs that were read for a change of leader. | Both | P12: that change may have been a silent rollback. The listing excuses no violated constraint. |
 | A revision is in force without its links to members that it names for the first time. Its result must list them, and no bound constraint may be dropped that way, unless its disk was lost. | Both | P8, P12 |
 | A lock ends with a later save that lacks it, or with its disk. | Both | P12 speaks of acknowledged locks. P4 does not cover a lost disk. |
 | A revision that was not in force, and the results of past epochs, vanish with a disk. | Both | P4 covers crashes, power loss and restarts. |
@@ -59,14 +60,14 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 
 | Exemption | Checker | Reason |
 | --- | --- | --- |
-| Until a member that applied a lost epoch connects, a silently rolled-back registry may miss that epoch's channels and saves. A backup from such a window lacks those epochs too. An unprotected channel violates P12, and is counted in `missed.unprotected_result_count`. | Simulator | Nothing distinguishes it from a new leader. The recorder finds the end of that window by itself. Coordinators detect the copied directories of a chaos run, which so has no such exemption. The window is real after a VM or file system snapshot, and with etcd on a replica that did not lead. |
+| Until a member that applied a lost epoch connects, a silently rolled-back registry judges a refutation without that epoch's channels and saves. A backup from such a window lacks those epochs too. | Simulator | Nothing distinguishes it from a new leader. P3 is about the revisions of the verdict, and no such refutation may stay. Since 19eb86e, P12 has no exemption in this window. |
 | A refuted member has no channels for a revision in force from before a lost registry. | Simulator | The registry may have forgotten its revocation or reset. P12's check covers channels that it was told. |
 | A revision number restarts, or an earlier state counts as held, after both an operator's disk and the registry were lost. | Both | Those are the only two copies. |
 | A replacement that an old disk acknowledged, or a patch of it, gets a higher number later. | Both | The agent learns of the lost numbers from the registry. The document must stay the same. |
-| After a lost registry, a link stays unverified towards any member without channels. | Simulator | An old disk from before the first commit looks like that of a new member. |
+| After a lost registry or any change of leader, a link stays unverified towards any member without channels. | Simulator | An old disk from before the first commit looks like that of a new member. |
 | An unverified link blocks a change with the earlier state of a lost member that it holds. | Simulator | The updates of that link were lost too. |
 | An old disk counts as lost rules, if the registry forgot its revision or its revocation, if it has only that revision's identifier, if it held a withdrawn channel, or if the revisions in force of its component contradict each other. | Simulator | Nothing shows that its document was in force, or no channels satisfy it. The oracle still has to confirm each blocked change. |
-| After a lost registry, the cooperative removes unknown names, after all other checks. Until then a what-if may be undecided on such a name, so a second one follows. | Simulator | An unknown name cannot be told from an offline member. |
+| After a lost registry or any change of leader, the cooperative removes unknown names, after all other checks. Until then a result may list such a name. After a lost registry, a what-if may be undecided on it, so a second one follows. | Simulator | An unknown name cannot be told from an offline member. |
 | `operator/*` stands for nothing beside a declared constraint, while the two ends share no key. Once all are online, that needs an end that has lost its channels. | Both | The terms cannot be sealed. It errs towards `incomplete`. |
 | An agent whose last write failed may forget an epoch that it reported, if the registry then loses it too. | Both | It keeps answering with a full disk. Its channels are still checked. |
 | A what-if is undecided on a lossy network, or if the neighbour's stored budget is really exceeded. | Simulator | What-ifs have a timeout and a privacy budget. |
@@ -82,7 +83,7 @@ narrowed, if no product could, or if nothing promises what the check demanded.
 | 137c41e | Removed | An intact disk has its rules and its vote. |
 | a38de2a, a2c8a78 | Removed | Both states can stay in force, with the link suspended. |
 | d74c491 | Removed | A member can defer an unknown name. |
-| fd8c965 | A miss of P12, counted | A new leader could call every link to a member that has not synced `unverified`. That was not built: every failover would be a recovery, and make the neighbours of offline members `incomplete`. 21 of about 8,000 loss seeds have an unprotected channel. |
+| fd8c965 | A miss of P12, counted | A new leader could call every link to a member that has not synced `unverified`. That was not built: every failover would be a recovery, and make the neighbours of offline members `incomplete`. 21 of about 8,000 loss seeds had an unprotected channel. 19eb86e later removed this exemption, with a narrower listing. |
 | 73fbf64, 0a1ef3d, 71fbc6a | Confirmed, as they were | P3 is about the revisions of the verdict. The oracle mixed in a lost epoch's channels and saves (800003033 at 377fcab). |
 | 1222a55, 74637d6 | Confirmed, narrowed | No promise keeps a past epoch readable. The registry must now have lost it too. A loss or a revocation in another order fails (801003670, `--faults` 802214332). |
 | 28fc23f | Confirmed, narrowed | In one execution m stays on x. In the other it moves to y while b is offline. Then m's disk and the registry are lost, and the surviving state is equal. P6 blocks b's claim of x in one and commits it in the other. The link must now hold that state, after a second loss. 801007344 fails although its link does, and is not diagnosed. |

@@ -130,3 +130,14 @@ Two checks were wrong. The corrections have another reader than their authors.
 | --- | --- | --- | --- |
 | 900015808, 719012633 | A suspension needed a contradiction at the time of an earlier epoch. | Both ends were locked on conflicting channels, one of them after that epoch. A lock holds at once. | The oracle also takes the locks up to the suspension. |
 | 900024844, 2015000655 | A result counted as told once its agent had applied the epoch in memory. | The agent crashed 6 ms later, before the fsync for which every read waits, and the registry was lost. No client could have read it, and no cell moved. | Such a result is not told. The first version of this correction also excused a full disk, which answers without an fsync. That was the rejected 0e373da again, and is excluded. |
+
+Later changes, each read by a model that did not write it:
+
+| Commit | Verdict |
+| --- | --- |
+| 19eb86e | Stricter for P12: an unprotected channel after a silent rollback now fails its seed. Wider for P1 and P6: after any change of leader, a result may list a member that has not connected, a member without channels, or a name that is no member. P12 grants that, and no conflict is excused by it. It has a cost without any loss. Of 300 fault seeds, 55 had a change of leader and lost nothing. With every agent up, 13 of them still listed a member without channels, and 3 an unknown name. In 2, that name was the only reason for `incomplete`, until the cooperative removed it. |
+| The same listing in chaos histories | The history checker had no such rule, and failed run 2000000032 wrongly. It now accepts the listing only until the member was read under that leader. |
+| 3ae7a74 | The recovery model gains a silent rollback and an assertion with three switches. A member that has not connected does not count as answering, which is true of its reads. |
+| 40335a4 | The tests of merged attempts are rewritten for another design, with bounds of seconds where they had the merge timeout. Its new entry in `tuning.py` shifts the options of every seed. |
+| 98fe8db, af1790c | They add seeds that once failed. Those keep their instance but not their faults, so they do not test the causes. |
+| 9cc29be, 238dcc6, 3b9d1ab | They follow renamed code. |
