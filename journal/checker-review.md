@@ -136,8 +136,9 @@ Later changes, each read by a model that did not write it:
 | Commit | Verdict |
 | --- | --- |
 | 19eb86e | Stricter for P12: an unprotected channel after a silent rollback now fails its seed. Wider for P1 and P6: after any change of leader, a result may list a member that has not connected, a member without channels, or a name that is no member. P12 grants that, and no conflict is excused by it. It has a cost without any loss. Of 300 fault seeds, 55 had a change of leader and lost nothing. With every agent up, 13 of them still listed a member without channels, and 3 an unknown name. In 2, that name was the only reason for `incomplete`, until the cooperative removed it. |
-| The same listing in chaos histories | The history checker had no such rule, and failed run 2000000032 wrongly. It now accepts the listing only until the member was read under that leader. |
+| The same listing in chaos histories | The history checker had no such rule, and failed run 2000000032 wrongly. It now accepts the listing only until the member was read under that leader. A second reader accepted that. |
 | 3ae7a74 | The recovery model gains a silent rollback and an assertion with three switches. A member that has not connected does not count as answering, which is true of its reads. |
 | 40335a4 | The tests of merged attempts are rewritten for another design, with bounds of seconds where they had the merge timeout. Its new entry in `tuning.py` shifts the options of every seed. |
 | 98fe8db, af1790c | They add seeds that once failed. Those keep their instance but not their faults, so they do not test the causes. |
+| 56049ba | Stricter. A simulated crash now forgets the failed writes, as the real process does, so fewer reads count as those of a full disk. |
 | 9cc29be, 238dcc6, 3b9d1ab | They follow renamed code. |
