@@ -16,6 +16,7 @@ as removed only if the seed turns at one commit, the two traces agree up to the 
 | losses 900055423 | `op/*` | After a lost disk the neighbour lacked the owner's end in force, so it could not take the difference. | fd27ec5 seals that end too. |
 | faults 900055893, 900079547, 900011737 | no verdict, livelock | Slow searches: see below. | **No commit of these.** They already passed at 1900b0f, whose search has another schedule. |
 | faults 2015001861, from a later sweep | `op/*` | A delayed nonce of the neighbour's earlier store replaced the right one. The neighbour offered its nonce only if the owner declared constraints. | It offers it for every exclusion that it could not open. |
+| losses 2023002212, from a later sweep | a deferred link stays unverified | It was rightly blocked by a lost member, but each search took 100 s and the next began at most 16 s later, so no status showed it. | While the blockers are offline, a retry waits for twice the search's duration. |
 
 `tests/simulator/test_pinned_seeds.py` runs them all.
 
@@ -37,7 +38,7 @@ Forty plain seeds with 15% loss and an unsatisfiable colouring of at least 12 op
 | That, with timers of a quarter, and no longer ones in a cold solve | 52 | 40 | 140, 180, 240 |
 | The chosen one, with the derived state below and [joint-attempts.md](joint-attempts.md) | 98 | 90 | 240, 250, 290 |
 
-A gap costs nothing over TCP, where only a dropped connection or a full queue loses a frame. Shorter timers would cost acknowledgements in every
+Of 200 such seeds with faults or losses, which is all that 48,000 seeds contain, the slowest then took 260 s. A gap costs nothing over TCP, where only a dropped connection or a full queue loses a frame. Shorter timers would cost acknowledgements in every
 attempt of every real cooperative, so they were not taken.
 
 ## The state of a change is derived

@@ -5,7 +5,14 @@ import pytest
 from chanmesh.core.agent.attempt import search_pool
 from chanmesh.errors import ConflictError
 from chanmesh.wire.peer import Frame
-from tests.core.cooperative import CONTRADICTION, SlowSearch, create_document, create_pair, create_star
+from tests.core.cooperative import (
+    CONTRADICTION,
+    Cooperative,
+    SlowSearch,
+    create_document,
+    create_pair,
+    create_star,
+)
 
 UNDISTURBED_S = 0.2
 """Exceeds the latency of every change here in a healthy cooperative."""
@@ -185,3 +192,15 @@ def test_late_participant_of_a_closed_attempt_takes_no_peer_for_unresponsive():
     hold.release()
     cooperative.run_for(6)
     assert not cooperative.sum_counters()["peer_timeout_count"]
+
+
+def test_long_search_that_needs_an_offline_member_stays_blocked_until_that_returns():
+    cooperative = Cooperative(create_document("a", [1], differs_from="b"), create_document("b", [2, 3], "a"))
+    taken = cooperative.agents["b"].agent.in_force.assignment["x"]
+    cooperative.stop_agent("b")
+    cooperative.patch_document("a", {"cells": {"x": {"channels": [taken]}, "hard": {"channels": [100]}}})
+    agent = cooperative.agents["a"].agent
+    assert cooperative.run_until(lambda: agent.get_status().state == "blocked", 110)
+    assert not cooperative.run_until(lambda: agent.get_status().state != "blocked", 150)
+    cooperative.start_agent("b")
+    assert agent.get_status().state == "searching"

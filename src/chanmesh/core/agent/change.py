@@ -77,6 +77,8 @@ class ChangeScheduler:
         if attempt.id.number == self._repair_number and outcome is Outcome.SOLVED:
             self._repair_count, self._repair_at = 0, -inf
             self.request_retry(now)  # It may have suspended a link that the saved revision has.
+        elif attempt.id.number == self._repair_number and closure.waiting_for:
+            self._repair_at = max(self._repair_at, self._watch_blockers(attempt, closure, now))
         if self._is_own(attempt) and attempt.id.is_joint and self._verdict:
             change.joint_blockers = closure.waiting_for
         if not self._is_own(attempt) or attempt.id.is_joint or not self._is_latest(attempt):
@@ -92,11 +94,19 @@ class ChangeScheduler:
             if closure.waiting_for:
                 change.block_count += 1
                 change.state, change.waiting_for = _BLOCKED, closure.waiting_for
-                change.retry_at = now + _BLOCKED_BACKOFF.get_delay_s(change.block_count)
-                self._context.peers.watch_peers(closure.waiting_for)
+                due_at = now + _BLOCKED_BACKOFF.get_delay_s(change.block_count)
+                change.retry_at = max(due_at, self._watch_blockers(attempt, closure, now))
             else:
                 change.retry_at = now + _RETRY_BACKOFF.get_delay_s(change.abort_count)
                 change.abort_count += outcome is Outcome.ABORTED
+
+    def _watch_blockers(self, attempt: AttemptState, closure: Closure, now: float) -> float:
+        """Return the earliest retry. While they stay offline, a long search must not run all the time."""
+        peers = self._context.peers
+        peers.watch_peers(closure.waiting_for)
+        presences = map(peers.presence.get, closure.waiting_for)
+        is_offline = all(each and not each.is_connected for each in presences)
+        return now + 2 * (now - attempt.started_at) if is_offline else now
 
     def on_reachability_changed(self, peer: str, now: float) -> None:
         peers, committed = self._context.peers, self._context.committed
