@@ -70,6 +70,17 @@ A lower fixed limit would refuse documents that a larger machine handles, and ca
 which kills the process. So the agent estimates the need, from the delimiters of the body and then from the changed entries, and
 compares it with what its limits leave. Only growth counts, so a removal passes.
 
+The first estimate covered decoding, and relied on `MemoryError` while the edit was applied. Under a data limit, one run in six then
+died of SIGSEGV in msgspec's JSON encoder, which measures the document's size. The estimate now bounds both steps. A 15 KiB patch with
+500 ranges needs 101 MiB, which no count of delimiters shows, so ranges are checked as they expand.
+
+| Patch | Decoding, MiB | With applying | Old estimate | New estimate |
+| --- | --- | --- | --- | --- |
+| 2 million channels | 85 | 117 | 95 | 152 |
+| 800,000 tuples | 138 | 202 | 148 | 224 |
+| 90,000 rules | 57 | 68 | 84 | 98 |
+| 90,000 constraints | 63 | 74 | 85 | 99 |
+
 ## The local what-if
 
 The search engine with every neighbour held fixed would agree with a save by construction, but it cannot serve `validate`, and it

@@ -35,6 +35,7 @@ def test_change_that_exceeds_the_memory_limit_is_refused_and_the_next_is_saved(t
             "rules": {"pairs": {"type": "separation", "cells": names, "distance": 1}},
         },
         {"cells": [{}] * 5_000_000},
+        {"cells": {name: {"channels": "1000-4999"} for name in names}},
     ]
 
     async def send_patches(agent):
@@ -44,7 +45,7 @@ def test_change_that_exceeds_the_memory_limit_is_refused_and_the_next_is_saved(t
             limit = psutil.Process(agent.pid).memory_info().data + 150 * 2**20
             resource.prlimit(agent.pid, resource.RLIMIT_DATA, (limit, limit))
             for patch in patches:
-                with pytest.raises(InputError, match="memory"):
+                with pytest.raises(InputError, match=r"needs about \d+ MiB of memory"):
                     await client.patch_document(patch)
             assert await client.patch_document({"cells": {"south": {"channels": [1]}}}) == 2
 

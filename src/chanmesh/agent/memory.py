@@ -20,7 +20,7 @@ MIN_CHECKED_BYTES = 2**20
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
 _CGROUP_LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}
 """By controller: version 2, then version 1."""
-_BYTES_PER_DELIMITER = {b",": 40, b"[": 90, b"{": 190, b'"': 30, b"=": 100}
+_BYTES_PER_DELIMITER = {b",": 70, b"[": 130, b"{": 190, b'"': 30, b"=": 100}
 _CHANNEL_BYTES = 100
 _RULE_BYTES = 800
 _LINK_ENTRY_BYTES = 3_000
@@ -55,7 +55,10 @@ def get_available_bytes() -> int:
 
 
 def estimate_decoded_bytes(body: bytes) -> int:
-    """Return the peak memory for decoding the JSON or TOML text `body`."""
+    """Return the peak memory for decoding the JSON or TOML text `body` and building a document of it.
+
+    It must be an upper bound: a failed allocation in msgspec's encoder kills the process.
+    """
     return 2 * len(body) + sum(
         size * body.count(delimiter) for delimiter, size in _BYTES_PER_DELIMITER.items()
     )
@@ -93,6 +96,10 @@ def require_memory(needed_bytes: int, subject: str) -> None:
             f"{subject} needs about {needed_bytes >> 20} MiB of memory, and the agent has "
             f"{available_bytes >> 20} MiB left; make it smaller, or give the agent more memory"
         )
+
+
+def require_channel_memory(channel_count: int) -> None:
+    require_memory(_CHANNEL_BYTES * channel_count, f"a change with {channel_count} channels")
 
 
 @contextlib.contextmanager

@@ -48,11 +48,24 @@ _CONVERTERS: dict[str, Callable[[_Fields, object, NumberFormat], _Fields]] = {
 }
 
 
-def apply_text_patch(document: Document, patch: object, plan: BandPlan | None) -> Document:
-    """Return `apply_patch` of `patch` with its texts converted. That function refuses a malformed patch."""
+def _count_converted_channels(fields: _Fields, converted: _Fields) -> int:
+    names = (name for name in ("channels", "preferred") if isinstance(fields.get(name), str))
+    return sum(len(converted[name]) for name in names if not isinstance(converted[name], str))
+
+
+def apply_text_patch(
+    document: Document,
+    patch: object,
+    plan: BandPlan | None,
+    check_channel_count: Callable[[int], None] = lambda channel_count: None,
+) -> Document:
+    """Return `apply_patch` of `patch` with its texts converted. That function refuses a malformed patch.
+
+    A short text can name many channels, so `check_channel_count` gets their total after each such entry.
+    """
     if not isinstance(patch, dict):
         return apply_patch(document, patch)
-    converted, numbers = dict(patch), NumberFormat(plan)
+    converted, numbers, channel_count = dict(patch), NumberFormat(plan), 0
     for section, convert_entry in _CONVERTERS.items():
         if isinstance(entries := patch.get(section), dict):
             converted[section] = dict(entries)
@@ -60,5 +73,8 @@ def apply_text_patch(document: Document, patch: object, plan: BandPlan | None) -
                 if isinstance(fields, dict):
                     with prefix_errors(f"{section[:-1]} {format_value(name)}"):
                         saved = getattr(document, section).get(name)
-                        converted[section][name] = convert_entry(fields, saved, numbers)
+                        entry = converted[section][name] = convert_entry(fields, saved, numbers)
+                    if added_count := _count_converted_channels(fields, entry):
+                        channel_count += added_count
+                        check_channel_count(channel_count)
     return apply_patch(document, converted)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from chanmesh.agent.api.backend import Backend, Edit
 from chanmesh.agent.api.requests import check_query, parse_flag, parse_timeout, read_write_request
+from chanmesh.agent.memory import require_channel_memory
 from chanmesh.errors import ConflictError, InputError, RevisionMismatchError
 from chanmesh.model import consent
 from chanmesh.model.band_plan import BandPlan
@@ -37,7 +38,7 @@ def _parse_replacement(operator: str, data: object) -> Edit:
 def _parse_patch(plan: BandPlan | None, data: object) -> Edit:
     from chanmesh.model.patch_notation import apply_text_patch  # On demand, to save an agent's memory.
 
-    return Edit(lambda saved: apply_text_patch(saved, data, plan))
+    return Edit(lambda saved: apply_text_patch(saved, data, plan, require_channel_memory))
 
 
 def _parse_decision(data: object) -> Edit:
