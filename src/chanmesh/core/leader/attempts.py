@@ -34,8 +34,6 @@ class OpenAttempt:
     """The operators that have had a vote."""
     conflicted: set[str] = field(default_factory=set)
     """The operators that have reported a conflict since their last vote."""
-    is_announced: bool = False
-    """The leader opened it, and tells its initiators to join."""
     confirmed: set[str] = field(default_factory=set)
     """The initiators whose current session lists it."""
     listeners: dict[str, None] = field(default_factory=dict)
@@ -56,14 +54,11 @@ class OpenAttempt:
         """Return the initiators' votes with every vote that they need, or None while one is missing."""
         if self.missing or self.digest_sum % DIGEST_MODULUS:
             return None
-        if self.id.is_global:
-            return self.votes
-        closed = {}
-        for operator in self._iterate_needed():
-            if operator not in self.votes:
-                return None
-            closed[operator] = self.votes[operator]
-        return closed
+        if not all(name in self.votes for name in self._iterate_needed()):
+            return None
+        return (
+            self.votes if self.id.is_global else {name: self.votes[name] for name in self._iterate_needed()}
+        )
 
     @property
     def is_settled(self) -> bool:
@@ -119,21 +114,15 @@ class AttemptTable:
     def list_initiated(self, operator: str) -> list[OpenAttempt]:
         return list(self._initiated.get(operator, ()))
 
-    def open_attempt(self, attempt_id: AttemptId, now: float) -> OpenAttempt:
-        attempt = self.open.get(attempt_id.number)
-        if attempt is None:
-            attempt = OpenAttempt(attempt_id, now, now, now, dict.fromkeys(attempt_id.initiators))
-            self.open[attempt_id.number] = attempt
-            attempt.listeners.update(attempt.missing)
-            for operator in attempt_id.initiators:
-                self._initiated.setdefault(operator, {})[attempt] = None
-        return attempt
-
-    def announce_attempt(self, attempt_id: AttemptId, initiators: Iterable[str], now: float) -> OpenAttempt:
-        attempt = self.open_attempt(attempt_id, now)
+    def open_attempt(self, attempt_id: AttemptId, members: Iterable[str], now: float) -> OpenAttempt:
+        """`members` are the initiators, or all whose votes a global attempt needs."""
+        attempt = self.open[attempt_id.number] = OpenAttempt(
+            attempt_id, now, now, now, dict.fromkeys(members)
+        )
         self.global_attempt = attempt if attempt_id.is_global else self.global_attempt
-        attempt.is_announced, attempt.missing = True, dict.fromkeys(initiators)
         attempt.listeners.update(attempt.missing)
+        for operator in attempt_id.initiators:
+            self._initiated.setdefault(operator, {})[attempt] = None
         return attempt
 
     def close_attempt(self, attempt: OpenAttempt, closure: Closure) -> None:
@@ -152,10 +141,9 @@ class AttemptTable:
     def add_vote(self, attempt: OpenAttempt, operator: str, vote: Vote, sync: Sync, now: float) -> None:
         """Keep `vote`, unless the operator's current vote is at least as new."""
         previous = attempt.votes.get(operator)
-        if previous is not None:
-            if (previous.number, previous.applied_epoch) >= (vote.number, vote.applied_epoch):
-                return
-            attempt.digest_sum -= int.from_bytes(previous.digest_sum)
+        if previous and (previous.number, previous.applied_epoch) >= (vote.number, vote.applied_epoch):
+            return
+        self.withdraw_vote(attempt, operator)
         if previous is None or (previous.links, previous.digest_sum) != (vote.links, vote.digest_sum):
             attempt.active_at = now  # A repeated vote is no progress, and must not postpone the timeout.
         attempt.votes[operator] = self._voted.setdefault(operator, {})[attempt] = vote

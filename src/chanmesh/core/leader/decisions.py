@@ -87,7 +87,7 @@ class AttemptDecider:
         number, initiators = self._attempts.draw_number(), () if is_global else tuple(members)
         attempt_id = AttemptId(self._registry.header.cluster_id, number, kind, initiators, retry_count)
         (self._updates.add_broadcast if is_global else self._updates.add_recipients)(members)
-        return self._attempts.announce_attempt(attempt_id, members, now)
+        return self._attempts.open_attempt(attempt_id, members, now)
 
     def excuse_voter(self, attempt: OpenAttempt, operator: str) -> None:
         """Let a global attempt commit without the vote of `operator`."""
@@ -104,7 +104,7 @@ class AttemptDecider:
             if closure or header.is_held or not may_open:
                 self._updates.add_closure(operator, closure or Closure(attempt_id.number, Outcome.ABORTED))
                 return None
-            attempt = self._attempts.open_attempt(attempt_id, now)
+            attempt = self._attempts.open_attempt(attempt_id, attempt_id.initiators, now)
         elif attempt.id != attempt_id:
             self._counters["bad_message_count"] += 1
             return None
@@ -150,7 +150,7 @@ class AttemptDecider:
     def expire_attempts(self, now: float) -> None:
         for attempt in list(self._attempts.open.values()):
             if now >= self._attempts.get_deadline(attempt):
-                has_owner = attempt.confirmed or attempt.is_announced
+                has_owner = attempt.confirmed or attempt.id.is_global
                 self._counters["stall_count" if has_owner else "orphan_count"] += 1
                 self.close_attempt(attempt, Outcome.ABORTED)
 
@@ -174,14 +174,9 @@ class AttemptDecider:
                 wake_at = min(wake_at, delayed_until)
                 continue
             self._commit_attempt(attempt, votes, now)
-            for other in conflicting:
-                if other.is_settled:
-                    self._record_conflict(other, now)
+            for other in [each for each in conflicting if each.is_settled]:
+                self._counters["reservation_count"] += record_conflict(other, self._options, now)
         return wake_at
-
-    def _record_conflict(self, attempt: OpenAttempt, now: float) -> None:
-        if attempt.id.kind is not AttemptKind.WHAT_IF:
-            self._counters["reservation_count"] += record_conflict(attempt, self._options, now)
 
     def _is_current(self, attempt: OpenAttempt, votes: Mapping[str, Vote], now: float) -> bool:
         sessions, plan_version = self._sessions.sessions, self._sessions.band_plan_version
@@ -203,7 +198,7 @@ class AttemptDecider:
             else:
                 sessions[operator].stale_votes.append(votes[operator].number)
         if stale:
-            self._record_conflict(attempt, now)
+            self._counters["reservation_count"] += record_conflict(attempt, self._options, now)
             return False
         # The sync that names a revision also reports which proofs that revision invalidates.
         return all(

@@ -12,6 +12,7 @@ from chanmesh.core.leader.attempts import AttemptTable, OpenAttempt
 from chanmesh.core.leader.commit import is_overlapping, iterate_writes
 from chanmesh.core.options import LeaderOptions
 from chanmesh.wire.control import Vote
+from chanmesh.wire.peer import AttemptKind
 
 MIN_CONFLICT_COUNT = 2
 
@@ -39,7 +40,7 @@ def find_delay(attempt: OpenAttempt, conflicting: list[OpenAttempt], now: float)
 
 def record_conflict(attempt: OpenAttempt, options: LeaderOptions, now: float) -> bool:
     """Note that a commit has invalidated a vote of `attempt`. Return whether a reservation starts."""
-    attempt.lost_race_count += 1
+    attempt.lost_race_count += attempt.id.kind is not AttemptKind.WHAT_IF
     if attempt.lost_race_count < MIN_CONFLICT_COUNT or now < attempt.reserved_until + attempt.reservation_s:
         return False
     least_s = options.max_reservation_s if attempt.id.is_global else options.reservation_s

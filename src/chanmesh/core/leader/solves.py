@@ -38,7 +38,7 @@ class SolveScheduler:
         self._retry_count = 0
         if (attempt_id := self._registry.header.global_attempt) is not None:
             members = self._list_participants(self._registry.records)
-            self._reset_roster(self._attempts.announce_attempt(attempt_id, members, now))
+            self._reset_roster(self._attempts.open_attempt(attempt_id, members, now))
 
     def _list_participants(self, members: Iterable[str]) -> list[str]:
         """Return those of `members` whose votes a global attempt needs."""

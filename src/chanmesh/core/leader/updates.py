@@ -50,7 +50,7 @@ class UpdateQueue:
             if not session.sync.is_available and operator in registry.records:
                 registry.mark_volatile(operator)
             vote = votes.get(global_attempt) if global_attempt else None
-            announced = [each.id for each in self._attempts.list_initiated(operator) if each.is_announced]
+            announced = [each.id for each in self._attempts.list_initiated(operator) if each.id.is_joint]
             update = Update(
                 header.cluster_id,
                 version,
