@@ -124,9 +124,9 @@ def test_changes_at_an_overloaded_agent_are_searched_once_and_commit_in_one_epoc
 
 def test_changes_at_an_overloaded_agent_take_turns_beside_an_undecidable_one(create_cooperative):
     cooperative = save_until_yielded(create_cooperative(a=inf, b=15, c=30, d=60, e=inf), "abcde")
-    assert cooperative.wait_for_commit("b", 40)
-    assert cooperative.wait_for_commit("c", 110)
-    assert cooperative.wait_for_commit("d", 62)
+    assert cooperative.wait_for_commit("b", 70)
+    assert cooperative.wait_for_commit("c", 140)
+    assert cooperative.wait_for_commit("d", 200)
     cooperative.check_promises()
 
 

@@ -19,6 +19,8 @@ _RETRY_BACKOFF = Backoff(0.1, 10.0)
 _BLOCKED_BACKOFF = Backoff(2.0, 60.0)
 _REPAIR_DELAY_S = 1.0
 """Lets the leader compare the link's digests first, which needs no attempt."""
+_JOINT_ONLY_S = 30.0
+"""Delays every turn, since the turns leave a joint attempt a third of the CPU, and many end sooner."""
 _PRESENCE_DELAY_S = 0.2
 """Lets the other participants hear that a peer is back, before a retry needs them to know."""
 _QUEUED, _SEARCHING, _BLOCKED, _CANCELLED, _REFUTED, _COMMITTED = ChangeState
@@ -134,7 +136,7 @@ class ChangeScheduler:
         if not attempt.id.is_joint:
             return inf
         change, index = self._change, attempt.id.initiators.index(self._context.operator)
-        return change.yielded_at + FIRST_TURN_S * (1 << change.yield_count) * (1 + index / 2)
+        return change.yielded_at + _JOINT_ONLY_S + FIRST_TURN_S * (1 << change.yield_count) * (1 + index / 2)
 
     def schedule_attempts(self, now: float) -> float:
         """Start and withdraw the own attempts. Return when to call again."""
