@@ -159,6 +159,21 @@ def test_only_the_unsatisfiable_change_is_refuted(create_cooperative):
     cooperative.check_promises()
 
 
+def test_blocked_joint_attempt_is_bisected(create_cooperative):
+    """The change of a needs the offline z to move, and every own attempt yields before its verdict."""
+    cooperative = create_cooperative(**dict.fromkeys("abcdefgi", 20))
+    cooperative.patch_document("h", {"cells": {"a": {"shared_with": ["a", "z"]}}})
+    cooperative.add_member(create_document("z", [3]) | {"constraints": {"h": create_separation("x", "h/a")}})
+    assert cooperative.wait_for_commit("z", 5)
+    cooperative.set_channels("z", [3, 4])
+    assert cooperative.wait_for_commit("z", 5)
+    cooperative.stop_agent("z")
+    save_until_yielded(cooperative, "abcdefgi")
+    assert cooperative.run_until(lambda: {"abcd", "efgi"} <= set(list_initiators(cooperative)), 15)
+    assert all(cooperative.wait_for_commit(operator, 21) for operator in "efgi")
+    assert cooperative.run_until(lambda: list_states(cooperative) == {"a": "blocked"}, 30)
+
+
 def test_initiator_that_goes_offline_does_not_delay_the_others(create_cooperative):
     cooperative = save_until_merged(create_cooperative(a=20, b=20, c=20, d=20), "abcd")
     cooperative.stop_agent("a")
@@ -197,7 +212,7 @@ def test_hubs_do_not_merge_their_towns():
 
     areas = dict(create_entry(hub, "abcdef") for hub in ("hub0", "hub1"))
     areas |= dict(create_entry(f"{town}{index}", town) for town in "abcd" for index in range(2))
-    groups = iterate_merges(areas, lambda initiators: "d1" in initiators, DEFAULT_LEADER_OPTIONS, 10)
+    groups = iterate_merges(areas, lambda initiators: "d1" not in initiators, DEFAULT_LEADER_OPTIONS, 10)
     assert [[each.id.initiators[0] for each in group] for group in groups] == [
         [f"{prefix}0", f"{prefix}1"] for prefix in ("hub", *"abc")
     ]

@@ -60,6 +60,7 @@ class JointScheduler:
         self._retries: dict[tuple[str, ...], tuple[int, float]] = {}
         """For initiators whose attempts had no verdict: the next one's retry count and earliest start."""
         self._blockers: dict[tuple[str, ...], tuple[str, ...]] = {}
+        """For the initiators of each blocked joint attempt: whom it needed."""
         self.has_cycles = False
 
     def on_attempt_closed(self, attempt: OpenAttempt, closure: Closure, now: float) -> None:
@@ -99,17 +100,21 @@ class JointScheduler:
     def _list_dependencies(self) -> dict[str, list[str]]:
         dependencies = self._proofs.list_dependencies()
         for operator in self._changes.list_owners() + self._sessions.list_unavailable():
-            sync = self._sessions.find_sync(operator)
-            if sync is None or not sync.is_available:
+            if not self._is_available(operator):
                 dependencies.pop(operator, None)
-            elif sync.state is ChangeState.BLOCKED:
+            elif (sync := self._sessions.sessions[operator].sync).state is ChangeState.BLOCKED:
                 dependencies.setdefault(operator, []).extend(sync.waiting_for)
         for initiators, blockers in list(self._blockers.items()):
-            if dependencies.keys().isdisjoint(initiators):
+            is_pending = any(self._changes.get_saved(name).number for name in initiators)
+            is_blocked = is_pending and not all(map(self._is_available, blockers))
+            if dependencies.keys().isdisjoint(initiators) and not is_blocked:
                 del self._blockers[initiators]
             for operator in dependencies.keys() & initiators:
                 dependencies[operator] += blockers
         return dependencies
+
+    def _is_available(self, operator: str) -> bool:
+        return (sync := self._sessions.find_sync(operator)) is not None and sync.is_available
 
     def merge_attempts(self, now: float) -> None:
         """Open a joint attempt for each area with several lasting attempts. It replaces the joint ones."""
@@ -129,7 +134,7 @@ class JointScheduler:
             and len(each.listeners) > 1
             and any(map(self._is_searching, each.confirmed))
         }
-        for group in iterate_merges(areas, self._is_contradictory, self._options, now):
+        for group in iterate_merges(areas, self._may_merge, self._options, now):
             if self._merge_changes(group, now):
                 for attempt in [each for each in group if each.id.is_joint]:
                     self._decider.close_attempt(attempt, Outcome.YIELDED)
@@ -137,11 +142,17 @@ class JointScheduler:
     def _merge_changes(self, group: list[OpenAttempt], now: float) -> bool:
         """Return whether an attempt opens. Its timeouts are long, because the area's hubs are loaded."""
         initiators = sorted({name for each in group for name in filter(self._is_searching, each.confirmed)})
-        if len(initiators) < self._options.min_merged_count or self._is_contradictory(initiators):
+        if len(initiators) < self._options.min_merged_count or not self._may_merge(initiators):
             return False
         is_open = self._open_attempt(tuple(initiators), MAX_RETRY_COUNT - 1, now)
         self._counters["merge_count"] += is_open
         return is_open
+
+    def _may_merge(self, operators: Collection[str]) -> bool:
+        """Nothing says which changes of a blocked attempt need its blockers, so the next ones bisect them."""
+        names = set(operators)
+        is_bisected = all(2 * len(names.intersection(each)) <= len(each) + 1 for each in self._blockers)
+        return is_bisected and not self._is_contradictory(names)
 
     def _find_area(self, attempt: OpenAttempt) -> Collection[str]:
         """The initiators' neighbours count too, which reveals a hub's attempt before it has spread."""

@@ -16,7 +16,7 @@ MIN_OVERLAP_FRACTION = 1 / 4
 
 def iterate_merges(
     areas: Mapping[OpenAttempt, Collection[str]],
-    is_contradictory: Callable[[Collection[str]], bool],
+    may_merge: Callable[[Collection[str]], bool],
     options: LeaderOptions,
     now: float,
 ) -> Iterator[list[OpenAttempt]]:
@@ -38,7 +38,7 @@ def iterate_merges(
             if (
                 other in remaining
                 and count >= max(options.min_merge_overlap, MIN_OVERLAP_FRACTION * size)
-                and not is_contradictory(initiators + other.id.initiators)
+                and may_merge(initiators + other.id.initiators)
             ):
                 group.append(other)
                 initiators += other.id.initiators
