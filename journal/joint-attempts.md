@@ -44,3 +44,17 @@ The models check no delays. Those are tested with searches of known duration, fo
 
 With `merge_delay_s=0.05`, `min_merge_overlap=0`, `min_merged_count=2`, turns of 0.1 s and every agent overloaded, seeds 7120000 to 7120399 pass plain, with `--faults` and with `--losses`.
 They have 753 merges and 7,192 yields.
+
+## Changes to `small-operators`
+
+Chaos runs on two or three cores of a shared machine, with a trace of every closure and peer timeout. After the last repair, 6 to 12 changes remain, and each of their attempts
+reaches nearly every operator. In 900000048 CaDiCaL solved each of the eight changes, and all together. The same documents had no verdict from cold in 40 CPU seconds of
+the simulator, although the initial ones took 4 s. So the search bounds these runs. The protocol wasted time in three ways:
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| An agent joined an attempt that had just closed, got no answer, and marked a live peer as unresponsive. Its next searches fixed that peer, whose first frame then aborts them. Its polls, which report closures, were 30 s apart. | At least 3 of the 4 timeouts after the repair, in one run. Another run lost a joint attempt of 45 s, probably so. | The first retransmission to a needed peer is reported to the leader, which answers with the closure. |
+| The turns left the joint attempt about a third of the CPU. | Two or three own attempts were open beside it. | It searches alone for 30 s first. Spacing the turns twice as far gives it as much, but a change of 60 s among five then waited 668 s instead of 300 s. |
+| A joint attempt was blocked by a member that had lost its disk, and was reopened with the same changes. | 900000027: four times, after 20 to 31 s each, and the own attempts yielded in between. | The next ones take at most half of its changes while that member is unavailable. A limit that lasted until the verdict would have outlived short outages. |
+
+A peer that returns still aborts the attempts that have fixed it. That was the commonest abort during the faults, but it costs one restart for each outage, and none later than 10 s after the last repair.
