@@ -48,6 +48,10 @@ A verdict is now a function of the applied epoch and the proofs, and each step d
 outcome is remembered, with the time of its retry. An attempt that was blocked after a timeout now also lengthens the next one's timeouts. Before, a
 change that kept timing out on an online peer was retried with 4 s each time.
 
+The owner of a refuted revision likewise no longer follows presence and link events to learn that a neighbour's nonce may have changed. It asks only for a nonce that it
+lacks, and a neighbour that cannot open an exclusion offers its own. Dropping the owner's request altogether was considered and rejected: every newcomer's
+first result would read `operator/*`.
+
 ## Compatibility
 
 The new stored fields are trailing ones with defaults. Archives that 1900b0f wrote are now in `tests/compatibility`. They showed that another

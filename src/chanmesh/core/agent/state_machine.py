@@ -380,7 +380,6 @@ class Agent:
             if self._committed.is_in_force and peer in self.links and peers.is_absent(peer):
                 self._session.request_catch_up()  # An epoch may have removed it.
             self._change.on_reachability_changed(peer, now)
-            self._auditor.sealer.on_peer_changed(peer)
             for state in self._attempts.open.values():
                 state.on_reachability_changed(peer, now)
                 if state.id.is_global and peer not in peers.unreachable and state.is_searching_with((peer,)):
@@ -392,8 +391,6 @@ class Agent:
             return
         self._context.peers.watch_peers(peers)
         self._context.searches.on_links_changed(peers)
-        for peer in peers:
-            self._auditor.sealer.on_peer_changed(peer)
         for state in self._attempts.open.values():
             state.rebase(peers, is_state_changed, now)
 

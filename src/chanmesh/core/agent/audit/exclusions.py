@@ -1,10 +1,10 @@
 """Seals the declarations of a refuted revision, so that each neighbour can list what it leaves out.
 
-The key is the neighbour's nonce. Without a link, the owner asks for it whenever that neighbour connects.
-A neighbour that cannot open the declarations also offers its nonce, in case the owner has missed that.
+The key is the neighbour's nonce. The owner asks each connected neighbour whose nonce it lacks, and delays the
+refutation for up to a peer timeout. A neighbour offers its nonce until it can open the declarations.
 """
 
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 from math import inf
 
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
@@ -18,22 +18,19 @@ OFFER_INTERVAL_S = 10.0
 
 class ExclusionSealer:
     def __init__(self, context: AgentContext) -> None:
-        self._exclusions: dict[str, bytes] | None = None
-        self._sealed_for: object = None
         self._context = context
+        self._sealed: dict[str, bytes] = {}
+        self._sealed_for: object = None
         self._nonces: dict[str, bytes] = {}
-        self._answered: set[str] = set()
-        self._receivers: Container[str] = ()
-        self._awaited: list[str] = []
-        self._inputs: object = None
-        self._deadline = self._retry_at = inf
-        self._offer_at = -inf
+        self._keyless_peers: list[str] = []
+        self._is_delayed = False
+        self._deadline = inf
+        self._request_at = self._offer_at = -inf
 
     @property
     def exclusions(self) -> dict[str, bytes] | None:
         """None without a proof against the saved revision, and until a step has sealed its declarations."""
-        is_current = self._exclusions is not None and self._sealed_for == self._get_versions()
-        return self._exclusions if is_current else None
+        return self._sealed if self._sealed_for == self._get_versions() and not self._is_delayed else None
 
     def _get_versions(self) -> object:
         return self._context.revisions.saved, self._context.committed.header.state_epoch
@@ -41,9 +38,8 @@ class ExclusionSealer:
     def receive_nonce(self, sender: str, message: NonceMessage) -> None:
         if message.nonce is None:
             self._send_nonce(sender)
-        elif sender in self._receivers:
-            self._nonces[sender], self._inputs = message.nonce, None
-            self._answered.add(sender)
+        elif sender in self._sealed:
+            self._nonces[sender], self._sealed_for = message.nonce, None
 
     def _send_nonce(self, peer: str) -> None:
         nonce = self._context.committed.index.get_declaration(peer).nonce
@@ -59,53 +55,32 @@ class ExclusionSealer:
                 self._send_nonce(owner)
         return self._offer_at if owners else inf
 
-    def on_peer_changed(self, peer: str) -> None:
-        """The presence or the link of `peer` has changed, so it may have another nonce."""
-        self._answered.discard(peer)
-        if peer in self._receivers:
-            self._inputs = None
-
     def step(self, owned: Sequence[UnsatCore], now: float) -> float:
         """`owned` has the cores of the proofs against the saved revision. Return when to step again."""
-        context, offer_at = self._context, self._offer_nonces(now)
+        context, presence, offer_at = self._context, self._context.peers.presence, self._offer_nonces(now)
         if not owned:
-            self._exclusions, self._inputs, self._deadline, self._awaited = None, None, inf, []
+            self._sealed_for, self._deadline = None, inf
             return offer_at
-        self._deadline = min(self._deadline, now + context.options.peer_timeout_s)
-        inputs = (self._get_versions(), now < self._deadline)
-        if inputs != self._inputs:
-            self._inputs, previous = inputs, set(self._awaited)
-            self._seal_declarations(owned, may_wait=now < self._deadline)
-            self._retry_at = self._retry_at if previous.issuperset(self._awaited) else now
-        if not self._awaited:
-            self._deadline = inf
-            return offer_at
-        if now >= self._retry_at:
-            self._retry_at = now + context.options.retransmit_timeout_s
-            context.output.peer_messages += [(peer, NonceMessage()) for peer in self._awaited]
-        return min(self._retry_at, offer_at)
+        if self._sealed_for != self._get_versions():
+            self._seal_declarations(owned)
+        awaited = [peer for peer in self._keyless_peers if presence.get(peer, Presence.ONLINE).is_connected]
+        self._deadline = min(self._deadline, now + context.options.peer_timeout_s) if awaited else inf
+        self._is_delayed = now < self._deadline < inf
+        if awaited and now >= self._request_at:
+            self._request_at = now + context.options.retransmit_timeout_s
+            context.output.peer_messages += [(peer, NonceMessage()) for peer in awaited]
+        return min(self._request_at, offer_at) if awaited else offer_at
 
-    def _seal_declarations(self, owned: Sequence[UnsatCore], may_wait: bool) -> None:
+    def _seal_declarations(self, owned: Sequence[UnsatCore]) -> None:
         context, committed = self._context, self._context.committed
         index = committed.get_index(context.revisions.saved)
         base = committed.index if committed.is_in_force else None
-        changed = index.find_changed_peers(base) if base else index.declarations
-        peers = [peer for peer in changed if peer in index.declarations]
-        self._receivers = set(peers)
-        context.peers.watch_peers(peers)
-        linked = committed.collect_verified_declarations()
-        nonces = {peer: end.nonce for core in owned for peer, end in core.declarations.items()}
-        nonces |= self._nonces | {peer: end.nonce for peer, end in linked.items()}
-        self._awaited = [
-            peer
-            for peer in peers
-            if not (peer in linked or peer in self._answered)
-            and context.peers.presence.get(peer, Presence.ONLINE).is_connected
-        ]
-        self._exclusions, self._sealed_for = None, self._get_versions()
-        if not may_wait or all(peer in nonces for peer in self._awaited):
-            self._exclusions = {}
-            for peer in peers:
-                in_force = base.get_declaration(peer) if base else None
-                exclusion = Exclusion(index.get_declaration(peer), in_force)
-                self._exclusions[peer] = seal_exclusion(exclusion, nonces.get(peer), context.operator)
+        nonces = {peer: end.nonce for core in owned for peer, end in core.declarations.items()} | self._nonces
+        nonces |= {peer: end.nonce for peer, end in committed.collect_verified_declarations().items()}
+        self._sealed, self._sealed_for = {}, self._get_versions()
+        for peer in index.find_changed_peers(base) if base else index.declarations:
+            if peer in index.declarations:
+                exclusion = Exclusion(index.declarations[peer], base.get_declaration(peer) if base else None)
+                self._sealed[peer] = seal_exclusion(exclusion, nonces.get(peer), context.operator)
+        self._keyless_peers = [peer for peer in self._sealed if peer not in nonces]
+        context.peers.watch_peers(self._keyless_peers)
