@@ -301,3 +301,50 @@ copy of the hub's arcs for each attempt. Neither was built or measured. `LocalPr
 
 Of the eleven constants of counting and the local solver, one went: the 24 calls that minimize a core are now the step's budget divided by a call's,
 which is 20. The other ten are independent budgets, costs and timers, and writing one as a multiple of another would only hide it.
+
+## Sixth review: the size of `core` again
+
+The goal was still a `core` below 7,836 lines, now from 8,624. **It was missed.** This review removed 363 lines. Fixes and simplifications
+that landed beside it added 78 on balance, which left 8,339 at its last commit.
+
+### Changed
+
+| Finding | Change | Lines |
+| --- | --- | ---: |
+| Every part of an agent passed the step's output along, and two kept outboxes of their own. Three places caught a peer's protocol error | The context holds the output, and one method dispatches peer messages. Of these lines, 28 are `__slots__` lists, which simplify nothing | 62 |
+| An audit kept its used entries by name, and the trace looked them up again. Three parts of an attempt computed its timer factor | The verifier fills an `UnsatCore`, and a trace opens its own root. The overlay answers for its attempt | 95 |
+| A dozen calls saved the agent's header, and a missing one would have lost a field in a crash. Reachability was split between the agent and its directory | The header is written at the end of a step if it differs. `PeerDirectory.apply_changes` | 106 |
+| The leader had three tables by member beside its sessions, one of which never shrank. Proofs without an owner waited in a queue | A session holds what its member is owed. The decider answers such a proof at once. A repeated audit belongs to the proofs | 63 |
+| Dormant and announced attempts were joined in two loops, and verdicts replayed in two | One of each. An attempt is built from its overlay | 37 |
+
+Each row also has small local rewrites, such as a named condition, or a dataclass for a constructor that only assigned its arguments.
+
+The traces of seeds 1 to 30, with `--faults` and with `--losses`, were identical before and after the second, third and fifth rows. The first reorders
+messages within a step, and was not compared. After the fourth, a closure no longer outlives its session, and the traces differ from the first such closure on.
+An agent that still lists the attempt is told again. Each commit then passed 100 to 150 new seeds in each mode.
+
+A simulation of 1,500 operators and 1,500 additions ran before the first row and after the fourth, with the other fixes of that time:
+
+| | Before | After |
+| --- | --- | --- |
+| Latency, p50 and p99 | 0.135 s, 0.443 s | 0.135 s, 0.443 s |
+| CPU, alternately on a busy machine | 11.6, 10.9, 9.8 s | 11.1, 10.0, 13.1 s |
+| Peak memory | 196 MiB | 199 MiB |
+
+### Failed and rejected
+
+The guess was that a careful pass would take 6 to 10% from each file. It took about 4%. `duplicates --min-lines 3` lists 120 pairs, 113 of which match
+only in shape. Of the 8,339 lines, 1,140 are blank, 776 docstrings and 596 imports.
+
+| Option | Lines | Why not |
+| --- | --- | --- |
+| Fold `agent/status.py` into the state machine | 16 | Tried and undone. It saved only imports, and gave a file of 507 lines a second job |
+| Store whole documents, without deltas | 80 | Measured on a real store, median of 100 commits, twice. With 3,000 constraints, a commit takes 11 ms instead of 0.5 to 3.3 ms for a row of a delta's size. With 7,000, it takes 13 to 16 ms instead of 3.4 to 4.0 ms |
+| Drop `link/upgrade.py` from the running protocol | 60 | A sealed link update of format 1 can hold a constraint that its declarer takes to be bound. Only its receiver can open it, and both ends must agree on what binds |
+| Only offer nonces for exclusions, and never ask for them | 40 | Not tried. A new neighbour's first result would list `operator/*` although both are online |
+| Drop dormant attempts | 25 | Not tried. A restart would discard the search of the agent's own hard change |
+| Replace `needs_reply` by a full link | 20 | Not tried. Every link to an initiator of a joint attempt would then need both votes |
+| Derive the leader's unavailable members from its sessions | 8 | It scans every session twice a second while an attempt is open |
+
+What remains above 0.3.0 is behaviour that an issue asks for or a measured gain, so a smaller `core` has to give up one of them.
+`LocalProblem` is still mutable, for the fifth review's reasons. The search's innermost loops were being tuned at the time.
