@@ -115,7 +115,8 @@ client could read it.
 
 ## Simplification
 
-The aim was 250 lines less, and the result is about 30. Lost consent had one path for a lost state and one for a state in force. It now has one, which
+The aim was 250 lines less, and the result is 68. The check for silent rollbacks now shares the batches of the leader's recovery.
+Lost consent had one path for a lost state and one for a state in force. It now has one, which
 reads the copies that the agent keeps anyway. These were rejected on reading:
 
 | Candidate | Reason |

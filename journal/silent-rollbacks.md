@@ -37,13 +37,15 @@ operators, where a restarted member beside an offline neighbour waits up to 14 s
 | Seeds | Unprotected channels without the rule | With it |
 | --- | --- | --- |
 | The loss mix, with two thirds of the lost registries rolled back silently | 3 of 500 | 0 of 3,500 |
-| The same, and each member that applied a lost epoch goes offline or gets an old disk | 3 of 120 | 0 of 1,250 |
+| The same, and each member that applied a lost epoch goes offline or gets an old disk | 3 of 120 | 0 of 2,250 |
 
 ## Costs
 
 - After any change of leader, a new share with a name that is not in force is `incomplete` until that name has channels, because it may have joined in a
   lost epoch. Before, only a constraint on such a name was.
-- `core` grew by about 110 lines.
+  No sound way to narrow that was found. The name may have joined in a lost epoch and be offline for any time, and its invitation is lost with the same
+  snapshot. Only a member that was in force before every change of leader, and never restarted during one, could be exempt.
+- `core` grew by about 75 lines. The first version had a module of its own and 37 more.
 
 ## What failed
 

@@ -6,7 +6,7 @@
  * Two members have one cell each, and their channels must differ. A member applies its log at any later time,
  * which also stands for being offline. A vote is one step, and needs an applied log: commit.pml and session.pml
  * justify that. A member's disk is replaced by an empty or an old one, and so is the registry. A silent
- * rollback of the registry looks like a change of leader (core/leader/rollback.py).
+ * rollback of the registry looks like a change of leader.
  *
  * `spin -DNO_X -a` removes safeguard X, and the search then violates the assertion that names it.
  */

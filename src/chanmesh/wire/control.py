@@ -303,7 +303,7 @@ class LogEntry(Struct, array_like=True, gc=False):
     complete_after: int | None = None
     """In the epoch that removes the member, if its log is kept: that has all entries after this epoch."""
     unconfirmed: tuple[str, ...] | None = None
-    """From now on: the neighbours that a lost epoch may have moved (`core.leader.rollback`)."""
+    """From now on: the neighbours that a lost epoch may have moved (`core.leader.recovery`)."""
     unknown_epoch: int = 0
     """From that epoch until this one, an unapplied result may lack such a neighbour, so there is none."""
 

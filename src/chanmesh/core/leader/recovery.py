@@ -3,17 +3,22 @@
 A registry that is behind keeps its rows, and announces an epoch after which it trusts none of them. Each
 member then reports its state, which the registry copies unless its own record is newer. A member that is
 behind reports in the same way, and stays in force even if its state is lost. Either way the member's links
-are unverified, until both ends have sent the same digest or have voted together. `models/recovery.pml`
-checks the rule.
+are unverified, until both ends have sent the same digest or have voted together.
+
+A silent rollback looks like a change of leader. Until a member is *confirmed*, by showing this leader its
+state in force, it may use channels that a lost epoch fitted to its neighbours' ends. A neighbour lists it as
+unverified if its own end may differ from that: it commits a new end, holds a vote on the link, or has
+restarted on a disk that may be old. That pins nothing. `models/recovery.pml` checks both rules.
 """
 
 from enum import Enum, auto
 from math import inf
 
-from chanmesh.core.leader.changes import ChangeTable
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
-from chanmesh.core.leader.sessions import SessionTable
+from chanmesh.core.leader.sessions import MemberSession
+from chanmesh.core.leader.tables import LeaderTables
+from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.wire.control import ReportAnswer, SkipReason, Standing, StateSummary, Sync
 
 BATCH_INTERVAL_S = 0.25
@@ -31,13 +36,8 @@ class Event(Enum):
 
 
 _CURRENT, _UNREPORTED, _LOST = Standing
-_REPORTS = {Event.STATE_MATCHES: _CURRENT, Event.STATE_DIFFERS: _LOST}
-TRANSITIONS = {
-    _CURRENT: {**_REPORTS, Event.REGISTRY_BEHIND: _UNREPORTED},
-    _UNREPORTED: _REPORTS,
-    _LOST: {**_REPORTS, Event.REGISTRY_BEHIND: _UNREPORTED},
-}
-"""An event that a standing does not list leaves it unchanged. A committed state is always `CURRENT`."""
+TRANSITIONS = {Event.REGISTRY_BEHIND: _UNREPORTED, Event.STATE_MATCHES: _CURRENT, Event.STATE_DIFFERS: _LOST}
+"""The standing after each event, whatever it was before. A committed state is always `CURRENT`."""
 
 
 def may_skip_link(registry: RegistryState, peer: str, reason: SkipReason) -> bool:
@@ -49,19 +49,17 @@ def may_skip_link(registry: RegistryState, peer: str, reason: SkipReason) -> boo
 
 
 class RegistryRecovery:
-    def __init__(self, registry: RegistryState, sessions: SessionTable, changes: ChangeTable) -> None:
-        self._registry = registry
-        self._sessions = sessions
-        self._changes = changes
+    def __init__(self, tables: LeaderTables, updates: UpdateQueue) -> None:
+        self._registry, self._sessions, self._changes = tables.registry, tables.sessions, tables.changes
+        self._updates = updates
         self._pending: dict[str, None] = {}
         self._digests: dict[str, tuple[int, dict[str, bytes]]] = {}
         """Each member's unmatched link digests, with the state epoch that they belong to."""
         self._batch_at = self._quiet_at = -inf
         self._is_copying = False
 
-    def _apply_event(self, operator: str, event: Event) -> None:
-        standing = self._registry.get_standing(operator)
-        self._registry.update_record(operator, standing=TRANSITIONS[standing].get(event, standing))
+    def _apply_event(self, operator: str, event: Event, **fields: object) -> None:
+        self._registry.update_record(operator, standing=TRANSITIONS[event], **fields)
         self._sessions.republish((operator,))
 
     def is_registry_behind(self, operator: str, sync: Sync) -> bool:
@@ -78,12 +76,25 @@ class RegistryRecovery:
         self._digests, self._is_copying = {}, True
         self._sessions.republish(self._sessions.sessions)
         for operator in list(self._registry.records):
-            self._apply_event(operator, Event.REGISTRY_BEHIND)
+            self._apply_event(operator, Event.REGISTRY_BEHIND, unconfirmed=())
         for operator in self._changes.list_owners():
             self._changes.remove_change(operator)
 
-    def on_sync(self, operator: str, sync: Sync) -> None:
-        if sync.summary is not None or sync.link_digests or operator in self._digests:
+    def on_sync(self, operator: str, sync: Sync, is_new_session: bool) -> None:
+        registry, record = self._registry, self._registry.get_record(operator)
+        entries = registry.list_entries_after(operator, sync.applied_epoch) if sync.stored_votes else ()
+        is_held = sync.state_epoch == record.state_epoch or any(
+            each.epoch == record.state_epoch and each.votes.keys() & sync.stored_votes for each in entries
+        )
+        if record.state_epoch and is_held and sync.standing is record.standing is _CURRENT:
+            registry.confirm_member(operator)
+        session = self._sessions.sessions[operator]
+        if is_new_session and record.state_epoch and sync.voted_peers != ():
+            # This store has passed the check for each term of which it has reported an epoch.
+            session.unchecked_epoch = registry.find_term_start(max(sync.applied_epoch, record.volatile_epoch))
+            named = set(registry.find_neighbours(operator) or ()) if session.unchecked_epoch else set()
+            session.unconfirmed = list(named.intersection(sync.voted_peers or named))
+        if session.unchecked_epoch or sync.summary or sync.link_digests or operator in self._digests:
             self._pending[operator] = None
 
     def step(self, now: float) -> float:
@@ -94,13 +105,30 @@ class RegistryRecovery:
             pending, self._pending, self._batch_at = self._pending, {}, now + BATCH_INTERVAL_S
             for operator in pending:
                 self._digests.pop(operator, None)
-                if (session := self._sessions.sessions.get(operator)) is not None:
+                session = self._sessions.sessions.get(operator)
+                if session is not None and session.unchecked_epoch:
+                    self._check_rollback(operator, session)
+                if session is not None and not session.unchecked_epoch:
                     self._handle_sync(operator, session.sync, now)
         return self._batch_at if self._pending else inf
 
+    def _check_rollback(self, operator: str, session: MemberSession) -> None:
+        """Have a restarted member or a voter list its unconfirmed neighbours, before it gets any update."""
+        registry = self._registry
+        peers = session.unconfirmed = registry.select_unconfirmed(session.unconfirmed)
+        if peers and self._sessions.reconnect_deadline:
+            self._pending[operator] = None  # After a restart of everything, most are about to connect.
+            return
+        if peers or session.unchecked_epoch < registry.header.base_epoch:
+            registry.update_unconfirmed(operator, peers)
+            registry.open_entry(operator).unknown_epoch = session.unchecked_epoch
+        session.unchecked_epoch = 0
+        self._updates.add_recipients((operator,))
+
     def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
         registry, record = self._registry, self._registry.get_record(operator)
-        if sync.applied_epoch < max(registry.header.base_epoch, record.report_epoch, record.state_epoch):
+        minimum_epoch = max(registry.header.base_epoch, record.report_epoch, record.state_epoch)
+        if sync.applied_epoch < minimum_epoch or sync.cluster_id != registry.header.cluster_id:
             return  # It is about to learn something that outdates this sync.
         if sync.standing is _UNREPORTED:
             if sync.summary is None:
@@ -131,9 +159,8 @@ class RegistryRecovery:
             self._changes.add_revision(operator, sync.saved)
         # If neither side knows a state, both may have lost it, and its channels may still be on the air.
         is_lost = not is_held and (registry.is_in_force(operator) or standing is not _CURRENT)
-        self._apply_event(operator, Event.STATE_DIFFERS if is_lost else Event.STATE_MATCHES)
-        entry = registry.open_entry(operator)
-        registry.update_record(operator, report_epoch=entry.epoch, held_epoch=summary.held_epoch * is_held)
+        entry, event = registry.open_entry(operator), Event.STATE_DIFFERS if is_lost else Event.STATE_MATCHES
+        self._apply_event(operator, event, report_epoch=entry.epoch, held_epoch=summary.held_epoch * is_held)
         registry.resend_exclusions(operator)
         record, named = registry.get_record(operator), registry.find_neighbours(operator)
         reported = (sync.gap_id, state_epoch, summary.in_force)

@@ -60,9 +60,13 @@ class RegistryState:
         self.header = header or RegistryHeader(FORMAT_VERSION, int.from_bytes(random_bytes(4)) + 1)
         self.update_header(term=max(self.header.term + 1, minimum_epoch))
         self.refuted = {name: each.refuted for name, each in self.records.items() if each.refuted.number}
-        self.confirmed: set[str] = set()
-        """The names for which no lost epoch can hold another state (`core.leader.rollback`)."""
-        self.listing = {name: None for name, record in self.records.items() if record.unconfirmed}
+        self._confirmed: set[str] = set()
+        """The names for which no lost epoch can hold another state (`core.leader.recovery`)."""
+        self._listers: defaultdict[str, set[str]] = defaultdict(set)
+        """For each other name, the members that may list it as unverified."""
+        for name, record in self.records.items():
+            for peer in record.unconfirmed:
+                self._listers[peer].add(name)
 
     def update_header(self, **changes: object) -> None:
         for name, value in changes.items():
@@ -125,16 +129,16 @@ class RegistryState:
         index = bisect_right(self._skipped, epoch, key=lambda bounds: bounds[0]) if self._skipped else 0
         return epoch <= self.header.epoch and not (index and epoch <= self._skipped[index - 1][1])
 
-    def find_term_start(self, epoch: int) -> int | None:
-        """Return the first epoch after `epoch` that follows skipped numbers, which a rollback can hide."""
+    def find_term_start(self, epoch: int) -> int:
+        """Return the first epoch after `epoch` that follows skipped numbers, as after a rollback, or 0."""
         index = bisect_left(self._skipped, epoch, key=lambda bounds: bounds[1])
-        return self._skipped[index][1] + 1 if index < len(self._skipped) else None
+        return self._skipped[index][1] + 1 if index < len(self._skipped) else 0
 
     def select_unconfirmed(self, names: Iterable[str]) -> list[str]:
         """A first leader has lost no epoch, and a recovery has left every link unverified."""
-        if self.find_term_start(self.header.base_epoch) is None:
+        if not self.find_term_start(self.header.base_epoch):
             return []
-        return [name for name in names if name not in self.confirmed]
+        return [name for name in names if name not in self._confirmed]
 
     @property
     def verdict(self) -> Verdict | None:
@@ -177,7 +181,7 @@ class RegistryState:
     ) -> None:
         if not self.is_in_force(operator):
             self.resend_exclusions(operator)
-        self.confirmed.add(operator)
+        self.confirm_member(operator)
         self.update_record(
             operator,
             state_epoch=state_epoch,
@@ -196,9 +200,13 @@ class RegistryState:
         if names != listed:
             self.update_record(operator, unconfirmed=names)
             self.open_entry(operator).unconfirmed = names
-            self.listing[operator] = None
-        if not names:
-            self.listing.pop(operator, None)
+            for peer in names:
+                self._listers[peer].add(operator)
+
+    def confirm_member(self, operator: str) -> None:
+        self._confirmed.add(operator)
+        for lister in sorted(self._listers.pop(operator, ())):
+            self.update_unconfirmed(lister)
 
     def resend_exclusions(self, operator: str) -> None:
         for owner, exclusions in self.exclusions.items():
@@ -222,7 +230,7 @@ class RegistryState:
 
     def remove_member(self, operator: str) -> None:
         """Announce a reset also for a member without a record, whose neighbours may hold links."""
-        self.confirmed.add(operator)
+        self.confirm_member(operator)
         if operator not in self.records and self._reset_epochs.get(operator, -1) >= self.header.base_epoch:
             return
         if operator in self.refuted:

@@ -14,6 +14,9 @@ SECONDS_PER_MEMBER = 0.000_5
 class MemberSession(Struct):
     sync: Sync
     id: int
+    unchecked_epoch: int = 0
+    """From this epoch on, a silent rollback may hide a neighbour. The member gets no update until it is 0."""
+    unconfirmed: list[str] = []
     sent_epoch: int = 0
     """The epoch from which the next update continues."""
     closures: list[Closure] = []

@@ -21,7 +21,6 @@ from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.core.leader.rollback import RollbackGuard
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.solves import SolveScheduler
@@ -67,11 +66,10 @@ class Leader:
         rows.clear()  # The tables are loaded, and the transaction would keep outdated rows alive.
         tables = LeaderTables(registry, self._sessions, self._attempts, self._proofs, self._changes)
         self._updates = UpdateQueue(tables, options.max_step_update_count)
-        self._recovery = RegistryRecovery(registry, self._sessions, self._changes)
+        self._recovery = RegistryRecovery(tables, self._updates)
         self._decider = AttemptDecider(tables, self._updates, self._recovery, options, self.counters)
         self._solves = SolveScheduler(tables, self._updates, self._decider, options, self.counters, now)
         self._joint = JointScheduler(tables, self._decider, options, self.counters)
-        self._guard = RollbackGuard(tables, self._updates)
         self._nightly: NightlyRun | None = None
         self._events: list[tuple[str, AgentMessage | None]] = []
         self._removed: dict[str, None] = {}
@@ -184,7 +182,7 @@ class Leader:
         if now >= self._maintenance_at:
             self._run_maintenance(now)
         sessions.expire_unseen(now)
-        wake_at = min(self._recovery.step(now), self._decider.commit_attempts(now), self._guard.step(now))
+        wake_at = min(self._recovery.step(now), self._decider.commit_attempts(now))
         for attempt, closure in self._decider.closed:
             self._joint.on_attempt_closed(attempt, closure, now)
             self._on_attempt_closed(attempt, closure.outcome, now)
@@ -237,10 +235,9 @@ class Leader:
         self._updates.add_recipients((operator,))
         if self._recovery.is_registry_behind(operator, sync):
             self._start_recovery(sync.applied_epoch)
-        self._guard.on_sync(operator, sync, is_new_session)
+        self._recovery.on_sync(operator, sync, is_new_session)
         if sync.cluster_id == registry.header.cluster_id:
             registry.truncate_log(operator, sync.durable_epoch)
-            self._recovery.on_sync(operator, sync)
         if sync.session_id == sessions.sessions[operator].id:
             self._changes.add_revision(operator, sync.saved)
         self._decider.handle_sync(operator, sync, is_new_session, now)

@@ -1,7 +1,7 @@
 """Tracks which members the leader owes an update, and builds each update from the state of that step."""
 
 from collections.abc import Iterable
-from itertools import filterfalse, islice
+from itertools import islice
 
 from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER
 from chanmesh.core.leader.nightly import NightlyRun
@@ -16,8 +16,6 @@ class UpdateQueue:
         self._recipients: dict[str, None] = {}
         self._broadcast: dict[str, None] = {}
         """Recipients of an update for all members, who wait behind the others."""
-        self.withheld: set[str] = set()
-        """The members that get no update yet."""
 
     @property
     def has_recipients(self) -> bool:
@@ -42,8 +40,8 @@ class UpdateQueue:
         version, updates = (header.term, self._sessions.take_number()), []
         global_attempt = self._attempts.global_attempt
         detached = tuple(global_attempt.detached) if global_attempt else ()
-        for operator in filterfalse(self.withheld.__contains__, self._take_recipients()):
-            if (session := self._sessions.sessions.get(operator)) is None:
+        for operator in self._take_recipients():
+            if (session := self._sessions.sessions.get(operator)) is None or session.unchecked_epoch:
                 continue
             previous, session.sent_epoch = session.sent_epoch, header.epoch
             record, votes = registry.get_record(operator), self._attempts.get_votes(operator)
