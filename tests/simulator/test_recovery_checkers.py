@@ -14,7 +14,7 @@ from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.model import restrictions
 from chanmesh.testing.simulator.seeds import run_seed
-from chanmesh.wire.control import Presence
+from chanmesh.wire.control import ChangeState, Presence
 from tests.core import test_verdicts
 from tests.core.cooperative import (
     CONTRADICTION,
@@ -69,7 +69,7 @@ def block_every_change_beside_a_lost_member(monkeypatch):
         lost = tuple(peer for peer in presence if presence[peer] is Presence.RECOVERING)
         if not (lost and self._context.committed.is_in_force):
             return schedule(self, now)
-        self._block_change(lost, now + 1)
+        self._change.state, self._change.waiting_for = ChangeState.BLOCKED, lost
         return now + 1
 
     wrap_method(ChangeScheduler, "_schedule_change", block_if_lost)(monkeypatch)
