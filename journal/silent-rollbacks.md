@@ -58,3 +58,7 @@ operators, where a restarted member beside an offline neighbour waits up to 14 s
 Not covered: a member whose disk was full and is then replaced within one term is not checked again, because it may have reported epochs from memory.
 Conversely, if the first write after a failover fails beside an offline neighbour, the epoch that the agent gave from memory can later answer 404. The
 leader cannot tell that restart from an old disk. This follows from reading the code, and no run has shown it.
+
+One of about 3,300 seeds of the harsher mix still fails the check. The registry and the disks of both ends went back to one consistent state, so no
+surviving disk held a lost epoch, and the run equals one in which nothing was lost. No product can list that neighbour without listing every one after
+every restart.
