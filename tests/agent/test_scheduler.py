@@ -95,3 +95,20 @@ async def test_urgent_job_repeats_within_a_slice_before_waiting_jobs(monkeypatch
     scheduler.enqueue(receive_job, is_urgent=True)
     await wait_until(lambda: len(order) == 4)
     assert order == ["receive", "receive", "receive", "search"]
+
+
+@run_async
+async def test_busy_job_gains_no_turns_from_having_been_urgent():
+    scheduler, order = Scheduler(), []
+
+    def run_busy(job_name, is_urgent):
+        order.append(job_name)
+        if len(order) < 40:
+            scheduler.enqueue(jobs[job_name])
+            scheduler.enqueue(jobs[job_name], is_urgent and len(order) < 10)
+
+    jobs = {"hub": Job(lambda: run_busy("hub", True)), "other": Job(lambda: run_busy("other", False))}
+    for job in jobs.values():
+        scheduler.enqueue(job)
+    await wait_until(lambda: len(order) >= 40)
+    assert order[20:40].count("other") == 10

@@ -4,7 +4,7 @@ import asyncio
 import heapq
 import itertools
 import time
-from collections import deque
+from collections import OrderedDict
 from collections.abc import Callable
 
 TIME_SLICE_S = 0.02
@@ -41,9 +41,8 @@ class Scheduler:
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._urgent: deque[Job] = deque()
-        self._queued: deque[Job] = deque()
-        self._background: deque[Job] = deque()
+        self._queues: list[OrderedDict[Job, None]] = [OrderedDict() for _ in range(_URGENT + 1)]
+        _, self._background, self._queued, self._urgent = self._queues
         self._is_slice_scheduled = self._is_overloaded = self._is_background_paused = False
         self._background_due_at = 0.0
         self._heap: list[tuple[float, int, Job]] = []
@@ -67,8 +66,10 @@ class Scheduler:
         state = _URGENT if is_urgent else _BACKGROUND if job.is_background else _QUEUED
         if job.state >= state:
             return
-        job.state = state
-        (self._urgent if is_urgent else self._background if job.is_background else self._queued).append(job)
+        self._queues[job.state].pop(
+            job, None
+        )  # That entry would give a busy job a second turn in each round.
+        job.state, self._queues[state][job] = state, None
         if not self._is_slice_scheduled:
             self._schedule_slice()
 
@@ -91,31 +92,30 @@ class Scheduler:
     def _run_slice(self) -> None:
         deadline = time.monotonic() + TIME_SLICE_S
         try:
-            remaining_count = self._run_jobs(self._urgent, _URGENT, deadline)
+            remaining_count = self._run_jobs(_URGENT, deadline)
             while self._urgent and self._queued and time.monotonic() < deadline:
-                remaining_count = self._run_jobs(self._urgent, _URGENT, deadline)
+                remaining_count = self._run_jobs(_URGENT, deadline)
             # Urgent jobs must not starve the others.
             deadline = max(deadline, time.monotonic() + TIME_SLICE_S / 4)
-            remaining_count += self._run_jobs(self._queued, _QUEUED, deadline)
+            remaining_count += self._run_jobs(_QUEUED, deadline)
             self._is_overloaded = remaining_count > 0
             if self._background and (not self._is_overloaded or deadline >= self._background_due_at):
                 self._background_due_at = deadline + MAX_BACKGROUND_INTERVAL_S
-                self._run_jobs(self._background, _BACKGROUND, deadline)
+                self._run_jobs(_BACKGROUND, deadline)
         finally:
             self._is_slice_scheduled = False
             self._schedule_slice()
 
-    def _run_jobs(self, queue: deque[Job], state: int, deadline: float) -> int:
-        """Run the jobs that are in `queue` now. Return how many of them remain."""
-        remaining_count = len(queue)
+    def _run_jobs(self, state: int, deadline: float) -> int:
+        """Run as many jobs as the queue of `state` has now. Return how many of them remain."""
+        remaining_count = len(queue := self._queues[state])
         while remaining_count and not (state == _BACKGROUND and self._is_background_paused):
-            remaining_count -= 1
-            job = queue.popleft()
-            if job.state == state:
-                job.state = _IDLE
-                job.run()
-                if time.monotonic() >= deadline:
-                    break
+            job, _ = queue.popitem(last=False)
+            job.state = _IDLE
+            job.run()
+            remaining_count = min(remaining_count - 1, len(queue))
+            if time.monotonic() >= deadline:
+                break
         return remaining_count
 
     def _start_timer(self) -> None:
