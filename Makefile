@@ -1,5 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
+# The "auto" of pytest-xdist counts all cores of the machine, also those outside the CPU affinity.
+CORE_COUNT = $(shell nproc)
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
 .PHONY: demo test lint install test-tools lock
@@ -8,7 +10,7 @@ demo: install
 	bash examples/demo.sh
 
 test: install test-tools
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8
+	$(BIN)/pytest --numprocesses $(CORE_COUNT) --maxprocesses 8
 
 lint: install
 	$(BIN)/ruff check .
