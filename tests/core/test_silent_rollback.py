@@ -2,10 +2,12 @@
 
 import pytest
 
+from chanmesh.core.leader import sessions
+from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.testing.simulator.recorder import decode_message
-from chanmesh.wire.control import Sync
-from tests.core.cooperative import LEADER, Cooperative, create_document
+from chanmesh.wire.control import Sync, Vote
+from tests.core.cooperative import LEADER, Cooperative, create_document, create_star
 
 
 def create_cooperative():
@@ -145,3 +147,52 @@ def test_delayed_sync_of_an_earlier_start_takes_back_no_reported_epoch():
     cooperative.run_for(1)
     assert cooperative.read_latest("n").epoch > result.epoch
     assert cooperative.agents["n"].agent.get_result(result.epoch) == result
+
+
+def test_vote_beside_an_offline_member_waits_no_longer_than_other_commits_after_a_failover(monkeypatch):
+    monkeypatch.setattr(sessions, "SECONDS_PER_MEMBER", 5.0)  # Two sessions count as 20,000.
+    cooperative = create_cooperative()
+    cooperative.stop_agent("m")
+    votes = cooperative.hold_messages("n", LEADER, Vote)
+    cooperative.set_channels("n", [3])
+    cooperative.run_for(0.1)
+    assert votes.deliveries
+    votes.discard()
+    cooperative.replace_leader()
+    assert cooperative.wait_for_commit("n", 4.5)
+    assert_lists_m(cooperative, 3)
+    cooperative.check_promises()
+
+
+def create_hub_that_lists_its_neighbours():
+    cooperative = create_star()
+    for operator in "abch":
+        cooperative.stop_agent(operator)
+    cooperative.replace_leader()
+    cooperative.start_agent("h")
+    assert cooperative.read_latest("h").unverified == ("a", "b", "c")
+    return cooperative
+
+
+def test_neighbours_that_return_in_one_step_rewrite_the_list_of_a_hub_once(monkeypatch):
+    cooperative, listers = create_hub_that_lists_its_neighbours(), []
+    update_unconfirmed = RegistryState.update_unconfirmed
+
+    def record_lister(registry, operator, *peers):
+        listers.append(operator)
+        update_unconfirmed(registry, operator, *peers)
+
+    monkeypatch.setattr(RegistryState, "update_unconfirmed", record_lister)
+    for operator in "abc":
+        cooperative.agents[operator].start()
+    cooperative.run_for(2)
+    assert cooperative.read_latest("h").status == "solved"
+    assert listers == ["h"]
+
+
+def test_hub_acknowledges_its_lists_so_that_the_registry_drops_them():
+    cooperative = create_hub_that_lists_its_neighbours()
+    for operator in "abc":
+        cooperative.start_agent(operator)
+    cooperative.run_for(15)
+    assert not [key for key in cooperative.cluster.registry if key.startswith("log/h/")]

@@ -9,7 +9,11 @@ from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.recovery import StoreRecovery
-from chanmesh.wire.control import ChangeState, Sync, Update
+from chanmesh.wire.control import ChangeState, LogEntry, Sync, Update
+
+
+def _may_be_large(entry: LogEntry) -> bool:
+    return bool(entry.link_updates or entry.exclusions or entry.verified_links or entry.unconfirmed)
 
 
 @dataclass(eq=False)
@@ -35,7 +39,7 @@ class StateReporter:
         self._reported_attempts.difference_update(closure.attempt for closure in update.closures)
         if self._context.revisions.saved.number > max(update.saved.number, update.in_force.number):
             self._session.request_catch_up()  # The leader takes it only from a sync with the session's id.
-        if any(entry.link_updates or entry.exclusions or entry.verified_links for entry in update.entries):
+        if any(map(_may_be_large, update.entries)):
             self._log_ack_at = min(self._log_ack_at, now + self._context.options.log_ack_delay_s)
 
     def detect_changes(self, is_available: bool) -> None:

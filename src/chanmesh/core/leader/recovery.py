@@ -107,16 +107,18 @@ class RegistryRecovery:
                 self._digests.pop(operator, None)
                 session = self._sessions.sessions.get(operator)
                 if session is not None and session.unchecked_epoch:
-                    self._check_rollback(operator, session)
+                    self._check_rollback(operator, session, now)
                 if session is not None and not session.unchecked_epoch:
                     self._handle_sync(operator, session.sync, now)
         return self._batch_at if self._pending else inf
 
-    def _check_rollback(self, operator: str, session: MemberSession) -> None:
+    def _check_rollback(self, operator: str, session: MemberSession, now: float) -> None:
         """Have a restarted member or a voter list its unconfirmed neighbours, before it gets any update."""
-        registry = self._registry
+        registry, sessions = self._registry, self._sessions
         peers = session.unconfirmed = registry.select_unconfirmed(session.unconfirmed)
-        if peers and self._sessions.reconnect_deadline:
+        is_voter = session.sync.voted_peers is not None  # Its change must not wait longer than the others.
+        deadline = sessions.commit_delay_deadline if is_voter else sessions.reconnect_deadline
+        if peers and now < (deadline or now):
             self._pending[operator] = None  # After a restart of everything, most are about to connect.
             return
         if peers or session.unchecked_epoch < registry.header.base_epoch:

@@ -64,6 +64,7 @@ class RegistryState:
         """The names for which no lost epoch can hold another state (`core.leader.recovery`)."""
         self._listers: defaultdict[str, set[str]] = defaultdict(set)
         """For each other name, the members that may list it as unverified."""
+        self._outdated_listers: set[str] = set()
         for name, record in self.records.items():
             for peer in record.unconfirmed:
                 self._listers[peer].add(name)
@@ -205,7 +206,12 @@ class RegistryState:
 
     def confirm_member(self, operator: str) -> None:
         self._confirmed.add(operator)
-        for lister in sorted(self._listers.pop(operator, ())):
+        self._outdated_listers.update(self._listers.pop(operator, ()))
+
+    def prune_unconfirmed(self) -> None:
+        """Rewrite each list once in a step, since thousands of a hub's neighbours can return in one."""
+        listers, self._outdated_listers = self._outdated_listers, set()
+        for lister in sorted(listers):
             self.update_unconfirmed(lister)
 
     def resend_exclusions(self, operator: str) -> None:

@@ -192,6 +192,7 @@ class Leader:
             self._joint.open_joint_attempts(now)
         self._solves.open_global_attempt(now)
         wake_at = min(wake_at, self._advance_nightly(now))
+        registry.prune_unconfirmed()
         if registry.has_open_epoch:
             updates.add_recipients(registry.close_epoch())
             self._followers_due_at = self._followers_pushed_at + self._options.follower_interval_s
