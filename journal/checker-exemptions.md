@@ -43,6 +43,7 @@ Also removed, because no promise grants them:
 | A constraint is violated, if every end that answers lists the other as `unverified`, or the declarer lists it as `unbound` or `excluded`. That needs a lost registry or a lost disk. | Both | P12: the result says so and is not `solved`. |
 | `unbound` and `excluded` are inexact towards an unverified neighbour. | Both | P12 |
 | A link stays unverified while one end has lost its channels, or towards a name that has not reported since a lost registry. | Both | P12 |
+| After any change of leader, a result lists a member as unverified until that member has shown this leader its state. A history takes a read of that member, 2 s earlier, as the proof. Without the leaders' log, it takes any gap in the epochs that were read for a change of leader. | Both | P12: that change may have been a silent rollback. The listing excuses no violated constraint. |
 | A revision is in force without its links to members that it names for the first time. Its result must list them, and no bound constraint may be dropped that way, unless its disk was lost. | Both | P8, P12 |
 | A lock ends with a later save that lacks it, or with its disk. | Both | P12 speaks of acknowledged locks. P4 does not cover a lost disk. |
 | A revision that was not in force, and the results of past epochs, vanish with a disk. | Both | P4 covers crashes, power loss and restarts. |
@@ -50,7 +51,8 @@ Also removed, because no promise grants them:
 | An agent saves a revision by itself, to move off a withdrawn channel. | Simulator | The band plan's interface. |
 | Two operators have no link, if one only declines the other's constraints. | Both | Nothing is bound between them. |
 | A what-if that `fits` need not cover a constraint that it lists in `requests`. | Simulator | The what-if's interface. |
-| A test cluster's first solve refutes all members together. | Both | The interface of `chanmesh run`. |
+| A commit is not protected if its agent crashed before the fsync and the registry then lost it. The agent's disk must never have been full. | Simulator | P12 covers channels that an operator was told, and a read waits for that fsync. |
+| An epoch suspends an unverified link of a revision in force. The oracle must find a contradiction, with the locks and band plans up to that epoch. | Simulator | P12: the result says so, and a lock holds at once. |
 
 ## Exemptions that no promise grants
 
@@ -58,14 +60,14 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 
 | Exemption | Checker | Reason |
 | --- | --- | --- |
-| Until a member that applied a lost epoch connects, a silently rolled-back registry may miss that epoch's channels and saves. A backup from such a window lacks those epochs too. An unprotected channel violates P12, and is counted in `missed.unprotected_result_count`. | Simulator | Nothing distinguishes it from a new leader. The recorder finds the end of that window by itself. Coordinators detect the copied directories of a chaos run, which so has no such exemption. The window is real after a VM or file system snapshot, and with etcd on a replica that did not lead. |
+| Until a member that applied a lost epoch connects, a silently rolled-back registry judges a refutation without that epoch's channels and saves. A backup from such a window lacks those epochs too. | Simulator | Nothing distinguishes it from a new leader. P3 is about the revisions of the verdict, and no such refutation may stay. Since 19eb86e, P12 has no exemption in this window. |
 | A refuted member has no channels for a revision in force from before a lost registry. | Simulator | The registry may have forgotten its revocation or reset. P12's check covers channels that it was told. |
 | A revision number restarts, or an earlier state counts as held, after both an operator's disk and the registry were lost. | Both | Those are the only two copies. |
 | A replacement that an old disk acknowledged, or a patch of it, gets a higher number later. | Both | The agent learns of the lost numbers from the registry. The document must stay the same. |
-| After a lost registry, a link stays unverified towards any member without channels. | Simulator | An old disk from before the first commit looks like that of a new member. |
+| After a lost registry or any change of leader, a link stays unverified towards any member without channels. | Simulator | An old disk from before the first commit looks like that of a new member. |
 | An unverified link blocks a change with the earlier state of a lost member that it holds. | Simulator | The updates of that link were lost too. |
 | An old disk counts as lost rules, if the registry forgot its revision or its revocation, if it has only that revision's identifier, if it held a withdrawn channel, or if the revisions in force of its component contradict each other. | Simulator | Nothing shows that its document was in force, or no channels satisfy it. The oracle still has to confirm each blocked change. |
-| After a lost registry, the cooperative removes unknown names, after all other checks. Until then a what-if may be undecided on such a name. | Simulator | An unknown name cannot be told from an offline member. |
+| After a lost registry or any change of leader, the cooperative removes unknown names, after all other checks. Until then a result may list such a name. After a lost registry, a what-if may be undecided on it, so a second one follows. | Simulator | An unknown name cannot be told from an offline member. |
 | `operator/*` stands for nothing beside a declared constraint, while the two ends share no key. Once all are online, that needs an end that has lost its channels. | Both | The terms cannot be sealed. It errs towards `incomplete`. |
 | An agent whose last write failed may forget an epoch that it reported, if the registry then loses it too. | Both | It keeps answering with a full disk. Its channels are still checked. |
 | A what-if is undecided on a lossy network, or if the neighbour's stored budget is really exceeded. | Simulator | What-ifs have a timeout and a privacy budget. |
@@ -81,29 +83,29 @@ narrowed, if no product could, or if nothing promises what the check demanded.
 | 137c41e | Removed | An intact disk has its rules and its vote. |
 | a38de2a, a2c8a78 | Removed | Both states can stay in force, with the link suspended. |
 | d74c491 | Removed | A member can defer an unknown name. |
-| fd8c965 | A miss of P12, counted | A new leader could call every link to a member that has not synced `unverified`. That was not built: every failover would be a recovery, and make the neighbours of offline members `incomplete`. 21 of about 8,000 loss seeds have an unprotected channel. |
+| fd8c965 | A miss of P12, counted | A new leader could call every link to a member that has not synced `unverified`. That was not built: every failover would be a recovery, and make the neighbours of offline members `incomplete`. 21 of about 8,000 loss seeds had an unprotected channel. 19eb86e later removed this exemption, with a narrower listing. |
 | 73fbf64, 0a1ef3d, 71fbc6a | Confirmed, as they were | P3 is about the revisions of the verdict. The oracle mixed in a lost epoch's channels and saves (800003033 at 377fcab). |
 | 1222a55, 74637d6 | Confirmed, narrowed | No promise keeps a past epoch readable. The registry must now have lost it too. A loss or a revocation in another order fails (801003670, `--faults` 802214332). |
 | 28fc23f | Confirmed, narrowed | In one execution m stays on x. In the other it moves to y while b is offline. Then m's disk and the registry are lost, and the surviving state is equal. P6 blocks b's claim of x in one and commits it in the other. The link must now hold that state, after a second loss. 801007344 fails although its link does, and is not diagnosed. |
-| 636fc04, 3a6e11e | Confirmed, narrowed | After a lost registry, a name that never joined looks like an offline member whose link an old disk lacks. P12 forbids `solved` beside the latter. Names are now removed last, and no operator with a solution may list one afterwards. A refuted owner still does (seed 66), which no check reports. |
+| 636fc04, 3a6e11e | Confirmed, narrowed | After a lost registry, a name that never joined looks like an offline member whose link an old disk lacks. P12 forbids `solved` beside the latter. Names are now removed last, and no operator with a solution may list one afterwards. Since e3b9b4a, no refuted owner may either. |
 
 | Change to a check | Review by a reader who did not write it |
 | --- | --- |
-| a191d71 accepts a suspension. | Confirmed. The contradiction must now be in an epoch with that revision in force. This misses a lock saved after the last epoch (719012633). |
+| a191d71 accepts a suspension. | Confirmed. The contradiction must now be in an epoch with that revision in force. That missed a lock saved after the last epoch (719012633), until the third review. |
 | e5fbfae asserts an audit's outcome. | Confirmed. |
 | 8055d2a, 6465af6, 822805d, 846c06e, 01eea64, a303360, 8417fac, 2a1d806, f396cf3 | Confirmed. |
 | 0e373da protected only channels that a client had read. | Rejected and undone. The product cannot know of a read. |
 | 4fc2d77 let any earlier loss excuse a full disk. | Rejected and undone. |
 | ed59532 removed unknown names before the what-if. | Rejected, and replaced by eafc9b0. |
-| 5c106fc lets a refuted owner list a removed name, as 377fcab did. | Rejected. Undoing it fails loss seed 66. |
-| eafc9b0; 899b456, which corrects a303360 towards deferred neighbours (4 of 28 runs failed wrongly). | Not reviewed yet. |
+| 5c106fc lets a refuted owner list a removed name, as 377fcab did. | Rejected. Undoing it failed loss seed 66. e434c83 fixed the product, and e3b9b4a undid it. |
+| eafc9b0; 899b456, which corrects a303360 towards deferred neighbours (4 of 28 runs failed wrongly). | Confirmed later, by another reader. |
 
 | Gap | Now |
 | --- | --- |
 | A short search never stored the codebook of a nogood that it sent. | The recorder reads the unwritten rows. The seeds that failed so pass on the product of 377fcab. |
 | The consent listing of a blocked or refuted revision. | It is compared with the saved revision. |
 | A blocked change was undecided, because the lost state was unknown. | The history records the lost store's votes, and each state is solved. New runs of 633005, 634700 and 603205 are decided. |
-| A refutation was undecided, because a participant was not read at its epoch. | The clients bisect for each commit. A participant that lost its disk can still leave it open (802200014, 802200023). |
+| A refutation was undecided, because a participant was not read at its epoch. | The clients bisect for each commit. A participant that lost its disk still left it open (802200014, 802200023). Since 452beb6, the leaders' logged decisions select among the documents that the reads allow. |
 
 Chaos 633006 and 634906 passed when repeated, so `op/*` was not diagnosed on that run. Loss seeds 800017086 and 800019628 show the symptom at 377fcab,
 just after the reporter lost its disk. In the latter, the registry resends an exclusion that was sealed before the loss.
@@ -124,7 +126,7 @@ change of 14 operators needs over 300 simulated seconds and 66,000 frames.
 | An epoch moves a fixed cell during an attempt, or a premise names a channel outside that conjunction. | Nogoods that assume it hold vacuously. They can only block a change. |
 | An operator is offline after a lost registry, or beside an old disk. | Its constraints are those of every epoch that the link can be of. |
 | An operator that was taken for offline sent other channels. | A nogood must hold for one combination of the channels that it had. |
-| A history lacks an operator's result for an epoch. | Its revision is bounded by its other results. A verdict that this leaves open is `undecided`, and the run exits with 4. |
+| A history lacks an operator's result for an epoch. | Its revision is bounded by its other results, and `chaos run` takes the one that the leader logged. A verdict that this leaves open is `undecided`, and the run exits with 4. |
 | An operator has no result for an epoch, after a loss. | A history checks only channels that it has before and after, or that its lost store held last. |
 | A neighbour lost the revision in force. | A history does not check `unbound` and omitted exclusions towards it. The simulator does. |
 | An operator loses its disk and the registry, and then saves a document without its earlier consent. | P12 judges by the present documents, and the simulated client always supplies its whole file. The lost consent is not checked. |

@@ -4,7 +4,15 @@ import pytest
 
 from chanmesh.core.agent.attempt import search_pool
 from chanmesh.errors import ConflictError
-from tests.core.cooperative import CONTRADICTION, SlowSearch, create_document, create_pair, create_star
+from chanmesh.wire.peer import Frame
+from tests.core.cooperative import (
+    CONTRADICTION,
+    Cooperative,
+    SlowSearch,
+    create_document,
+    create_pair,
+    create_star,
+)
 
 UNDISTURBED_S = 0.2
 """Exceeds the latency of every change here in a healthy cooperative."""
@@ -169,3 +177,30 @@ def test_cancelled_change_is_retried_only_after_a_save_or_in_the_nightly_run(tri
     else:
         leader.request_solve(is_cold=False)
     assert cooperative.wait_for_commit("a", 6)
+
+
+def test_late_participant_of_a_closed_attempt_takes_no_peer_for_unresponsive():
+    """h has a refuted revision, so its polls are 30 s apart. Its next searches would fix the peer."""
+    cooperative = create_star()
+    cooperative.patch_document("h", CONTRADICTION)
+    cooperative.run_for(100)
+    hold = cooperative.hold_messages("a", "h", Frame)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(0.2)
+    cooperative.set_channels("a", [1])
+    assert cooperative.wait_for_commit("a", 2)
+    hold.release()
+    cooperative.run_for(6)
+    assert not cooperative.sum_counters()["peer_timeout_count"]
+
+
+def test_long_search_that_needs_an_offline_member_stays_blocked_until_that_returns():
+    cooperative = Cooperative(create_document("a", [1], differs_from="b"), create_document("b", [2, 3], "a"))
+    taken = cooperative.agents["b"].agent.in_force.assignment["x"]
+    cooperative.stop_agent("b")
+    cooperative.patch_document("a", {"cells": {"x": {"channels": [taken]}, "hard": {"channels": [100]}}})
+    agent = cooperative.agents["a"].agent
+    assert cooperative.run_until(lambda: agent.get_status().state == "blocked", 110)
+    assert not cooperative.run_until(lambda: agent.get_status().state != "blocked", 150)
+    cooperative.start_agent("b")
+    assert agent.get_status().state == "searching"

@@ -166,6 +166,10 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """How many of the sender's constraints in force do not bind."""
     session_id: Counter = 0
     """From the sender's last `Update`. A delayed sync of a replaced disk cannot have the current one."""
+    voted_peers: tuple[OperatorName, ...] | None = None
+    """While it opens a session, unless it has restarted since the last one: the links of `stored_votes`."""
+    gap_id: Identifier = b""
+    """Drawn whenever the store misses epochs. Two copies of a store may have missed different ones."""
 
 
 class SkipReason(IntEnum):
@@ -234,6 +238,8 @@ class Abort(Struct, frozen=True, array_like=True, tag=3, gc=False):
 
     attempt: AttemptId
     waiting_for: WaitingFor = ()
+    is_yield: bool = False
+    """The sender is overloaded, and also searches for this change in a joint attempt."""
 
 
 class Rechecked(Struct, frozen=True, array_like=True, tag=4, gc=False):
@@ -247,7 +253,8 @@ class Outcome(IntEnum):
     REFUTED = 1
     ABORTED = 2
     CANCELLED = 3
-    MERGED = 4
+    YIELDED = 4
+    """A joint attempt searches for its changes."""
 
 
 class Closure(Struct, frozen=True, array_like=True, gc=False):
@@ -266,8 +273,8 @@ class Closure(Struct, frozen=True, array_like=True, gc=False):
 class ReportAnswer(Struct, frozen=True, array_like=True, gc=False):
     """The leader's comparison of a report with its record. A restarted agent replays it like any entry."""
 
-    reported: tuple[int, int, Revision]
-    """The state epoch, held epoch and revision in force of the store that it applies to."""
+    reported: tuple[bytes, int, Revision]
+    """The `gap_id`, state epoch and revision in force of the store that it applies to."""
     standing: Standing
     state_epoch: int
     in_force: Revision
@@ -287,14 +294,18 @@ class LogEntry(Struct, array_like=True, gc=False):
     """The member's refuted revision from now on, which is `NO_REVISION` when the refutation ends."""
     is_migrated: bool = False
     """A registry of format 1 held the link updates."""
-    answer: ReportAnswer | None = None
-    """The member's results resume here."""
+    answer: ReportAnswer | bool = False
+    """The member's results resume here. 0.4.0 stored True, after which the member reports again."""
     possible_links: dict[str, bool] = {}
     """The neighbours that may hold a link, each with whether the member's end of it may have a cell."""
     verified_links: dict[str, bytes] = {}
     """Neighbour to the digest that both ends have sent. Empty: the neighbour holds no link."""
     complete_after: int | None = None
     """In the epoch that removes the member, if its log is kept: that has all entries after this epoch."""
+    unconfirmed: tuple[str, ...] | None = None
+    """From now on: the neighbours that a lost epoch may have moved (`core.leader.recovery`)."""
+    unknown_epoch: int = 0
+    """From that epoch until this one, an unapplied result may lack such a neighbour, so there is none."""
 
 
 ALL_MEMBERS = ""

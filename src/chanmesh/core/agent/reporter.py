@@ -1,5 +1,6 @@
 """Builds an agent's messages to the leader from its state, and orders them against its disk."""
 
+from dataclasses import dataclass
 from math import inf
 
 from chanmesh.core.agent.attempt.table import AttemptTable
@@ -8,28 +9,24 @@ from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.recovery import StoreRecovery
-from chanmesh.core.io import AgentOutput
-from chanmesh.wire.control import ChangeState, Sync, Update
+from chanmesh.wire.control import ChangeState, LogEntry, Sync, Update
 
 
+def _may_be_large(entry: LogEntry) -> bool:
+    return bool(entry.link_updates or entry.exclusions or entry.verified_links or entry.unconfirmed)
+
+
+@dataclass(eq=False)
 class StateReporter:
-    def __init__(
-        self,
-        context: AgentContext,
-        session: LeaderSession,
-        attempts: AttemptTable,
-        auditor: Auditor,
-        change: ChangeScheduler,
-        recovery: StoreRecovery,
-    ) -> None:
-        self._context = context
-        self._session = session
-        self._attempts = attempts
-        self._auditor = auditor
-        self._change = change
-        self._recovery = recovery
-        self._history = context.history
-        self._durable_epoch = context.committed.header.applied_epoch
+    _context: AgentContext
+    _session: LeaderSession
+    _attempts: AttemptTable
+    _auditor: Auditor
+    _change: ChangeScheduler
+    _recovery: StoreRecovery
+
+    def __post_init__(self) -> None:
+        self._durable_epoch = self._context.committed.header.applied_epoch
         self._log_ack_at = inf
         self._reported: object = None
         self._was_outside_band_plan = False
@@ -42,7 +39,7 @@ class StateReporter:
         self._reported_attempts.difference_update(closure.attempt for closure in update.closures)
         if self._context.revisions.saved.number > max(update.saved.number, update.in_force.number):
             self._session.request_catch_up()  # The leader takes it only from a sync with the session's id.
-        if any(entry.link_updates or entry.exclusions or entry.verified_links for entry in update.entries):
+        if any(map(_may_be_large, update.entries)):
             self._log_ack_at = min(self._log_ack_at, now + self._context.options.log_ack_delay_s)
 
     def detect_changes(self, is_available: bool) -> None:
@@ -53,15 +50,11 @@ class StateReporter:
         state = (
             context.committed.restrictions.plan_version,
             self._was_outside_band_plan and header.state_epoch,
-            (header.standing, context.revisions.saved, is_available, self._history.unbound_count),
+            (header.standing, context.revisions.saved, is_available, context.history.unbound_count),
             header.applied_epoch if self._recovery.is_report_due else None,
             header.state_epoch if context.committed.link_digests else None,
-            (
-                is_stopped and self._change.state,
-                self._change.waiting_for,
-                reports,
-                (header.refuted, header.state_epoch) if reports else None,
-            ),
+            (is_stopped and self._change.state, self._change.waiting_for),
+            reports and (reports, header.refuted, header.state_epoch),
         )
         # The leader ignores the exclusions of a sync whose state an epoch has replaced.
         exclusions = auditor.sealer.exclusions
@@ -74,10 +67,10 @@ class StateReporter:
             self._reported, self._reported_attempts = state, initiated
             self._session.request_sync()
 
-    def send_reports(self, now: float, is_available: bool, output: AgentOutput) -> float:
-        """Add the messages that are due to `output`. Return when to call again."""
+    def send_reports(self, now: float, is_available: bool) -> float:
+        """Send the messages that are due. Return when to call again."""
         context, session, attempts = self._context, self._session, self._attempts.open
-        transaction, header = context.transaction, context.committed.header
+        transaction, header, output = context.transaction, context.committed.header, context.output
         if now >= self._log_ack_at:
             self._log_ack_at = inf
             transaction.require_sync(delays_report=True)
@@ -86,40 +79,31 @@ class StateReporter:
             self._durable_epoch = header.applied_epoch
         if session.is_sync_due(now):
             # A sync may be a client's read, which waits for no vote and no row of the search.
-            messages = (
-                output.synced_control_messages if transaction.delays_report else output.control_messages
-            )
-            messages.append(self._build_sync(is_available))
+            queue = output.synced_control_messages if transaction.delays_report else output.control_messages
+            queue.append(self._build_sync(is_available))
         if attempts:
-            messages = output.synced_control_messages if transaction.needs_sync else output.control_messages
-            messages += session.collect_reports(attempts.values(), header.applied_epoch)
+            queue = output.synced_control_messages if transaction.needs_sync else output.control_messages
+            queue += session.collect_reports(attempts.values(), header.applied_epoch)
         if transaction.needs_sync:
             self._durable_epoch = header.applied_epoch  # The next step begins after the sync.
-        is_pending = self._change.state is not ChangeState.COMMITTED
-        is_waiting = (
-            attempts or is_pending or header.standing or context.committed.candidates or self._auditor.proofs
-        )
-        is_global = self._attempts.is_held or (
-            len(attempts) == 1 and next(iter(attempts.values())).id.is_global
-        )
-        return min(self._log_ack_at, session.schedule_retry(now, bool(is_waiting), is_global))
+        is_pending = self._change.state is not ChangeState.COMMITTED or header.standing
+        is_waiting = bool(is_pending or attempts or context.committed.candidates or self._auditor.proofs)
+        has_only_global = len(attempts) == 1 and next(iter(attempts.values())).id.is_global
+        retry_at = session.schedule_retry(now, is_waiting, self._attempts.is_held or has_only_global)
+        return min(self._log_ack_at, retry_at)
 
     def _build_sync(self, is_available: bool) -> Sync:
         context, attempts, session = self._context, self._attempts, self._session
         header = context.committed.header
-        votes = {
-            each.vote.vote_id: each.vote.number for each in attempts.open.values() if each.vote is not None
-        }
+        votes = {each.vote.vote_id: each.vote.number for each in attempts.open.values() if each.vote}
         self._was_outside_band_plan = bool(context.committed.restrictions.find_withdrawn(header.values))
-        is_published = (
-            header.refuted == context.revisions.saved
-            and session.answered_sequence >= self._exclusions_sequence
-        )
+        stored = {} if session.is_answered else context.committed.candidates
+        voted_peers = {peer for candidate in stored.values() for peer in candidate.links}
+        is_sealing_answered = session.answered_sequence >= self._exclusions_sequence
+        is_published = is_sealing_answered and header.refuted == context.revisions.saved
         return Sync(
             session.boot_id,
-            session.take_sequence(
-                [vote_id for vote_id in context.committed.candidates if vote_id not in votes]
-            ),
+            session.take_sequence(each for each in context.committed.candidates if each not in votes),
             header.cluster_id,
             header.applied_epoch,
             self._durable_epoch,
@@ -137,9 +121,11 @@ class StateReporter:
             None if is_published else self._auditor.sealer.exclusions,
             context.committed.restrictions.plan_version,
             self._was_outside_band_plan,
-            () if session.is_answered else tuple(context.committed.candidates),
+            tuple(stored),
             summary=self._recovery.build_summary(),
             link_digests=context.committed.link_digests.copy(),
-            unbound_count=self._history.unbound_count,
+            unbound_count=context.history.unbound_count,
             session_id=session.id,
+            voted_peers=tuple(sorted(voted_peers)) if session.id and not session.is_answered else None,
+            gap_id=header.gap_id if self._recovery.is_report_due else b"",
         )

@@ -8,11 +8,13 @@ the leader refuses its vote, and its refutation fails the audit.
 
 import os
 from collections.abc import Callable, Mapping
+from itertools import chain
 from math import inf
+from typing import cast
 
-from chanmesh.core.agent import status
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
+from chanmesh.core.agent.audit.unsat_core import build_explanation
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
@@ -21,18 +23,20 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.reporter import StateReporter
+from chanmesh.core.agent.status import build_status
 from chanmesh.core.agent.storage.replay import LogReplayer
+from chanmesh.core.agent.storage.rows import HEADER_KEY
 from chanmesh.core.agent.what_if import WhatIf, WhatIfTable
 from chanmesh.core.io import AgentOutput, StoreReader
 from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.core.transaction import Table
-from chanmesh.errors import ConflictError, PeerProtocolError, UndecidedError
+from chanmesh.errors import ConflictError, EpochUnavailableError, PeerProtocolError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.restrictions import find_held_locks
 from chanmesh.model.result import AgentState, AgentStatus, InForce, Result
-from chanmesh.wire.control import LeaderMessage, Presence, Rechecked, Standing, Update
+from chanmesh.wire.control import ChangeState, LeaderMessage, Presence, Rechecked, Standing, Update
 from chanmesh.wire.peer import AttemptId, AuditMessage, CopyMessage, CopyRequest, Frame, PeerMessage
 
 MAX_WAITING_MESSAGE_COUNT = 50_000
@@ -59,12 +63,12 @@ class Agent:
         """
         self.operator = operator
         self.completed_read = 0
-        self._context = context = AgentContext(
-            operator, store, random_bytes, options, request_vote, wall_clock
-        )
+        context = AgentContext(operator, store, random_bytes, options, request_vote, wall_clock)
+        self._context = context
         self.metadata = Table(context.transaction, "metadata/", str, bytes)
         """Rows that the core stores for its driver, and never reads."""
-        self.history = context.history
+        self.history, self.counters = context.history, context.counters
+        self.links: Mapping[str, Link] = context.committed.links
         self._revisions = context.revisions
         self._committed = context.committed
         self._recovery = recovery = StoreRecovery(context)
@@ -73,31 +77,26 @@ class Agent:
         self._auditor = Auditor(context, attempts)
         self._change = ChangeScheduler(context, attempts)
         self._what_ifs = WhatIfTable(context, attempts)
-        self._session = LeaderSession(int.from_bytes(random_bytes(7)), options)
-        self._reporter = StateReporter(
-            context, self._session, attempts, self._auditor, self._change, recovery
-        )
+        self._session = session = LeaderSession(int.from_bytes(random_bytes(7)), options)
+        self._reporter = StateReporter(context, session, attempts, self._auditor, self._change, recovery)
         self._read_deadline = -inf
         self._is_writable = not has_failed_write
         self._write_probe_at: float | None = None
         self._resume_at = inf
         self._nightly_number = 0
-        self._announced: tuple[AttemptId, ...] = ()
         self._updates: list[Update] = []
         self._messages: list[tuple[str, Frame | AuditMessage]] = []
         self._copy_messages: dict[tuple[str, type], CopyMessage] = {}
-        self._presence_changes: dict[str, Presence | None] = {}
-        """None stands for a reconnection."""
         context.peers.watch_peers(self.declarations.declarations)
         self._change.update_state(self._auditor.list_owned_notices())
 
     # Events
 
     def on_control_connected(self) -> None:
-        self._session.on_connected()
+        self._session.set_connected(True)
 
     def on_control_lost(self) -> None:
-        self._session.on_lost()
+        self._session.set_connected(False)
 
     def receive_control(self, message: LeaderMessage) -> None:
         self._updates.append(message)
@@ -115,10 +114,10 @@ class Agent:
         self._context.load.is_cpu_busy = is_busy
 
     def set_presence(self, peer: str, presence: Presence) -> None:
-        self._presence_changes[peer] = presence
+        self._context.peers.pending[peer] = presence
 
     def on_peer_reconnected(self, peer: str) -> None:
-        self._presence_changes.setdefault(peer, None)
+        self._context.peers.pending.setdefault(peer, None)
 
     def set_band_plan(self, plan: BandPlan | None, version: int) -> None:
         """Call it after each start too. A lower `version` than the present one is ignored."""
@@ -158,11 +157,8 @@ class Agent:
 
     @property
     def in_force(self) -> InForce | None:
-        return status.get_in_force(self._context)
-
-    @property
-    def links(self) -> Mapping[str, Link]:
-        return self._committed.links
+        header = self._committed.header
+        return InForce(header.in_force.number, header.values) if self._committed.is_in_force else None
 
     @property
     def applied_epoch(self) -> int:
@@ -185,10 +181,6 @@ class Agent:
         """The document with which this agent takes part in each open attempt."""
         return {state.id: state.index.document for state in self._attempts.open.values()}
 
-    @property
-    def counters(self) -> dict[str, int]:
-        return dict(self._context.counters)
-
     def save_document(
         self,
         document: Document,
@@ -201,9 +193,8 @@ class Agent:
         With `keeps_consent`, a replacement of a lost revision in force regains that revision's `accepted`.
         """
         committed = self._committed
-        number = self._recovery.take_revision_number(is_replacement, keeps_consent)
+        number = self._recovery.prepare_save(document, is_replacement, keeps_consent)
         old_locks = find_held_locks(self.document, committed.header.values)
-        self._recovery.on_save(document, is_replacement and not keeps_consent)
         self._revisions.save(document, number, idempotency)
         committed.apply_restrictions()
         if find_held_locks(document, committed.header.values).keys() - old_locks.keys():
@@ -226,19 +217,42 @@ class Agent:
         self._session.set_following(is_following)
 
     def get_result(self, epoch: int | None = None) -> Result:
-        if epoch is not None:
-            return status.get_past_result(self._context, epoch)
+        if epoch is None:
+            return self._get_latest_result()
+        if epoch > self.applied_epoch:
+            raise EpochUnavailableError(f"epoch {epoch} is after the latest known, {self.applied_epoch}")
+        if (result := self.history.find_result(epoch)) is None:
+            raise EpochUnavailableError(f"epoch {epoch} is not in the history of {self.operator!r}")
+        return result
+
+    def _get_latest_result(self) -> Result:
         if self._committed.header.lost_revision:
             raise UndecidedError(self._recovery.describe_loss())
         if not self._is_reported:
             raise UndecidedError("the store or the registry has missed epochs, and they are being compared")
-        return status.get_latest_result(self._context)
+        result = self.history.find_result(self.applied_epoch)
+        if result is not None and result.revision >= self.saved_revision:
+            return result
+        return Result(
+            self.operator,
+            self.applied_epoch,
+            self._committed.header.covered_number,
+            "pending",
+            saved_revision=self.saved_revision,
+            in_force=self.in_force,
+            unverified=self._committed.list_unverified(),
+            refuted_count=self.history.get_refuted_count(self.applied_epoch),
+        )
 
     def get_disclosure(self) -> dict[str, dict[str, int]]:
         return self._context.disclosure.count_channels(self.document, self._committed.links)
 
     def get_explanation(self) -> Explanation:
-        return status.get_explanation(self._context, self._auditor.list_standing_cores())
+        """Return this operator's part in the refutations that stand in the latest applied epoch."""
+        epoch, revision = self.applied_epoch, self._committed.header.covered_number
+        if not self.history.get_refuted_count(epoch):
+            raise EpochUnavailableError(f"epoch {epoch} refutes no revision, so it has no explanation")
+        return build_explanation(self.operator, epoch, revision, self._auditor.list_standing_cores())
 
     def start_what_if(self, document: Document) -> WhatIf:
         """A later step sets its `result`. `cancel_what_if` must release it."""
@@ -250,14 +264,17 @@ class Agent:
         self._what_ifs.remove_what_if(what_if)
 
     def get_status(self) -> AgentStatus:
-        state: AgentState | None = None
+        return build_status(self._context, self._attempts, self._get_state(), self._change.waiting_for)
+
+    def _get_state(self) -> AgentState:
         if self._committed.header.lost_revision or not self._is_reported:
-            state = "recovering"
-        elif not self._is_writable:
-            state = "unavailable"
-        elif not self._session.is_answered:
-            state = "connecting"
-        return status.build_status(self._context, self._attempts, self._change, state)
+            return "recovering"
+        if not self._is_writable:
+            return "unavailable"
+        if not self._session.is_answered:
+            return "connecting"
+        state = self._change.state
+        return "idle" if state is ChangeState.COMMITTED else cast(AgentState, state.value)
 
     # Stepping
 
@@ -271,30 +288,32 @@ class Agent:
 
     def step(self, now: float, has_backlog: bool = False) -> AgentOutput:
         """With `has_backlog`, old searches only receive, and stay due until a step without it."""
-        output, context = AgentOutput(), self._context
+        context, output = self._context, self._context.output
         wake_at = inf if self._is_writable else self._probe_store(now)
-        if self._updates:
-            self._apply_updates(now, output)
+        updates, self._updates = self._updates, []
+        for update in updates:
+            self._apply_update(update, now)
         self._apply_reachability(now)
-        copy_at = self._exchange_copies(now, output) if self._attempts.incarnation else inf
-        if (changes := self._committed.take_changes()) is not None:
-            self._rebase_attempts(*changes, now)
+        copy_at = self._exchange_copies(now) if self._attempts.incarnation else inf
+        self._rebase_attempts(now)
         if not self._is_available:
             self._messages = []
             self._attempts.leave_all_attempts()
         elif self._attempts.incarnation and self._is_reported and copy_at == inf:
-            wake_at = self._step_attempts(now, output, has_backlog)
+            wake_at = self._step_attempts(now, has_backlog)
         if now < self._read_deadline and self._committed.is_in_force and self._committed.link_digests:
             wake_at = min(wake_at, self._read_deadline)
         elif self._is_reported:
             self.completed_read = self._session.answered_sequence
         self._delete_unused_rows()
         self._reporter.detect_changes(self._is_available)
-        wake_at = min(wake_at, self._reporter.send_reports(now, self._is_available, output))
+        wake_at = min(wake_at, self._reporter.send_reports(now, self._is_available))
         wake_at = min(wake_at, copy_at, context.peers.expires_at)
         output.wake_at = wake_at if wake_at < inf else None
         output.watched = context.peers.take_new_watched()
+        self._committed.save_changed_header()
         context.transaction.move_to(output)
+        context.output = AgentOutput()
         return output
 
     def _probe_store(self, now: float) -> float:
@@ -304,23 +323,17 @@ class Agent:
         elif self._write_probe_at == inf:
             self._is_writable = True
         elif now >= self._write_probe_at or self._context.transaction.needs_sync:
-            self._committed.save_header()
+            self._context.transaction.put(HEADER_KEY, self._committed.header)
             self._context.transaction.require_sync()
             self._write_probe_at = inf
             return now
         return self._write_probe_at
 
-    def _apply_updates(self, now: float, output: AgentOutput) -> None:
-        updates, self._updates, session = self._updates, [], self._session
-        for update in updates:
-            applied_epoch = (
-                self.applied_epoch if update.cluster_id == self._committed.header.cluster_id else 0
-            )
-            if session.check_update(update, applied_epoch):
-                self._apply_update(update, now, output)
-
-    def _apply_update(self, update: Update, now: float, output: AgentOutput) -> None:
+    def _apply_update(self, update: Update, now: float) -> None:
         attempts, committed = self._attempts, self._committed
+        applied_epoch = self.applied_epoch if update.cluster_id == committed.header.cluster_id else 0
+        if not self._session.check_update(update, applied_epoch):
+            return
         was_reported = self._is_reported
         is_base_lost = self._replayer.apply_update(update)
         for vote_id in self._session.accept_update(update):
@@ -332,10 +345,10 @@ class Agent:
         if not was_reported:
             self._read_deadline = now + MAX_READ_DELAY_S
             self._change.delay_repair(now)
-        attempts.is_held, self._announced = update.is_held, update.attempts
+        attempts.is_held, attempts.announced = update.is_held, update.attempts
         self._reporter.on_update(update, now)
         if update.nightly_number:
-            self._answer_nightly_run(update.nightly_number, now, output)
+            self._answer_nightly_run(update.nightly_number, now)
         for closure in (*update.closures, *attempts.list_committed()):
             proof = self._auditor.proofs.get(closure.attempt)
             if closure.contradicting and proof is not None:
@@ -347,95 +360,83 @@ class Agent:
         if is_base_lost:
             attempts.leave_all_attempts()
         for attempt in update.attempts:
-            if attempt.is_global and (abort := attempts.follow_global_attempt(attempt, update, now)):
-                output.control_messages.append(abort)
+            if attempt.is_global:
+                attempts.follow_global_attempt(attempt, update, now)
         if self._is_writable and self._recovery.needs_new_revision(bool(self._auditor.proofs)):
             self.save_document(self.document, is_replacement=False)
         self._auditor.apply_notices(() if is_base_lost else update.proofs)
         self._change.update_state(self._auditor.list_owned_notices())
 
-    def _answer_nightly_run(self, number: int, now: float, output: AgentOutput) -> None:
+    def _answer_nightly_run(self, number: int, now: float) -> None:
         if number != self._nightly_number:
             self._nightly_number = number
             self._change.request_retry(now)
             if self._committed.is_in_force and not self._committed.passes_recheck():
-                self._context.counters["recheck_failure_count"] += 1
+                self.counters["recheck_failure_count"] += 1
                 self._recovery.on_gap(self.applied_epoch + 1, is_state_lost=True)
                 self._attempts.leave_all_attempts()
-        output.control_messages.append(Rechecked(number))
+        self._context.output.control_messages.append(Rechecked(number))
 
     def _apply_reachability(self, now: float) -> None:
-        peers, changed = self._context.peers, list[str]()
-        if peers.expires_at < inf:
-            heard = [
-                *peers.list_expired(now),
-                *(sender for sender, _ in (*self._messages, *self._copy_messages)),
-            ]
-            changed += filter(peers.mark_responsive, heard)
-        if self._presence_changes:
-            changes, self._presence_changes = self._presence_changes, {}
-            for peer, presence in changes.items():
-                if presence is None:
-                    peers.mark_responsive(peer)
-                if presence is None or peers.set_presence(peer, presence, now):
-                    changed.append(peer)
-        for peer in changed:
-            link = self._committed.links.get(peer) if self._committed.is_in_force else None
-            if link is not None and peers.is_absent(peer):
+        peers, senders = self._context.peers, (each[0] for each in chain(self._messages, self._copy_messages))
+        for peer in peers.apply_changes(senders, now):
+            if self._committed.is_in_force and peer in self.links and peers.is_absent(peer):
                 self._session.request_catch_up()  # An epoch may have removed it.
             self._change.on_reachability_changed(peer, now)
-            self._auditor.sealer.on_peer_changed(peer)
             for state in self._attempts.open.values():
                 state.on_reachability_changed(peer, now)
                 if state.id.is_global and peer not in peers.unreachable and state.is_searching_with((peer,)):
                     self._session.request_sync()  # It may have been detached on its return.
 
-    def _rebase_attempts(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
+    def _rebase_attempts(self, now: float) -> None:
+        peers, is_state_changed = self._committed.take_changes()
+        if not (peers or is_state_changed):
+            return
         self._context.peers.watch_peers(peers)
         self._context.searches.on_links_changed(peers)
-        for peer in peers:
-            self._auditor.sealer.on_peer_changed(peer)
         for state in self._attempts.open.values():
             state.rebase(peers, is_state_changed, now)
 
-    def _step_attempts(self, now: float, output: AgentOutput, has_backlog: bool) -> float:
+    def _step_attempts(self, now: float, has_backlog: bool) -> float:
         attempts, auditor = self._attempts, self._auditor
         if now < self._resume_at and not self._context.peers.is_complete:
             return self._resume_at
         self._resume_at = -inf
-        if attempts.dormant:
-            attempts.resume_attempts(now)
-        for attempt in self._announced:
-            attempts.join_attempt(attempt, now)
-        self._announced = ()
+        attempts.join_known_attempts(now)
         messages, self._messages = self._messages, []
         for sender, message in messages:
-            if not isinstance(message, Frame):
-                auditor.receive_message(sender, message, now)
-            elif self._recovery.owes_consent(sender):
-                output.peer_messages.append((sender, CopyRequest(0)))  # It retransmits the frame.
-            else:
-                attempts.deliver_frame(sender, message, now)
+            self._handle_peer_message(sender, message, now)
         wake_at = inf if attempts.is_held else self._change.schedule_attempts(now)
         self._what_ifs.reuse_answer()
         self._what_ifs.start_attempts(now)
-        wake_at = min(wake_at, attempts.step(now, output, has_backlog))
-        return min(wake_at, auditor.step(now, output))
+        wake_at = min(wake_at, attempts.step(now, has_backlog))
+        return min(wake_at, auditor.step(now))
 
-    def _exchange_copies(self, now: float, output: AgentOutput) -> float:
+    def _handle_peer_message(self, sender: str, message: PeerMessage, now: float) -> None:
+        context, copier = self._context, self._recovery.copier
+        try:
+            if isinstance(message, Frame):
+                if self._recovery.owes_consent(sender) and sender not in copier.replies:
+                    copier.request_copy(sender)  # It retransmits the frame.
+                else:
+                    self._attempts.deliver_frame(sender, message, now)
+            elif isinstance(message, AuditMessage):
+                self._auditor.receive_message(sender, message, now)
+            elif not isinstance(message, CopyRequest):
+                copier.receive_copy(sender, message)
+            elif message.epoch > self.applied_epoch:
+                self._session.request_catch_up()
+            else:
+                context.output.peer_messages.append((sender, build_copy(context, sender)))
+        except PeerProtocolError:
+            self.counters["bad_message_count"] += 1
+
+    def _exchange_copies(self, now: float) -> float:
         """Return when to step again while copies of lost ends are awaited, and otherwise `inf`."""
         messages, self._copy_messages = self._copy_messages, {}
         for (sender, _), message in messages.items() if self._is_reported else ():
-            try:
-                if not isinstance(message, CopyRequest):
-                    self._recovery.receive_copy(sender, message)
-                elif message.epoch > self.applied_epoch:
-                    self._session.request_catch_up()
-                else:
-                    output.peer_messages.append((sender, build_copy(self._context, sender)))
-            except PeerProtocolError:
-                self._context.counters["bad_message_count"] += 1
-        was_reported, wake_at = self._is_reported, self._recovery.step(now, output)
+            self._handle_peer_message(sender, message, now)
+        was_reported, wake_at = self._is_reported, self._recovery.step(now)
         if was_reported and not self._is_reported:
             self._attempts.leave_all_attempts()
             self._auditor.apply_notices(())

@@ -4,15 +4,15 @@ from collections import OrderedDict
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
-from typing import Literal
+from typing import cast
 
 from msgspec.structs import replace
 
 from chanmesh.core.leader.audits import Audit
-from chanmesh.core.leader.status import AttemptStatus, format_attempt_id
+from chanmesh.core.leader.status import AttemptKindName, AttemptStatus, format_attempt_id
 from chanmesh.core.options import LeaderOptions
 from chanmesh.wire.control import Closure, Sync, Vote
-from chanmesh.wire.peer import DIGEST_MODULUS, AttemptId, AttemptKind
+from chanmesh.wire.peer import DIGEST_MODULUS, AttemptId
 
 KEPT_VOTE_NUMBER = 0
 """The number of a vote that has outlived its session. A newer vote or revision replaces it."""
@@ -20,11 +20,6 @@ MAX_CLOSURE_COUNT = 100_000
 MAX_STALL_TIMEOUT_S = 180.0
 MAX_LISTED_NAME_COUNT = 100
 _SEARCHING_INTERVAL_S = 12.0
-_KIND_NAMES: dict[AttemptKind, Literal["change", "what-if", "cold"]] = {
-    AttemptKind.CHANGE: "change",
-    AttemptKind.WHAT_IF: "what-if",
-    AttemptKind.COLD: "cold",
-}
 
 
 @dataclass(eq=False, slots=True)
@@ -33,16 +28,12 @@ class OpenAttempt:
     opened_at: float
     active_at: float
     orphaned_at: float
-    first_opened_at: float
-    """The earliest `opened_at` of itself and the attempts that were merged into it."""
     missing: dict[str, None]
     """The initiators that have no vote."""
     voters: set[str] = field(default_factory=set)
     """The operators that have had a vote."""
     conflicted: set[str] = field(default_factory=set)
     """The operators that have reported a conflict since their last vote."""
-    is_announced: bool = False
-    """The leader opened it, and tells its initiators to join."""
     confirmed: set[str] = field(default_factory=set)
     """The initiators whose current session lists it."""
     listeners: dict[str, None] = field(default_factory=dict)
@@ -63,14 +54,11 @@ class OpenAttempt:
         """Return the initiators' votes with every vote that they need, or None while one is missing."""
         if self.missing or self.digest_sum % DIGEST_MODULUS:
             return None
-        if self.id.is_global:
-            return self.votes
-        closed = {}
-        for operator in self._iterate_needed():
-            if operator not in self.votes:
-                return None
-            closed[operator] = self.votes[operator]
-        return closed
+        if not all(name in self.votes for name in self._iterate_needed()):
+            return None
+        return (
+            self.votes if self.id.is_global else {name: self.votes[name] for name in self._iterate_needed()}
+        )
 
     @property
     def is_settled(self) -> bool:
@@ -94,7 +82,7 @@ class OpenAttempt:
         recent_at = self.active_at - _SEARCHING_INTERVAL_S
         return AttemptStatus(
             format_attempt_id(self.id.number),
-            _KIND_NAMES[self.id.kind],
+            cast(AttemptKindName, self.id.kind.name.lower().replace("_", "-")),
             self.id.initiators,
             now - self.opened_at,
             len(self.votes),
@@ -126,21 +114,15 @@ class AttemptTable:
     def list_initiated(self, operator: str) -> list[OpenAttempt]:
         return list(self._initiated.get(operator, ()))
 
-    def open_attempt(self, attempt_id: AttemptId, now: float) -> OpenAttempt:
-        attempt = self.open.get(attempt_id.number)
-        if attempt is None:
-            attempt = OpenAttempt(attempt_id, now, now, now, now, dict.fromkeys(attempt_id.initiators))
-            self.open[attempt_id.number] = attempt
-            attempt.listeners.update(attempt.missing)
-            for operator in attempt_id.initiators:
-                self._initiated.setdefault(operator, {})[attempt] = None
-        return attempt
-
-    def announce_attempt(self, attempt_id: AttemptId, initiators: Iterable[str], now: float) -> OpenAttempt:
-        attempt = self.open_attempt(attempt_id, now)
+    def open_attempt(self, attempt_id: AttemptId, members: Iterable[str], now: float) -> OpenAttempt:
+        """`members` are the initiators, or all whose votes a global attempt needs."""
+        attempt = self.open[attempt_id.number] = OpenAttempt(
+            attempt_id, now, now, now, dict.fromkeys(members)
+        )
         self.global_attempt = attempt if attempt_id.is_global else self.global_attempt
-        attempt.is_announced, attempt.missing = True, dict.fromkeys(initiators)
         attempt.listeners.update(attempt.missing)
+        for operator in attempt_id.initiators:
+            self._initiated.setdefault(operator, {})[attempt] = None
         return attempt
 
     def close_attempt(self, attempt: OpenAttempt, closure: Closure) -> None:
@@ -159,10 +141,9 @@ class AttemptTable:
     def add_vote(self, attempt: OpenAttempt, operator: str, vote: Vote, sync: Sync, now: float) -> None:
         """Keep `vote`, unless the operator's current vote is at least as new."""
         previous = attempt.votes.get(operator)
-        if previous is not None:
-            if (previous.number, previous.applied_epoch) >= (vote.number, vote.applied_epoch):
-                return
-            attempt.digest_sum -= int.from_bytes(previous.digest_sum)
+        if previous and (previous.number, previous.applied_epoch) >= (vote.number, vote.applied_epoch):
+            return
+        self.withdraw_vote(attempt, operator)
         if previous is None or (previous.links, previous.digest_sum) != (vote.links, vote.digest_sum):
             attempt.active_at = now  # A repeated vote is no progress, and must not postpone the timeout.
         attempt.votes[operator] = self._voted.setdefault(operator, {})[attempt] = vote
@@ -182,9 +163,8 @@ class AttemptTable:
         """Withdraw the votes of `operator`. Keep a global attempt's, unless `stored_votes` lacks it."""
         for attempt, vote in list(self.get_votes(operator).items()):
             if attempt.id.is_global and (stored_votes is None or vote.vote_id in stored_votes):
-                attempt.votes[operator] = self._voted[operator][attempt] = replace(
-                    vote, number=KEPT_VOTE_NUMBER
-                )
+                kept = replace(vote, number=KEPT_VOTE_NUMBER)
+                attempt.votes[operator] = self._voted[operator][attempt] = kept
             else:
                 self.withdraw_vote(attempt, operator)
 

@@ -5,18 +5,14 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
+from chanmesh import limits
 from chanmesh.core.leader import verdicts
+from chanmesh.core.leader.audits import RepeatedAudit
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.transaction import Table
-from chanmesh.wire.control import (
-    MAX_WAITING_FOR_COUNT,
-    NO_REVISION,
-    UNSEALED_WITHOUT_CONSTRAINTS,
-    ProofNotice,
-    Revision,
-)
+from chanmesh.wire.control import NO_REVISION, UNSEALED_WITHOUT_CONSTRAINTS, ProofNotice, Revision
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND, AttemptId
 
 _NO_AUDIT = (None, b"")
@@ -30,6 +26,7 @@ class ProofTable:
         self.notices: dict[int, ProofNotice] = {}
         self._by_member: defaultdict[str, dict[int, None]] = defaultdict(dict)
         self._notified: dict[str, None] = {}
+        self.audit: RepeatedAudit | None = None
         self.is_changed = True
         for proof in self.proofs.values():
             self._index_proof(proof)
@@ -37,9 +34,13 @@ class ProofTable:
     def list_proofs(self, operator: str) -> list[int]:
         return list(self._by_member.get(operator, ()))
 
-    def build_notice(self, number: int, operator: str, round_number: int) -> ProofNotice:
-        _, digest = self.proofs[number].audits.get(operator, _NO_AUDIT)
-        return replace(self.notices[number], round=round_number, digest=digest)
+    def list_notices(self, operator: str) -> tuple[ProofNotice, ...]:
+        notices, audit = [], self.audit
+        for number in self.list_proofs(operator):
+            _, digest = self.proofs[number].audits.get(operator, _NO_AUDIT)
+            round_number = audit.round if audit and number in audit.remaining else 0
+            notices.append(replace(self.notices[number], round=round_number, digest=digest))
+        return tuple(notices)
 
     def list_standing(self) -> list[int]:
         return [number for number, notice in self.notices.items() if not notice.waiting_for]
@@ -72,7 +73,7 @@ class ProofTable:
     def list_relaxations(self, attempt: AttemptId, digests: Mapping[str, bytes]) -> tuple[str, ...]:
         """Return the other participants whose saved revisions may end the contradiction of `attempt`."""
         relaxations = verdicts.list_relaxations(self.build_proof(attempt, digests, 0), attempt.initiators)
-        return tuple(sorted(relaxations)[:MAX_WAITING_FOR_COUNT])
+        return tuple(sorted(relaxations)[: limits.MAX_WAITING_FOR_COUNT])
 
     def add_proof(self, attempt: AttemptId, digests: Mapping[str, bytes], depth: int) -> bool:
         """Return False if the proof is about no saved revision any more."""
@@ -131,16 +132,7 @@ class ProofTable:
         for operator, revision in refuted.items():
             self._publish_exclusions(operator, revision)
         for number, proof in self.proofs.items():
-            owners = verdicts.list_owners(proof, refuted)
-            waiting_for = owners and (verdicts.list_relaxations(proof, refuted) or owners)
-            is_joint, is_relaxed = (
-                len(verdicts.list_owners(proof)) > 1,
-                bool(verdicts.list_relaxations(proof)),
-            )
-            notice = ProofNotice(
-                number, 0, tuple(waiting_for[:MAX_WAITING_FOR_COUNT]), is_joint, b"", is_relaxed
-            )
-            if self.notices.get(number) != notice:
+            if self.notices.get(number) != (notice := verdicts.derive_notice(proof, refuted)):
                 self.notices[number] = notice
                 self._notified.update(dict.fromkeys(proof.members))
         notified, self._notified = self._notified, {}
@@ -149,7 +141,7 @@ class ProofTable:
     def _publish_exclusions(self, owner: str, revision: Revision) -> None:
         """A refuted `owner` can learn further keys, forget some in a restart, or regain its state."""
         is_new, exclusions = self._registry.refuted.get(owner) != revision, self._find_exclusions(owner)
-        published = {} if is_new else self._registry.get_exclusions(owner)
+        published = {} if is_new else self._registry.exclusions.get(owner, {})
         merged = {
             peer: published.get(peer, each) if each in (b"", UNSEALED_WITHOUT_CONSTRAINTS) else each
             for peer, each in (published if exclusions is None else exclusions).items()

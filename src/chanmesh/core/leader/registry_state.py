@@ -51,7 +51,7 @@ class RegistryState:
         self._reset_epochs = {name: epoch for epoch, names in self._resets.items() for name in names}
         self._neighbours = Table(transaction, "neighbours/", str, Raw)
         """The encoded names, which take a tenth of the memory and are read only in a recovery."""
-        self._exclusions = Table(transaction, "exclusions/", str, dict[str, bytes])
+        self.exclusions = Table(transaction, "exclusions/", str, dict[str, bytes])
         self.summaries = Table(transaction, "epoch/", int, EpochSummary)
         self.timeline = VerdictTimeline(transaction.load("verdicts", list[tuple[int, int]]) or ())
         self._skipped = transaction.load("skipped", list[tuple[int, int]]) or []
@@ -59,9 +59,15 @@ class RegistryState:
         self._is_new = header is None
         self.header = header or RegistryHeader(FORMAT_VERSION, int.from_bytes(random_bytes(4)) + 1)
         self.update_header(term=max(self.header.term + 1, minimum_epoch))
-        self.refuted = {
-            name: record.refuted for name, record in self.records.items() if record.refuted.number
-        }
+        self.refuted = {name: each.refuted for name, each in self.records.items() if each.refuted.number}
+        self._confirmed: set[str] = set()
+        """The names for which no lost epoch can hold another state (`core.leader.recovery`)."""
+        self._listers: defaultdict[str, set[str]] = defaultdict(set)
+        """For each other name, the members that may list it as unverified."""
+        self._outdated_listers: set[str] = set()
+        for name, record in self.records.items():
+            for peer in record.unconfirmed:
+                self._listers[peer].add(name)
 
     def update_header(self, **changes: object) -> None:
         for name, value in changes.items():
@@ -93,14 +99,8 @@ class RegistryState:
 
     def list_members_naming(self, operator: str) -> list[str]:
         encoded = encode(operator)
-        return [
-            name
-            for name, row in self._neighbours.items()
-            if encoded in bytes(row) and operator in decode(row)
-        ]
-
-    def get_exclusions(self, owner: str) -> dict[str, bytes]:
-        return self._exclusions.get(owner, {})
+        rows = self._neighbours.items()
+        return [name for name, row in rows if encoded in bytes(row) and operator in decode(row)]
 
     def get_head_epoch(self, operator: str) -> int:
         """Return the last epoch that concerned `operator`."""
@@ -130,17 +130,22 @@ class RegistryState:
         index = bisect_right(self._skipped, epoch, key=lambda bounds: bounds[0]) if self._skipped else 0
         return epoch <= self.header.epoch and not (index and epoch <= self._skipped[index - 1][1])
 
-    def find_term_start(self, epoch: int) -> int | None:
-        """Return the first epoch after `epoch` that follows skipped numbers, which a rollback can hide."""
+    def find_term_start(self, epoch: int) -> int:
+        """Return the first epoch after `epoch` that follows skipped numbers, as after a rollback, or 0."""
         index = bisect_left(self._skipped, epoch, key=lambda bounds: bounds[1])
-        return self._skipped[index][1] + 1 if index < len(self._skipped) else None
+        return self._skipped[index][1] + 1 if index < len(self._skipped) else 0
+
+    def select_unconfirmed(self, names: Iterable[str]) -> list[str]:
+        """A first leader has lost no epoch, and a recovery has left every link unverified."""
+        if not self.find_term_start(self.header.base_epoch):
+            return []
+        return [name for name in names if name not in self._confirmed]
 
     @property
     def verdict(self) -> Verdict | None:
         """None before the first epoch, and while a recovering registry has no member's report."""
-        is_unknown = self.header.base_epoch and all(
-            r.standing is Standing.UNREPORTED for r in self.records.values()
-        )
+        has_report = any(record.standing is not Standing.UNREPORTED for record in self.records.values())
+        is_unknown = self.header.base_epoch and not has_report
         if is_unknown or not self.header.epoch or self.header.is_held:
             return None
         return "partial" if self.refuted else "solved"
@@ -177,6 +182,7 @@ class RegistryState:
     ) -> None:
         if not self.is_in_force(operator):
             self.resend_exclusions(operator)
+        self.confirm_member(operator)
         self.update_record(
             operator,
             state_epoch=state_epoch,
@@ -188,8 +194,28 @@ class RegistryState:
         if summary.neighbours is not None:
             self._neighbours.put(operator, Raw(encode(summary.neighbours)))
 
+    def update_unconfirmed(self, operator: str, peers: Iterable[str] = ()) -> None:
+        """Have `operator` list `peers` too, and no confirmed name."""
+        listed = self.get_record(operator).unconfirmed
+        names = tuple(sorted(self.select_unconfirmed({*listed, *peers})))
+        if names != listed:
+            self.update_record(operator, unconfirmed=names)
+            self.open_entry(operator).unconfirmed = names
+            for peer in names:
+                self._listers[peer].add(operator)
+
+    def confirm_member(self, operator: str) -> None:
+        self._confirmed.add(operator)
+        self._outdated_listers.update(self._listers.pop(operator, ()))
+
+    def prune_unconfirmed(self) -> None:
+        """Rewrite each list once in a step, since thousands of a hub's neighbours can return in one."""
+        listers, self._outdated_listers = self._outdated_listers, set()
+        for lister in sorted(listers):
+            self.update_unconfirmed(lister)
+
     def resend_exclusions(self, operator: str) -> None:
-        for owner, exclusions in self._exclusions.items():
+        for owner, exclusions in self.exclusions.items():
             if operator in exclusions:
                 self.open_entry(operator).exclusions[owner] = exclusions[operator]
 
@@ -199,17 +225,18 @@ class RegistryState:
         self.open_entry(operator).refuted = self.refuted[operator] = revision
         if not revision.number:
             del self.refuted[operator]
-        previous = self.get_exclusions(operator)
+        previous = self.exclusions.get(operator, {})
         for peer in previous | exclusions:
             if self.is_in_force(peer) and previous.get(peer) != exclusions.get(peer):
                 self.open_entry(peer).exclusions[operator] = exclusions.get(peer)
         if exclusions:
-            self._exclusions.put(operator, exclusions)
+            self.exclusions.put(operator, exclusions)
         else:
-            self._exclusions.remove(operator)
+            self.exclusions.remove(operator)
 
     def remove_member(self, operator: str) -> None:
         """Announce a reset also for a member without a record, whose neighbours may hold links."""
+        self.confirm_member(operator)
         if operator not in self.records and self._reset_epochs.get(operator, -1) >= self.header.base_epoch:
             return
         if operator in self.refuted:
@@ -254,9 +281,8 @@ class RegistryState:
         self.summaries.put(summary.epoch, summary)
         is_solve = summary.kind in _SOLVE_KINDS
         epochs = [epoch for epoch, each in self.summaries.items() if (each.kind in _SOLVE_KINDS) is is_solve]
-        self.summaries.remove(
-            *epochs[: -(MAX_SOLVE_SUMMARY_COUNT if is_solve else self._options.history_length)]
-        )
+        kept_count = MAX_SOLVE_SUMMARY_COUNT if is_solve else self._options.history_length
+        self.summaries.remove(*epochs[:-kept_count])
         return entries
 
     def _add_reset(self, operator: str) -> None:

@@ -85,14 +85,18 @@ class Recorder(Observer):
         self._reported: dict[tuple[str, int], Read] = {}
         self._revoked: set[str] = set()
         """Revoked members that no epoch has taken out of force yet."""
+        self._failed_writers: set[str] = set()
+        """The operators whose disk has been full at any time."""
         self._last_channels: dict[str, dict[str, int] | None] = {}
-        self._last_epoch = 0
+        self._state_epochs: dict[str, int] = {}
+        self._last_epoch = self._last_term = 0
 
     def log(self, text: str) -> None:
         if self._trace is not None:
             self._trace(f"{self._scheduler.now:8.3f} {text}")
 
     def record_result(self, result: Result) -> None:
+        self.history.unsynced_results.discard((result.operator, result.epoch))
         answers = self.history.results.setdefault((result.operator, result.epoch), [])
         if result not in answers:
             self.log(f"{result}")
@@ -156,8 +160,22 @@ class Recorder(Observer):
     def on_agent_start(self, driver: AgentDriver) -> None:
         self.log(f"{driver.operator} starts")
         self._applied_epochs.pop(driver.operator, None)
+        self._record_unsynced_results(driver)
         self._revoked.discard(driver.operator)
         self.on_start(driver)
+
+    def _record_unsynced_results(self, driver: AgentDriver) -> None:
+        """A read waits for the fsync of its epoch, unless a write has failed."""
+        operator = driver.operator
+        if driver.epoch_on_full_disk is not None:
+            self._failed_writers.add(operator)
+        if operator in self._failed_writers:
+            return
+        read_epochs = [each.result.epoch for each in self.history.reads if each.result.operator == operator]
+        last_epoch = max([driver.agent.applied_epoch, *read_epochs])
+        self.history.unsynced_results.update(
+            key for key in self.history.results if key[0] == operator and key[1] > last_epoch
+        )
 
     def on_agent_step(self, driver: AgentDriver, output: AgentOutput) -> None:
         self._record_attempts(driver, output)
@@ -245,9 +263,11 @@ class Recorder(Observer):
             message = decode_message(sender, receiver, payload)
             self.log(f"{sender or 'leader'} -> {receiver or 'leader'}: {message}")
 
-    def on_leader_receive(self, message: AgentMessage) -> None:
+    def on_leader_receive(self, operator: str, message: AgentMessage) -> None:
         if not isinstance(message, Sync):
             return
+        if message.standing is Standing.CURRENT and message.state_epoch == self._state_epochs.get(operator):
+            self.history.shown_states.setdefault(operator, []).append(self._scheduler.now)
         for rollback in self.history.rollbacks:
             if any(
                 rollback.has_lost(each) and each.number == message.applied_epoch
@@ -261,6 +281,9 @@ class Recorder(Observer):
 
     def on_registry_write(self, rows: Mapping[str, bytes]) -> None:
         header = msgpack.decode(rows[HEADER_KEY], type=RegistryHeader)
+        if self._last_term not in (0, header.term):
+            self.history.leader_changes.append(self._scheduler.now)
+        self._last_term = header.term
         if header.epoch != self._last_epoch:
             self._record_epoch(header, rows)
         self._last_epoch = header.epoch
@@ -282,6 +305,9 @@ class Recorder(Observer):
             name: self._find_in_force(row.in_force)
             for name, row in records.items()
             if row.in_force.number and row.standing is not Standing.UNREPORTED
+        }
+        self._state_epochs = {
+            name: records[name].state_epoch for name in in_force if records[name].standing is Standing.CURRENT
         }
         refuted = {name: self._revisions[row.refuted] for name, row in records.items() if row.refuted.number}
         committed = {

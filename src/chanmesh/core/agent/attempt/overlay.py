@@ -6,15 +6,17 @@ differences apply to the new one. Without a verified link the ends send everythi
 """
 
 from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
 
 from msgspec import Struct
 from msgspec.msgpack import encode
 
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.binding import validate_handshake
+from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.guard import satisfies_document
 from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState, build_end, map_values
+from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.peer import AttemptId, LinkHandshake
 
@@ -55,8 +57,8 @@ class LinkOverlay:
         self.context = context
         self._committed = context.committed
         self.attempt = attempt
-        self._is_initiator = attempt.has_initiator(context.operator)
-        self._verifies_links = self._is_initiator
+        self.timer_factor = context.options.get_timer_factor(attempt.is_global)
+        self.is_initiator = self._verifies_links = attempt.has_initiator(context.operator)
         self._changed: dict[str, None] = {}
 
     def take_changed(self) -> dict[str, None]:
@@ -72,21 +74,24 @@ class LinkOverlay:
             return
         relayed_bytes, peers = 0, self.context.peers
         peers.watch_peers(changed := index.find_changed_peers(committed.index))
-        is_unbound = committed.link_digests and changed and all(map(peers.is_absent, changed))
-        is_alone = len(self.attempt.initiators) == 1
+        suspended = committed.contradicting.intersection(changed) - index.declarations.keys()
+        is_unbound = changed and all(peer in suspended or peers.is_absent(peer) for peer in changed)
+        is_alone = committed.link_digests and len(self.attempt.initiators) == 1
         if is_unbound and is_alone and satisfies_document(index.document, committed.header.values):
-            self.fixed = set(committed.link_digests)  # Nothing moves, so a blocked repair must not delay it.
+            # Nothing moves, so the blocked repair of another link must not delay it.
+            self.fixed = committed.link_digests.keys() - suspended
         for peer in changed:
             relayed_bytes += len(encode(index.get_declaration(peer)))
             self.open_link(peer).is_oversized = relayed_bytes > MAX_RELAYED_BYTES
         oversized = [peer for peer, link in self.links.items() if link.is_oversized]
-        self.update_links([*oversized, *filter(self._is_reachable, committed.unverified)])
+        self.update_links([*oversized, *filter(self.is_reachable, committed.unverified)])
 
     def open_unverified_links(self) -> None:
         """Draw in the reachable ends of the unverified links, which would otherwise pin the own cells."""
         if not self._verifies_links:
             self._verifies_links = True
-            self.update_links(filter(self._is_reachable, self._committed.link_digests))
+            unverified = self._committed.link_digests
+            self.update_links(peer for peer in unverified if peer in self.links or self.is_reachable(peer))
 
     def reset_links(self, detached: frozenset[str]) -> None:
         """Forget what the `detached` and the fixed peers have sent, for a new search."""
@@ -106,15 +111,14 @@ class LinkOverlay:
     def update_links(self, peers: Iterable[str]) -> None:
         """Add or refresh the entries of `peers` from the document, the committed state and the directory."""
         for peer in peers:
-            own, link = self.index.get_declaration(peer), self.links.get(peer)
-            if link is None:
-                link = self.links[peer] = TentativeLink(own)
+            own = self.index.get_declaration(peer)
+            link = self.links[peer] = self.links.get(peer) or TentativeLink(own)
             link.own, link.base = own, self._committed.links.get(peer)
-            is_reachable = link.has_received_frame or self._is_reachable(peer)
+            is_reachable = link.has_received_frame or self.is_reachable(peer)
             link.is_full = is_reachable and (link.is_full or self._needs_full_link(peer, link))
             self._resolve_end(peer, link)
 
-    def _is_reachable(self, peer: str) -> bool:
+    def is_reachable(self, peer: str) -> bool:
         return peer not in self.fixed and self.context.peers.is_reachable(peer, self.attempt)
 
     def _needs_full_link(self, peer: str, link: TentativeLink) -> bool:
@@ -122,7 +126,7 @@ class LinkOverlay:
             return self.attempt.is_global or link.is_oversized
         if link.handshake.declaration is not None or link.received_values:
             return True
-        return self._is_initiator and bool(link.own.cells) if link.base is None else self._verifies_links
+        return self.is_initiator and bool(link.own.cells) if link.base is None else self._verifies_links
 
     def _resolve_end(self, peer: str, link: TentativeLink) -> None:
         handshake, base, values = link.handshake, link.base, link.received_values
@@ -136,10 +140,8 @@ class LinkOverlay:
             else:
                 link.end = base.peer
         if link.end is None and link.declaration is not None and values is not None:
-            try:
+            with suppress(KeyError):  # Only one end has applied an epoch that changed this link.
                 link.end = build_end(link.declaration, values)
-            except KeyError:
-                link.end = None  # The peer has applied an epoch that changed this link, or this agent has.
         self._changed[peer] = None
         is_unknown = link.end is None and (link.is_full or base is not None)
         if is_unknown or (link.needs_reply and not link.has_received_frame):
@@ -151,7 +153,10 @@ class LinkOverlay:
         link = self.open_link(peer)
         is_first, link.has_received_frame = not link.has_received_frame, True
         if handshake is not None:
-            validate_handshake(handshake, peer, self.context.operator)
+            if handshake.declaration is not None:
+                validate_declaration(handshake.declaration, self.context.operator)
+            elif handshake.is_full:
+                raise PeerProtocolError(f"{peer!r} sent a full handshake without a declaration")
             link.handshake, link.received_values = handshake, None
         if values is not None:
             link.received_values = values

@@ -5,11 +5,11 @@ from math import inf
 
 from msgspec.structs import replace
 
+from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.io import AgentOutput
-from chanmesh.errors import PeerProtocolError
+from chanmesh.core.options import FIRST_TURN_S
 from chanmesh.model.what_if import NeighbourWhatIf
 from chanmesh.wire.control import Abort, Closure, Outcome, Presence, Revision, Update
 from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
@@ -17,6 +17,9 @@ from chanmesh.wire.peer import AttemptId, AttemptKind, Frame
 MAX_CLOSED_COUNT = 1_024
 MAX_WHAT_IF_COUNT = 100
 YOUNG_AGE_S = 1.0
+MAX_STEP_DELAY_S = 0.2
+OVERLOAD_DURATION_S = 2.0
+"""An agent is overloaded once all its steps of this long were over `MAX_STEP_DELAY_S` late."""
 
 
 class AttemptTable:
@@ -25,12 +28,14 @@ class AttemptTable:
         self.open: dict[int, AttemptState] = {}
         self.dormant = dict(context.rows.stored)
         """The attempts that were open before a restart, until they are resumed."""
+        self.announced: tuple[AttemptId, ...] = ()
         self.incarnation = 0
         self.is_held = False
         self.what_ifs: deque[NeighbourWhatIf] | tuple[()] = ()
         self._closed: dict[int, None] = {}
         self._kept_values: dict[int, dict[str, int]] = {}
         self._has_skipped_old = False
+        self._wake_at = self._late_since = inf
 
     def list_ids(self) -> tuple[AttemptId, ...]:
         return (*(each.id for each in self.open.values()), *(attempt for attempt, _ in self.dormant.values()))
@@ -54,12 +59,11 @@ class AttemptTable:
         retry_count: int,
         now: float,
         index: DeclarationIndex | None = None,
+        yield_count: int = 0,
     ) -> AttemptState:
-        context = self._context
+        context, cluster_id = self._context, self._context.committed.header.cluster_id
         number = int.from_bytes(context.random_bytes(7))
-        attempt = AttemptId(
-            context.committed.header.cluster_id, number, kind, (context.operator,), retry_count
-        )
+        attempt = AttemptId(cluster_id, number, kind, (context.operator,), retry_count, yield_count)
         return self._add_attempt(attempt, revision, now, index)
 
     def join_attempt(self, attempt: AttemptId, now: float) -> AttemptState | None:
@@ -91,7 +95,7 @@ class AttemptTable:
             revision = self.dormant[attempt.number][1]
             is_usable = revision.number >= in_force.number and context.revisions.find_document(revision)
             return revision if is_usable else None
-        if len(attempt.initiators) == 1:
+        if not attempt.is_joint:
             return None
         return committed.held_revision if committed.header.refuted == saved else self.select_saved()
 
@@ -116,12 +120,14 @@ class AttemptTable:
     def _add_attempt(
         self, attempt: AttemptId, revision: Revision, now: float, index: DeclarationIndex | None = None
     ) -> AttemptState:
-        state = AttemptState(self._context, attempt, self.incarnation, revision, now, index)
+        """`index` is that of a what-if's document, which replaces the document of `revision`."""
+        overlay = LinkOverlay(self._context, attempt, index or self._context.committed.get_index(revision))
+        state = AttemptState(overlay, self.incarnation, revision, now)
         self.open[attempt.number], state.start_values = state, self._kept_values.pop(attempt.number, None)
         return state
 
-    def follow_global_attempt(self, attempt: AttemptId, update: Update, now: float) -> Abort | None:
-        """Go on without the detached members. Return an abort if this agent has left, and is not listed."""
+    def follow_global_attempt(self, attempt: AttemptId, update: Update, now: float) -> None:
+        """Go on without the detached members. Send an abort if this agent has left, and is not listed."""
         context, number = self._context, attempt.number
         detached = context.peers.get_detached(attempt).union(update.detached)
         context.peers.detached = {number: detached}
@@ -132,12 +138,15 @@ class AttemptTable:
         elif (state := self.open.get(number)) is not None and state.is_searching_with(detached):
             context.counters["search_restart_count"] += 1
             state.restart_search(update.version[1], now)
-        return Abort(attempt) if number in self._closed and context.operator not in update.detached else None
+        if number in self._closed and context.operator not in update.detached:
+            context.output.control_messages.append(Abort(attempt))
 
-    def resume_attempts(self, now: float) -> None:
-        for attempt, _ in list(self.dormant.values()):
-            if self.join_attempt(attempt, now) is None:
+    def join_known_attempts(self, now: float) -> None:
+        """Resume the dormant attempts, and join those that the leader has announced."""
+        for attempt in [*(each for each, _ in self.dormant.values()), *self.announced]:
+            if self.join_attempt(attempt, now) is None and attempt.number in self.dormant:
                 self.leave_attempt(attempt.number)
+        self.announced = ()
 
     def leave_attempt(self, number: int) -> AttemptState | None:
         self.dormant.pop(number, None)
@@ -165,17 +174,20 @@ class AttemptTable:
         state = self.open.get(frame.attempt.number)
         if state is None and frame.base != frame.sequence:
             state = self.join_attempt(frame.attempt, now)
-        try:
-            if state is not None:
-                state.receive_frame(sender, frame, now)
-        except PeerProtocolError:
-            self._context.counters["bad_message_count"] += 1
+        if state is not None:
+            state.receive_frame(sender, frame, now)
 
-    def step(self, now: float, output: AgentOutput, has_backlog: bool) -> float:
+    def step(self, now: float, has_backlog: bool) -> float:
         """Step the attempts that are due, the young ones first. Return when to step again.
 
         With `has_backlog`, old searches wait. So do retries, or the timeouts that it causes would prolong it.
         """
+        if max(now - self._wake_at, self._context.load.inbox_delay_s) > MAX_STEP_DELAY_S:
+            self._late_since = min(self._late_since, now)
+            if now >= self._late_since + OVERLOAD_DURATION_S:
+                self._yield_attempts(now)
+        elif now >= self._wake_at or not self.open:
+            self._late_since = inf
         old, has_young = [], False
         for state in self.open.values():
             if now < state.wake_at and not state.is_vote_postponed:
@@ -183,17 +195,26 @@ class AttemptTable:
             if state.is_searching and now - state.started_at >= YOUNG_AGE_S and not state.is_vote_postponed:
                 old.append(state)
             elif not (has_backlog and state.id.retry_count):
-                state.step(now, output)
+                state.step(now)
                 has_young = True
         self._has_skipped_old = bool(old) and has_young and not self._has_skipped_old
         for state in () if self._has_skipped_old or has_backlog else old:
-            state.step(now, output)
+            state.step(now)
             self.open[state.id.number] = self.open.pop(state.id.number)
             if state.wake_at <= now:
                 break  # It has used a whole slice of local solving, and such searches take turns.
-        wake_at = inf
+        self._wake_at = inf
         for number, state in self.open.items():
-            wake_at = min(wake_at, state.wake_at)
+            self._wake_at = min(self._wake_at, state.wake_at)
             if state.is_batching:
-                output.batched_attempts.append(number)
-        return wake_at
+                self._context.output.batched_attempts.append(number)
+        return self._wake_at
+
+    def _yield_attempts(self, now: float) -> None:
+        """End the attempts that have had their turn, and whose changes a joint attempt searches for."""
+        merged = {(name,) for each in self.open.values() if each.id.is_joint for name in each.id.initiators}
+        for state in self.open.values():
+            is_merged = state.id.kind is AttemptKind.CHANGE and state.id.initiators in merged
+            turn_ends_at = state.started_at + FIRST_TURN_S * 2**state.id.yield_count
+            if is_merged and state.is_searching and now >= turn_ends_at:
+                state.abort = state.abort or Abort(state.id, is_yield=True)

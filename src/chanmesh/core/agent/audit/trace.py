@@ -8,13 +8,13 @@ the shortest paths in the derivation, and not of the longest.
 """
 
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
+from dataclasses import dataclass
 from math import inf
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from chanmesh.core.agent.audit.unsat_core import UnsatCore, list_usable_constraints
+from chanmesh.core.agent.audit.unsat_core import UnsatCore, are_usable
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.declarations import DeclarationIndex
@@ -26,41 +26,35 @@ from chanmesh.wire.peer import (
     DIGEST_MODULUS,
     FIRST_AUDIT_ROUND,
     AttemptId,
-    PeerMessage,
     TraceReply,
     TraceRequest,
     UsedConstraint,
 )
-
-if TYPE_CHECKING:
-    from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 
 RETRY_INTERVAL_S = 1.5
 CHECKS_PER_STEP = 8
 MAX_BATCH_SIZE = 200
 
 
+@dataclass(eq=False)
 class Trace:
-    def __init__(
-        self,
-        context: AgentContext,
-        attempt: AttemptId,
-        round_number: int,
-        index: DeclarationIndex,
-        declarations: Mapping[str, Declaration],
-        core_cells: Iterable[str] = (),
-    ) -> None:
-        """The steps are checked against `index` and the links. `declarations` replace committed ends."""
-        self.round = round_number
+    _context: AgentContext
+    _attempt: AttemptId
+    round: int
+    _index: DeclarationIndex
+    _known: UnsatCore
+    """The steps are checked against `_index` and the links. The ends in this core take precedence."""
+    _empty_nogood_id: bytes | None
+
+    def __post_init__(self) -> None:
+        # Most agents never audit, so they do not pay for the checker's imports.
+        from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
+
         self.core = UnsatCore()
         self.result: AuditResult | None = None
         """As of the last time that every received request was checked."""
-        self._context = context
-        self._attempt = attempt
-        self._index = index
-        self._core_cells = tuple(core_cells)
-        self._declarations = {**context.committed.collect_verified_declarations(), **declarations}
-        self._verifier: ProofStepVerifier | None = None
+        ends = self._context.committed.collect_verified_declarations() | self._known.declarations
+        self._verifier = ProofStepVerifier(self._index, ends, self._attempt.tag, tuple(self._known.cells))
         self._nogoods: dict[bytes, Nogood] = {}
         self._waiting: dict[bytes, list[Derivation]] = {}
         """For each premise that its author has yet to send, the own steps that lack no earlier one."""
@@ -72,18 +66,15 @@ class Trace:
         self._unsent_codebooks: dict[tuple[str, bytes], Codebook] = {}
         self._served: set[bytes] = set()
         self._unanswered: dict[bytes, tuple[str, TraceRequest]] = {}
-        self._outbox: list[tuple[str, PeerMessage]] = []
         self._retry_at = inf
-
-    def open_root(self, nogood_id: bytes) -> None:
-        self._open_steps([nogood_id], 1)
-        nogood = self._nogoods.get(nogood_id)
-        self._is_failed = self._is_failed or nogood is None or not nogood.is_empty or bool(nogood.offline)
+        if self._empty_nogood_id is not None:
+            self._open_steps([self._empty_nogood_id], 1)
+            root = self._nogoods.get(self._empty_nogood_id)
+            self._is_failed |= root is None or not root.is_empty or bool(root.offline)
 
     def receive_request(self, sender: str, request: TraceRequest) -> None:
         if request.token not in self._served:
             if request.declaration is not None:
-                validate_declaration(request.declaration, self._context.operator)
                 self._register_constraints(sender, request.constraints, request.declaration)
             self._register_codebooks(request.codebooks)
             self._served.add(request.token)
@@ -91,7 +82,7 @@ class Trace:
             self._open_steps(request.nogood_ids, request.depth)
         nogoods = [self._nogoods[each] for each in request.nogood_ids if each in self._nogoods]
         own = [nogood for nogood in nogoods if nogood.author == self._context.operator]
-        self._outbox.append((sender, TraceReply(self._attempt, request.token, own)))
+        self._context.output.peer_messages.append((sender, TraceReply(self._attempt, request.token, own)))
 
     def receive_reply(self, sender: str, reply: TraceReply) -> None:
         receiver, request = self._unanswered.get(reply.token, (None, None))
@@ -108,8 +99,8 @@ class Trace:
         missing = next((each.id for each in derivation.premises if each.id in self._waiting), None)
         (self._ready if missing is None else self._waiting[missing]).append(derivation)
 
-    def step(self, now: float, messages: list[tuple[str, PeerMessage]]) -> float:
-        """Check some steps, add this step's messages to `messages`, and return when to step again."""
+    def step(self, now: float) -> float:
+        """Check some steps, repeat the unanswered requests, and return when to step again."""
         self._check_steps()
         if not (self._ready or self._waiting) or self._is_failed:
             self._register_used_entries()
@@ -118,10 +109,8 @@ class Trace:
             self._unsent_codebooks = {}
             digest = (self._digest % DIGEST_MODULUS).to_bytes(16)
             self.result = AuditResult(self.round, digest, self._depth, self._is_failed)
-        messages += self._outbox
-        self._outbox = []
         if now >= self._retry_at:
-            messages += self._unanswered.values()
+            self._context.output.peer_messages += self._unanswered.values()
             self._retry_at = inf
         self._retry_at = min(self._retry_at, now + RETRY_INTERVAL_S) if self._unanswered else inf
         return now if self.has_work else self._retry_at
@@ -138,7 +127,9 @@ class Trace:
             if (nogood_id := stack.pop()) in self._nogoods:
                 continue
             derivation = context.rows.load_derivation(self._attempt.number, nogood_id)
-            if derivation is None or not self._has_own_id(derivation, nogood_id):
+            # The id is a hash over the content and the premises' ids, which rules out cycles and edits.
+            is_intact = derivation is not None and derivation.compute_id(self._attempt.tag) == nogood_id
+            if derivation is None or not is_intact or derivation.nogood.author != context.operator:
                 self._is_failed = True
                 continue
             self._nogoods[nogood_id], self._depth = derivation.nogood, max(self._depth, depth)
@@ -164,15 +155,8 @@ class Trace:
                 self._is_failed |= known.cell != codebook.cell or any(old != new for old, new in pairs)
             if known is None or len(known.channels) < len(codebook.channels):
                 self._codebooks[key] = codebook
-                if codebook.owner in self._declarations:
+                if codebook.owner in self._verifier.declarations:
                     self._unsent_codebooks[key] = codebook
-
-    def _has_own_id(self, derivation: Derivation, nogood_id: bytes) -> bool:
-        """The id is a hash over the content and the premises' ids, which rules out cycles and edits."""
-        return (
-            derivation.nogood.author == self._context.operator
-            and derivation.compute_id(self._attempt.tag) == nogood_id
-        )
 
     def _send_request(
         self, peer: str, depth: int, nogood_ids: list[bytes], used: list[UsedConstraint], *codebooks: Codebook
@@ -184,17 +168,15 @@ class Trace:
         )
         self._digest += int.from_bytes(token)
         self._unanswered[token] = (peer, request)
-        self._outbox.append((peer, request))
+        self._context.output.peer_messages.append((peer, request))
 
     def _check_steps(self) -> None:
         for _ in range(CHECKS_PER_STEP):
             if not self.has_work:
                 return
-            derivation, verifier = self._ready[0], self._get_verifier()
+            premises, verifier = self._ready[0].premises, self._verifier
             if not self._is_checking:
-                verifier.start_step(
-                    derivation, [self._nogoods[premise.id] for premise in derivation.premises]
-                )
+                verifier.start_step(self._ready[0], [self._nogoods[premise.id] for premise in premises])
             is_valid = verifier.continue_step()
             self._is_checking = is_valid is None
             if is_valid is None:
@@ -203,38 +185,22 @@ class Trace:
             self._is_failed = not is_valid
             self._ready.popleft()
 
-    def _get_verifier(self) -> "ProofStepVerifier":
-        if self._verifier is None:
-            # Most agents never audit, so they do not pay for the checker's imports.
-            from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
-
-            self._verifier = ProofStepVerifier(
-                self._index, self._declarations, self._attempt.tag, self._core_cells
-            )
-        return self._verifier
-
     def _register_used_entries(self) -> None:
         """Add what the checked steps needed to `core`, and tell the other end of each new constraint."""
         # A later round may pick a redundant constraint that its other end has deleted since.
-        if self._verifier is None or self.round != FIRST_AUDIT_ROUND:
+        if self.round != FIRST_AUDIT_ROUND:
             return
-        entries, core, index = self._verifier.used, self.core, self._index
-        core.cells.update((name, index.document.cells[name]) for name in sorted(entries.cells))
-        core.rules.update((name, index.document.rules[name]) for name in sorted(entries.rules))
-        for peer in sorted(entries.links):
-            core.declarations.setdefault(peer, self._declarations[peer])
-        for peer in sorted({peer for peer, _, _ in entries.constraints}):
-            usable = list_usable_constraints(index.get_declaration(peer), self._declarations[peer])
-            used = [each for each in usable if (peer, each.name, each.is_own) in entries.constraints]
-            if new := [
-                replace(each, is_own=not each.is_own)
-                for each in used
-                if core.add_constraint(peer, each, index)
-            ]:
-                self._send_request(peer, 0, [], new)
+        used, core = self._verifier.used, self.core
+        core.cells |= used.cells
+        core.rules |= used.rules
+        core.declarations = used.declarations | core.declarations
+        for peer, constraints in sorted(used.constraints.items()):
+            if new := [each for each in constraints if core.add_constraint(peer, each, self._index)]:
+                self._send_request(peer, 0, [], [replace(each, is_own=not each.is_own) for each in new])
 
     def _register_constraints(self, peer: str, used: list[UsedConstraint], declaration: Declaration) -> None:
-        if not set(list_usable_constraints(self._index.get_declaration(peer), declaration)).issuperset(used):
+        validate_declaration(declaration, self._context.operator)
+        if not are_usable(used, self._index.get_declaration(peer), declaration):
             self._is_failed = True
             return
         self.core.declarations[peer] = declaration

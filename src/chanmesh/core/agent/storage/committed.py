@@ -5,6 +5,8 @@ other, because naming an operator in force for the first time needs that operato
 """
 
 from collections.abc import Callable, Mapping
+from copy import copy
+from sys import intern
 
 from msgspec.structs import replace
 
@@ -13,7 +15,7 @@ from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion
-from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkState, build_end, compute_link_digest
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link, build_end, compute_link_digest
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header
 from chanmesh.core.transaction import Table, Transaction
@@ -35,8 +37,7 @@ class CommittedState:
         self._revisions = revisions
         header = transaction.load(HEADER_KEY, Header)
         self.header = header or Header(FORMAT_VERSION, random_bytes(32))
-        if header is None:
-            self.save_header()
+        self._stored_header = copy(header)
         self.links = Table(transaction, "link/", str, Link)
         self.candidates = Table(transaction, "vote/", bytes.fromhex, Candidate)
         self.exclusions = Table(transaction, "exclusion/", str, Exclusion)
@@ -117,15 +118,11 @@ class CommittedState:
     ) -> StateSummary:
         """Unless `is_whole`, it omits unchanged neighbours. Only changed declarations are hashed."""
         (old, total), new, key = self._hashed, index.declarations, self.recovery_key
-        changed = find_changed_names(old, new)
-        for sign, declarations in ((-1, old), (1, new)):
-            total += sign * hash_declarations(
-                key, [(n, declarations[n]) for n in changed if n in declarations]
-            )
-        self._hashed, named = (new, total), self.index.declarations
-        is_whole = is_whole or any(
-            (peer in named) != (peer in new) for peer in find_changed_names(named, new)
-        )
+        changed, named = find_changed_names(old, new), self.index.declarations
+        total -= hash_declarations(key, [(peer, old[peer]) for peer in changed if peer in old])
+        total += hash_declarations(key, [(peer, new[peer]) for peer in changed if peer in new])
+        self._hashed = (new, total)
+        is_whole |= any((peer in named) != (peer in new) for peer in find_changed_names(named, new))
         fingerprint = compute_fingerprint(key, total, index.peers_by_cell, values)
         return StateSummary(revision, fingerprint, tuple(sorted(new)) if is_whole else None)
 
@@ -138,11 +135,7 @@ class CommittedState:
         self.restrictions.retain_revisions(self._indexes)
 
     def collect_verified_declarations(self) -> dict[str, Declaration]:
-        return {
-            peer: link.peer.declaration
-            for peer, link in self.links.items()
-            if link.state is LinkState.VERIFIED
-        }
+        return {peer: link.peer.declaration for peer, link in self.links.items() if not link.state}
 
     def list_unbound(self) -> tuple[str, ...]:
         unbound = [name for names in self._unbound.values() for name in names]
@@ -152,7 +145,9 @@ class CommittedState:
         return tuple(sorted(unbound))
 
     def list_unverified(self) -> tuple[str, ...]:
-        return tuple(sorted({*self.link_digests, *self._suspending, *self.header.in_force.deferred}))
+        # The history keeps up to 1,000 of these lists, so they must share their strings.
+        listed = {intern(peer) for peer in self.header.unconfirmed if peer in self.index.declarations}
+        return tuple(sorted(listed.union(self.link_digests, self._suspending, self.header.in_force.deferred)))
 
     def list_excluded(self) -> tuple[str, ...]:
         """Return the constraints that would bind if the neighbours' refuted revisions were in force."""
@@ -181,25 +176,25 @@ class CommittedState:
             for link in self.links.values()
         )
 
-    def take_changes(self) -> tuple[dict[str, None], bool] | None:
+    def take_changes(self) -> tuple[dict[str, None], bool]:
         """Return the peers whose links have changed since the last call, and whether the own state has."""
-        if not (self._changed_peers or self._is_state_changed):
-            return None
         changes = (self._changed_peers, self._is_state_changed)
         self._changed_peers, self._is_state_changed = {}, False
         return changes
 
     # Changes
 
-    def save_header(self) -> None:
-        self._transaction.put(HEADER_KEY, self.header)
+    def save_changed_header(self) -> None:
+        """Call it when a step ends. The header's fields are replaced, and never changed in place."""
+        if self.header != self._stored_header:
+            self._stored_header = copy(self.header)
+            self._transaction.put(HEADER_KEY, self._stored_header)
 
     def add_candidate(self, vote_id: bytes, candidate: Candidate) -> None:
         self.candidates.put(vote_id, candidate)
         if not self.header.state_epoch:
             states = (*self.header.unrecorded_states, (candidate.revision, candidate.values))
             self.header.unrecorded_states = states[-MAX_UNRECORDED_STATE_COUNT:]
-            self.save_header()
         self._transaction.require_sync()
 
     def set_state(self, revision: Revision, values: dict[str, int]) -> None:
@@ -216,7 +211,6 @@ class CommittedState:
     def set_preferred_values(self, values: dict[str, int]) -> None:
         if not values.items() <= self.header.values.items():
             self.set_state(self.header.in_force, self.header.values | values)
-            self.save_header()
 
     def reset_state(self, revision: Revision, links: Mapping[str, Link]) -> None:
         """Keep only the values and `links`, after epochs that this store cannot replay."""
@@ -249,10 +243,10 @@ class CommittedState:
             self.unverified[peer] = None
         if link is not None and link.state:
             self.link_digests[peer] = b""
-            if UNKNOWN_END in (link.own, link.peer):
-                return
-            self.link_digests[peer] = compute_link_digest(
-                self.index.document.operator, peer, link.own, link.peer, b""
-            )
+            if UNKNOWN_END not in (link.own, link.peer):
+                operator = self.index.document.operator
+                self.link_digests[peer] = compute_link_digest(operator, peer, link.own, link.peer, b"")
+            elif not link.is_assumed:
+                return  # The constraints may bind. Those of an assumed link have never bound.
         if own.constraints and (unbound := find_unbound(own, link.peer.declaration if link else None)):
             self._unbound[peer] = [name for name, _ in unbound]

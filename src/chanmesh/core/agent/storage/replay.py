@@ -38,11 +38,8 @@ class LogReplayer:
         if is_diverged or update.truncated_epoch > applied:
             self._counters["new_history_count" if is_diverged else "rejoin_count"] += 1
             self._recovery.on_gap(applied + 1)
-        if update.verdicts:
-            changes = [(max(epoch, applied + 1), verdict) for epoch, verdict in update.verdicts]
-            self._history.add_verdicts(
-                changes if is_diverged else (c for c in update.verdicts if c[0] > applied)
-            )
+        verdicts = [each for each in update.verdicts if is_diverged or each[0] > applied]
+        self._history.add_verdicts((max(epoch, applied + 1), verdict) for epoch, verdict in verdicts)
         is_removed = bool(update.entries or update.resets) and self._apply_entries(update, applied)
         is_missed = header.standing is Standing.UNREPORTED and update.state_epoch > header.held_epoch
         if is_missed and update.state_vote in committed.candidates:
@@ -50,7 +47,6 @@ class LogReplayer:
         if update.epoch > applied or update.cluster_id != header.cluster_id:
             header.cluster_id, header.applied_epoch = update.cluster_id, update.epoch
             header.refuted = update.refuted
-            committed.save_header()
         if state != (header.state_epoch, header.refuted):
             # Otherwise a crash and a lost registry would take back a result that the operator acts on.
             self._context.transaction.require_sync()
@@ -89,11 +85,11 @@ class LogReplayer:
         self._history.append(Entry(first_epoch))
         self._recovery.on_new_state(0)
         committed.reset_state(NO_REVISION, {})
-        committed.header.refuted = NO_REVISION
+        committed.header.refuted, committed.header.unconfirmed = NO_REVISION, ()
 
     def _apply_entry(self, entry: LogEntry) -> None:
         committed, header, recovery = self._committed, self._committed.header, self._recovery
-        if entry.answer is not None:
+        if entry.answer:
             recovery.on_report_answered(entry.answer, entry.epoch)
         if not entry.votes.keys() <= committed.candidates.keys():
             recovery.on_foreign_entry(entry.epoch)
@@ -117,6 +113,10 @@ class LogReplayer:
                 committed.exclusions.put(peer, open_exclusion(exclusion, own, peer, self._operator))
         if entry.refuted is not None:
             header.refuted = entry.refuted
+        if entry.unconfirmed is not None:
+            header.unconfirmed = entry.unconfirmed
+        if entry.unknown_epoch:  # A delayed sync of an earlier start may have caused it.
+            self._history.append(Entry(max(entry.unknown_epoch, header.applied_epoch + 1)))
         if header.standing is not Standing.UNREPORTED:
             self._record_result(entry.epoch, tuple(moves))
 
@@ -124,16 +124,13 @@ class LogReplayer:
         link = self._committed.links.get(peer)
         if link is None or link.state is not LinkState.VERIFIED:
             return
+        old_epoch = entry.epoch if entry.is_migrated else None
         try:
-            updated = open_link_update(
-                link, sealed, peer, self._operator, entry.epoch if entry.is_migrated else None
-            )
+            link = open_link_update(link, sealed, peer, self._operator, old_epoch)
         except PeerProtocolError:
-            self._counters["bad_link_update_count"] += 1
-            self._committed.set_link(peer, replace(link, state=LinkState.UNVERIFIED))
-        else:
-            self._counters["link_update_count"] += 1
-            self._committed.set_link(peer, updated)
+            link = replace(link, state=LinkState.UNVERIFIED)
+        self._counters["bad_link_update_count" if link.state else "link_update_count"] += 1
+        self._committed.set_link(peer, link)
 
     def _commit_candidate(self, vote_id: bytes, joint: set[str], epoch: int) -> list[Move]:
         committed, header = self._committed, self._committed.header
@@ -196,4 +193,3 @@ class LogReplayer:
         self._context.revisions.rewrite_documents(partial(add_implied_consent, declarations=ends))
         committed.set_state(header.in_force, header.values)
         header.has_implied_consent = False
-        committed.save_header()
