@@ -2,7 +2,7 @@
 
 import subprocess
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import replace
 from itertools import combinations
 from pathlib import Path
@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace as replace_fields
 
 from chanmesh.model.rules import MaxDistinct
+from chanmesh.search.local_search.population import Population
 from chanmesh.search.options import LaneOptions, RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
 from chanmesh.wire.search import RegionItem
 from chanmesh.wire.search.local_search import LaneValues
@@ -143,6 +144,26 @@ def test_a_link_that_has_earned_nothing_sees_one_lane_value():
     records = record_items(network)
     network.start().run(5.0)
     assert {len(item.channels) for *_, item in records if isinstance(item, LaneValues)} == {1}
+
+
+def test_every_member_restarts_its_lanes_periodically_on_channels_that_it_has_held(monkeypatch):
+    restart_counts, restart_lanes = Counter(), Population.restart_lanes
+
+    def record_restart(population):
+        restart_lanes(population)
+        for cell, member in population.cells.items():
+            restart_counts[cell.name] += 1
+            assert set(member.lanes.values.tolist()) == set(member.shown.list_indices().tolist())
+
+    monkeypatch.setattr(Population, "restart_lanes", record_restart)
+    regions = RegionOptions(dense_cell_count=10)
+    options = replace(LANES, regions=regions, lanes=LaneOptions(restart_wave_count=8))
+    network = SearchNetwork(build_clique(list("abcdefghij"), 9), options)
+    records = record_items(network)
+    assert network.start().run(TIMEOUT_S) == "timeout"
+    assert all(plan.restart_count == plan.wave // 8 for plan in list_plans(records))
+    assert len(restart_counts) == 10
+    assert min(restart_counts.values()) >= 2
 
 
 def test_a_solved_region_goes_quiet_while_a_connected_one_is_undecided():

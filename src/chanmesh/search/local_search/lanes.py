@@ -119,6 +119,12 @@ class Lanes:
         self.costs = self.costs.take(sources)
         self.has_work = True
 
+    def restart(self, indices: Indices) -> None:
+        """Give each lane a random one of the channel `indices`. Keep only the edges' shared weights."""
+        self.values = self._random.choice(indices, len(self.values))
+        np.sign(self._table, out=self._table)
+        self._weights[:] = 1
+
     def decay_shared_weights(self) -> None:
         for weights in (self._table, self._edge_weights):
             weights += (np.sign(weights) - weights) * self._options.shared_weight_decay

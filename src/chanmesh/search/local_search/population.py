@@ -98,6 +98,11 @@ class Population:
             self.cells[cell].shown.report_item(peer, item)
             self._scope.outbox.send_item(peer, key, item)
 
+    def restart_lanes(self) -> None:
+        """A cell takes only channels that it has held. The next `enter_wave` sends them."""
+        for member in self.cells.values():
+            member.lanes.restart(member.shown.list_indices())
+
     def enter_wave(self, wave: int, sources: bytes, imported: Mapping[Cell, int]) -> None:
         """Replace the lanes by copies of those at `sources`, and the first ones by the `imported` masks."""
         indices = decode_integers(sources)[: self.compute_max_lane_count()]

@@ -29,6 +29,9 @@ class ShownChannels:
         self._is_shown[indices] = True
         self._shown_count = int(np.count_nonzero(self._is_shown))
 
+    def list_indices(self) -> Indices:
+        return self._is_shown.nonzero()[0]
+
     def allow_values(self, values: Indices) -> NDArray[np.bool_] | bool:
         """Return which of the channel indices in `values` the cell has earned.
 

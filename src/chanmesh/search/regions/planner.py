@@ -25,6 +25,7 @@ class Planner:
         """It grows with each failure."""
         self._started_at = self._contested_at = self._had_room_at = self._import_at = now
         self._round_number = 0
+        self._restart_wave = options.lanes.restart_wave_count
         self._timely_wave_count = 0
         """The last waves whose frames were on time, or -1 in the first wave with a new tick."""
         self._round_at = now
@@ -73,6 +74,7 @@ class Planner:
         round_number = self._advance_round(cell_count, best_cost, is_dense, now)
         # Nogoods do not coalesce, so the spaces would fill the queues of a region whose waves timed out.
         is_overloaded = tick_s > 2 * options.max_tick_s
+        is_restart = is_growing and is_dense and self._take_restart(plan.wave + 1, cell_count)
         return Plan(
             plan.region,
             plan.wave + 1,
@@ -85,7 +87,16 @@ class Planner:
             self._select_space(total, now) if is_growing else None,
             min(max(duration_s, plan.duration_s / 2), MAX_DURATION_S),
             tick_s,
+            plan.restart_count + is_restart,
         )
+
+    def _take_restart(self, wave: int, cell_count: int) -> bool:
+        """Return whether the lanes restart in `wave`. Those of a city need longer to converge."""
+        if wave < self._restart_wave or 2 * cell_count >= self._options.regions.size_limit:
+            return False
+        self._restart_wave = wave + self._options.lanes.restart_wave_count
+        self._previous_cost = 0.0  # The costs start again from their minimum.
+        return True
 
     def _adapt_tick(self, tick_s: float, total: Echo) -> float:
         """Return the shortest tick within which nearly all frames arrive. The lanes fail on late values."""

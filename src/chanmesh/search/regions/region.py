@@ -221,6 +221,8 @@ class Region:
         for peer in wave.list_late_peers():
             if wave.links[peer].plan.wave < wave.plan.wave - 1:
                 self._set_link(peer, None)
+        if plan.restart_count > wave.plan.restart_count and plan.phase is Phase.SEARCH:
+            self.lanes.restart_lanes()
         wave.enter(plan, parent, now)
         self._invitation_count = plan.growth * len(self.cells)
         for peer in wave.links:

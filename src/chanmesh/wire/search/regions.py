@@ -48,6 +48,8 @@ class Plan(Struct, frozen=True, array_like=True, gc=False):
     """How long the recent waves took."""
     tick_s: Duration = 0.0
     """The length of a tick, from the delays in the previous wave."""
+    restart_count: Total = 0
+    """When it rises, every member restarts its lanes."""
 
     def __post_init__(self) -> None:
         if len(self.sources) % 4:
