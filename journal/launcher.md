@@ -35,6 +35,11 @@ A restarted process must get its port back, and tests run in parallel. Probing a
 which the kernel can assign it to any outgoing connection. The launcher instead holds a bound, non-listening socket with
 `SO_REUSEADDR` for the cluster's lifetime.
 
+The matrix twice lost a port at start-up. The logs were not kept, so the cause is not proved. The reservation itself holds: 600 listeners on
+port 0 got none of 600 reserved ports. But the matrix reserved no fixed port, and a single host with a name reserved loopback ports, listened on all
+interfaces, and derived an unreserved replica port in the ephemeral range. Each host now reserves all its ports before it starts a process, and waits up to
+70 s for one that an earlier run or a closed connection still holds. Only `127.0.0.1` alone uses ephemeral ports.
+
 `finally` blocks do not survive SIGKILL, and `PR_SET_PDEATHSIG` is Linux-only and needs `preexec_fn`. A watchdog process
 reads process identifiers from a pipe and kills them at end of file. A test sends SIGKILL to the launcher.
 
