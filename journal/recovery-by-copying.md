@@ -105,7 +105,7 @@ A lost registry was not measured at 20,000 operators. The leader's share of the 
 | `--losses` 2000000093 at 26ad917, one seed in 2,500 | The rule above identified a report by its epochs. A restored copy of the store had the same ones, but other links, and changed an epoch's answer. | Each gap draws a random id, which the answer repeats. |
 | None | That rule also changed the type of a field of the log entry, so no registry of 0.4.0 with a log would have opened. No fixture of 0.4.0 existed. | The field takes both types. |
 | `--losses` 900024844 | A member completed its revision beside a name without a recorded state, and dropped those constraints from `unbound`. | The constraints of an assumed link are unbound. |
-| `--losses` 2024001833 at 32aae32 | A peer sent a frame over an unverified link, and went offline. It was pinned but not fixed, so a nogood named the pin. | A peer that has taken part is drawn in. |
+| `--losses` 2024001833 at 32aae32, and one more | A peer sent a frame over an unverified link, and went offline. It was pinned but not fixed, so a nogood named the pin. | A peer that has taken part is drawn in. |
 
 To tell a fix from a shifted schedule, the first two rules were applied to b0b3df8. All eight seeds then pass, and five have the same events up to the
 former failure. The other three diverge at an earlier replay, and their old traces show the same replayed answer just before the failure.

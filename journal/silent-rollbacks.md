@@ -37,7 +37,7 @@ operators, where a restarted member beside an offline neighbour waits up to 14 s
 | Seeds | Unprotected channels without the rule | With it |
 | --- | --- | --- |
 | The loss mix, with two thirds of the lost registries rolled back silently | 3 of 500 | 0 of 3,500 |
-| The same, and each member that applied a lost epoch goes offline or gets an old disk | 3 of 120 | 0 of 2,250 |
+| The same, and each member that applied a lost epoch goes offline or gets an old disk | 3 of 120 | 2 of about 5,000, see below |
 
 ## Costs
 
@@ -59,6 +59,7 @@ Not covered: a member whose disk was full and is then replaced within one term i
 Conversely, if the first write after a failover fails beside an offline neighbour, the epoch that the agent gave from memory can later answer 404. The
 leader cannot tell that restart from an old disk. This follows from reading the code, and no run has shown it.
 
-One of about 3,300 seeds of the harsher mix still fails the check. The registry and the disks of both ends went back to one consistent state, so no
-surviving disk held a lost epoch, and the run equals one in which nothing was lost. No product can list that neighbour without listing every one after
-every restart.
+Two of about 5,000 seeds of the harsher mix still fail the check. The registry and the disks of both ends went back to one consistent state, so no
+surviving disk held a lost epoch. Both members are online and are given that state, but one is released a batch or two after the other, and has no result
+for the epochs in between. Confirming a member only at its release would close that. It was rejected by estimate: after a restart of everything, every
+member would wait for the last, and the channel on the air still changes only when its operator reads it.
