@@ -141,4 +141,5 @@ Later changes, each read by a model that did not write it:
 | 40335a4 | The tests of merged attempts are rewritten for another design, with bounds of seconds where they had the merge timeout. Its new entry in `tuning.py` shifts the options of every seed. |
 | 98fe8db, af1790c | They add seeds that once failed. Those keep their instance but not their faults, so they do not test the causes. |
 | 56049ba | Stricter. A simulated crash now forgets the failed writes, as the real process does, so fewer reads count as those of a full disk. |
+| c146c08 | Looser, with the product: a joint attempt gets a head start of 30 s, and a test of the turns at an overloaded agent allows 70, 140 and 200 s instead of 40, 110 and 62 s. That test is of this release. |
 | 9cc29be, 238dcc6, 3b9d1ab | They follow renamed code. |
