@@ -9,6 +9,7 @@ import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import pairwise
 from random import Random
 from typing import TypeVar
@@ -162,6 +163,7 @@ class ClientLoad:
     ) -> None:
         """Call once every fault is repaired. A missed `timeout_s` is for the checker to report."""
         self._recorder.record_healing(timeout_s)
+        deadline = self._recorder.get_time() + timeout_s
         self._blocked_after = self._recorder.get_time() + BLOCKED_WAIT_FRACTION * timeout_s
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
@@ -169,6 +171,7 @@ class ClientLoad:
                 # The last change can reopen a refuted revision, so the writers are read twice.
                 await _map_concurrently(self._wait_for_coverage, self._writers)
                 await _map_concurrently(self._wait_for_coverage, self._operators)
+            await _map_concurrently(partial(self._wait_for_links, deadline), self._operators)
             if wait_for_solves is not None:
                 await wait_for_solves()
             await _map_concurrently(self._recorder.read_document, self._writers)
@@ -270,6 +273,17 @@ class ClientLoad:
         return await self._wait_for_result(
             operator, lambda: self._writers[operator].revision if operator in self._writers else 1
         )
+
+    async def _wait_for_links(self, deadline: float, operator: str) -> None:
+        """The repair of a link is an attempt too. The checker reports one that remains at `deadline`."""
+        while self._recorder.get_time() < deadline:
+            result = await self._read_assignment(operator)
+            if result is not None:
+                names = [name for name in result.unverified if name in self._recorder.clients]
+                others = [await self._read_assignment(name) for name in names]
+                if result.assignment is None or all(each and each.assignment is None for each in others):
+                    return
+            await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _follow_change(self, operator: str, revision: int, timings: list[ChangeTiming]) -> None:
         writer = self._writers[operator]

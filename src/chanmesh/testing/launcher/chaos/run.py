@@ -198,11 +198,11 @@ async def run_chaos(
 
 
 async def _write_statuses(driver: ClusterDriver, path: Path) -> None:
-    """Keep the status of the leader and of each agent that is not idle, which explains a missed timeout."""
+    """Keep the status of the leader and of each agent that is not idle or has an unverified link."""
 
     async def write_agent_status(operator: str) -> None:
         status = await driver.get_agent_client(operator).get_status()
-        if status.state != "idle":
+        if status.state != "idle" or status.unverified:
             file.write(msgspec.json.encode(status) + b"\n")
 
     with path.open("wb") as file, contextlib.suppress(ChanmeshError, TimeoutError):
