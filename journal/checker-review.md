@@ -142,4 +142,5 @@ Later changes, each read by a model that did not write it:
 | 98fe8db, af1790c | They add seeds that once failed. Those keep their instance but not their faults, so they do not test the causes. |
 | 56049ba | Stricter. A simulated crash now forgets the failed writes, as the real process does, so fewer reads count as those of a full disk. |
 | c146c08 | Looser, with the product: a joint attempt gets a head start of 30 s, and a test of the turns at an overloaded agent allows 70, 140 and 200 s instead of 40, 110 and 62 s. That test is of this release. |
-| 9cc29be, 238dcc6, 3b9d1ab | They follow renamed code. |
+| The chaos run's wait for links | Longer, within the same limit, and accepted by a second reader. Run 2000000099 failed because a link was still unverified in the final nightly run, 6.5 s after one end had regained channels. The run had waited only for changes. It now gives links the same 120 s, and the check is unchanged. That this link would have been repaired is not shown: a retry in its backoff was only inferred. |
+| 9cc29be, 238dcc6, 3b9d1ab, a267e2a | They follow renamed code. |
