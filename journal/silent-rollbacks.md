@@ -32,7 +32,8 @@ One run each, in the simulator. The workload is `medium` with 1,000 operators an
 | Restart of the leader and of every agent | 4.6 s | 47, and 0 within 2 s of the return of the 10 |
 
 An addition has no further message, round trip or fsync. Its latency on real processes was not measured again, and nothing was measured at 20,000
-operators, where a restarted member beside an offline neighbour waits up to 14 s for its first update.
+operators, where a restarted member beside an offline neighbour waits up to 14 s for its first update. A running member with a vote did too, until
+[the seventh review](design-review.md#seventh-review-the-fixes-of-050) bounded that to 4 s and measured the leader's cost.
 
 | Seeds | Unprotected channels without the rule | With it |
 | --- | --- | --- |

@@ -18,7 +18,7 @@ from chanmesh.cli.operator.connection import find_endpoint
 from chanmesh.model import glossary
 from chanmesh.model.band_plan import Band, BandPlan
 from chanmesh.model.consent import ConsentState
-from chanmesh.model.glossary import UNBOUND_CAUSES
+from chanmesh.model.glossary import UNBOUND_CAUSES, UNVERIFIED_ADVICE
 from chanmesh.model.result import AgentState, RetuningCause, UnboundCause
 from tests.product.browser import (  # noqa: F401
     Tunnel,
@@ -117,6 +117,7 @@ def test_each_unbound_constraint_has_its_own_cause(browser, live):
     for cause, names in expected.items():
         assert all(f"{', '.join(names)} ({UNBOUND_CAUSES[cause]})" in text for text in texts)
         assert f"{cause}/x separation, distance 1 {UNBOUND_CAUSES[cause]}" in read_text(browser, "#unbound")
+    assert all(f"unverified ({UNVERIFIED_ADVICE})" in text for text in texts)
 
 
 @pytest.fixture

@@ -17,9 +17,14 @@ UNBOUND_CAUSES = {
     "waiting": "the neighbour has not consented yet",
     "declined": "the neighbour has declined these terms",
     "refuted": "the neighbour has consented, but in an unsatisfiable change",
-    "unverified": "the neighbour is offline, so its consent is unknown",
+    "unverified": "the neighbour is offline or unverified, so its consent is unknown",
     "absent": "the operator is not a member (check the spelling), or is offline without channels",
 }
+
+UNVERIFIED_ADVICE = (
+    "each has no channels yet, has been offline since you named it or since a coordinator's restart or a "
+    "recovery, or is in conflict with your channels; wait for it, or remove a name that will never join"
+)
 
 CONSENT_STATES = {
     "waiting": "waiting",
@@ -56,6 +61,7 @@ MEMBER_CONDITIONS = {
 GLOSSARY = {
     "AGENT_STATES": AGENT_STATES,
     "UNBOUND_CAUSES": UNBOUND_CAUSES,
+    "UNVERIFIED_ADVICE": UNVERIFIED_ADVICE,
     "CONSENT_STATES": CONSENT_STATES,
     "RETUNING_CAUSES": RETUNING_CAUSES,
     "MEMBER_CONDITIONS": MEMBER_CONDITIONS,

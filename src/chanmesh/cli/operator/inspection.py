@@ -51,6 +51,8 @@ def _describe_status(
         yield "Lost", f"revisions {first} to {last}: restore a backup, or apply the whole document again"
     for text in output.describe_unbound(status.unbound_causes):
         yield "Unbound", text
+    if status.unverified:
+        yield "Unverified", output.describe_unverified(status.unverified)
     if result is not None and (excluded := sorted(set(result.excluded).difference(status.unbound))):
         yield "Excluded", f"{output.format_names(excluded)} (part of an unsatisfiable change)"
     if result is not None and result.refuted_count:

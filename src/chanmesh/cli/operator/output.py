@@ -12,7 +12,7 @@ from chanmesh import limits
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.consent import CellDisclosure, IncomingConstraint
 from chanmesh.model.document import Cell
-from chanmesh.model.glossary import CONSENT_STATES, RETUNING_CAUSES, UNBOUND_CAUSES
+from chanmesh.model.glossary import CONSENT_STATES, RETUNING_CAUSES, UNBOUND_CAUSES, UNVERIFIED_ADVICE
 from chanmesh.model.notation import describe_relation, format_channels
 from chanmesh.model.result import ChannelChanges, ConsentRequest, Result, Retuning, UnboundCause
 from chanmesh.model.rules import Rule
@@ -104,6 +104,10 @@ def describe_unbound(causes: UnboundCauses) -> list[str]:
     return [f"{format_names(names)} ({UNBOUND_CAUSES[cause]})" for cause, names in causes.items()]
 
 
+def describe_unverified(names: Sequence[str]) -> str:
+    return f"{format_names(names)} ({UNVERIFIED_ADVICE})"
+
+
 def describe_result(result: Result, causes: UnboundCauses | None = None) -> str:
     sentences = [_describe_verdict(result)]
     if result.unbound:
@@ -115,10 +119,7 @@ def describe_result(result: Result, causes: UnboundCauses | None = None) -> str:
             f"{format_names(excluded)}."
         )
     if result.unverified:
-        sentences.append(
-            "Constraints and consent are not confirmed for neighbours that are misspelt, "
-            f"in conflict with your channels, or offline: {format_names(result.unverified)}."
-        )
+        sentences.append(f"Unverified neighbours: {describe_unverified(result.unverified)}.")
     if result.refuted_count:
         owners = format_count(result.refuted_count, "operator")
         sentences.append(f"This epoch leaves out the unsatisfiable changes of {owners}.")

@@ -3,7 +3,7 @@
 import { saveChange } from "./changes.js";
 import { createButton, createFigures, createNote, renderContent } from "./common/dom.js";
 import { formatCount, formatNames, formatWaitingFor } from "./common/format.js";
-import { AGENT_STATES, UNBOUND_CAUSES } from "./common/glossary.js";
+import { AGENT_STATES, UNBOUND_CAUSES, UNVERIFIED_ADVICE } from "./common/glossary.js";
 import { LARGE_REQUEST } from "./state.js";
 
 function describeResult(result, status) {
@@ -25,9 +25,7 @@ function describeResult(result, status) {
     ...Object.entries(status.unbound_causes).map(
       ([cause, names]) => `Unbound, so not enforced: ${formatNames(names)} (${UNBOUND_CAUSES[cause]}).`,
     ),
-    unverified &&
-      "Constraints and consent are not confirmed for neighbours that are misspelt, " +
-        `in conflict with your channels, or offline: ${formatNames(unverified)}.`,
+    unverified && `Unverified neighbours: ${formatNames(unverified)} (${UNVERIFIED_ADVICE}).`,
     excluded.length &&
       `Not enforced, because they are part of an unsatisfiable change: ${formatNames(excluded)}.`,
     refutedCount &&
