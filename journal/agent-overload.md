@@ -23,10 +23,34 @@ After the first change, the drops and both timeouts were on the machine of one h
 measured only together with the third: nothing was dropped, and retransmissions in `country-disk` fell by over 90%. The timeouts returned, though. I attribute them to the
 third change, under which inboxes in `very-tight` grew steadily to 8,800 frames, but no run separates the two.
 
-The peer timeout still cannot tell a hub that is over 32 s behind from a stuck one. Two such rules were weighed and not built. If any frame counted as a sign of life,
+The peer timeout could not tell a hub that is over 32 s behind from a stuck one. Two such rules were weighed and not built. If any frame counted as a sign of life,
 a one-way loss would never end. If the leader detached only in a quiet network, the neighbours of a stuck member might never be quiet.
 
 No agent raised an exception in these six runs. A seventh and eighth were invalid, because my sampling wrapper lacked the new argument of the step.
+
+## A hub that is behind
+
+The hub knows the delay of its inbox, and its control messages do not wait there. Above 4 s it says so in its progress reports, and for 25 s after each the leader ignores requests to detach it.
+A one-way loss and a stuck process produce no backlog report, so they still end as before. A simulated test shows it for 60 s without an acknowledgement. It was not run at full size.
+
+## Extra turns in the run queue
+
+Beside a withdrawal, small agents that were nearly idle timed out after 4 to 8 s. A trace of every step showed a run queue of up to 1,300 entries in a process with about 150 busy agents.
+A job that became urgent left its entry in the normal queue. An agent that is always busy never loses such an entry, so each control message gave it another turn in every round.
+
+`python -m benchmarks.matrix withdrawal/withdrawal-disk.change --scale 0.1 --processes 2`, seed 1, one run each, on a shared machine:
+
+| Variant | Cores | Longest wait in an inbox | Peer timeouts | Ordinary p99 | All decided |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0's merged attempts | 2 | | | | 18 changes open at 300 s |
+| [Joint attempts](joint-attempts.md), without their first 30 s alone, and with 3 processes | 3 | | | 1.32 s | 249 s |
+| With those 30 s, and an experimental search | 2 | | 14 | | 3 open at 300 s |
+| With those 30 s | 3 | 9.5 s | 4 | 3.36 s | 23 open at 120 s |
+| **Also one entry for each job** | 3 | 2.8 s | 0 | 1.92 s | 186 s |
+| Also, every step of an agent without an attempt older than 1 s is urgent. Rejected. | 2, shared | 5.9 s or more | 8 or more, most at hubs | 5.49 s | 18 open at 90 s |
+
+The last row had less CPU, so it does not prove harm, but the hubs' urgent steps did wait behind the others'. Cold solves at the same scale, alternating, seeds 1 to 3: `medium` took 4.1, 4.9 and 4.0 s
+before the fix and 4.8, 4.2 and 3.8 s after it; `tight` 6.7, 6.1 and 5.1 s, then 7.1, 7.7 and 5.2 s.
 
 ## Cold solves: nothing gained
 

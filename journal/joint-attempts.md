@@ -18,8 +18,8 @@ even on idle agents, and cancelling the attempt cancelled every change in it. `t
 A change's state now depends only on its own attempt, on epochs and on proofs. Merges and dependency cycles use one kind of attempt and one backoff table, so the
 merged attempts' timeout, failure counts and flag are gone.
 
-What remains: among n changes at an overloaded agent, the last one waits 8(n + 1) s for its first turn of 16 s, and both times double with each yield. Equal shares would give it
-16 s of that agent in 16n s. A change that needs much less than a turn therefore waits longer than with equal shares.
+What remains: among n changes at an overloaded agent, the last one waits 30 + 8(n + 1) s for its first turn of 16 s, and all but the 30 s double with each yield. Each yield also
+discards a search. If the overload lasts, and the joint attempt never ends, a change can therefore take longer than with equal shares: 478 s instead of 300 s for the fourth of five, if it needs 60 s.
 
 The minimum of four changes is a judgement: for three, the joint attempt is a quarter of the load and can save at most two searches. Its measurements were not kept.
 
@@ -54,7 +54,7 @@ the simulator, although the initial ones took 4 s. So the search bounds these ru
 | Cause | Evidence | Change |
 | --- | --- | --- |
 | An agent joined an attempt that had just closed, got no answer, and marked a live peer as unresponsive. Its next searches fixed that peer, whose first frame then aborts them. Its polls, which report closures, were 30 s apart. | At least 3 of the 4 timeouts after the repair, in one run. Another run lost a joint attempt of 45 s, probably so. | The first retransmission to a needed peer is reported to the leader, which answers with the closure. |
-| The turns left the joint attempt about a third of the CPU. | Two or three own attempts were open beside it. | It searches alone for 30 s first. Spacing the turns twice as far gives it as much, but a change of 60 s among five then waited 668 s instead of 300 s. |
-| A joint attempt was blocked by a member that had lost its disk, and was reopened with the same changes. | 900000027: four times, after 20 to 31 s each, and the own attempts yielded in between. | The next ones take at most half of its changes while that member is unavailable. A limit that lasted until the verdict would have outlived short outages. |
+| The turns left the joint attempt about a third of the CPU. | Two or three own attempts were open beside it. | It searches alone for 30 s first. Spacing the turns twice as far gives it as much, but by the formula, the fourth change of a group would then need 668 s for a search of 60 s, instead of 478 s. |
+| A joint attempt was blocked by a member that had lost its disk, and was reopened with the same changes. | 900000027: four times, after 20 to 31 s each, and the own attempts yielded in between. | The next ones take at most half of its changes while that member is unavailable. A limit that lasted until the verdict would have outlived short outages. The first version took a member with a refuted document and no state for available, and merged the halves again. |
 
 A peer that returns still aborts the attempts that have fixed it. That was the commonest abort during the faults, but it costs one restart for each outage, and none later than 10 s after the last repair.

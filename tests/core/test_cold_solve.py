@@ -180,3 +180,20 @@ def test_epoch_that_changes_the_link_to_a_fixed_peer_does_not_make_the_search_wa
         (0.6, partial(cooperative.patch_document, "m01", {"constraints": {"m02": None}})),
     ]
     assert run_cold_solve(cooperative, 30, faults).unanswered == ("m02",)
+
+
+@pytest.mark.parametrize("inbox_delay_s", [0, 40])
+def test_silent_member_is_detached_unless_it_reports_a_backlog(monkeypatch, inbox_delay_s):
+    cooperative = create_ring(monkeypatch)
+    cooperative.patch_document("m05", {"cells": {"hard": {"channels": [70]}}})
+    assert cooperative.wait_for_commit("m05", 71)
+    cooperative.agents["m05"].agent.set_inbox_delay(inbox_delay_s)
+    hold = cooperative.hold_messages(None, "m05", Frame)
+    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.run_for(60)
+    hold.release()
+    cooperative.run_for(1)
+    cooperative.agents["m05"].agent.set_inbox_delay(0)
+    assert cooperative.run_until(lambda: not cooperative.get_leader_status().attempts, 60)
+    assert ("m05" in cooperative.get_leader_status().history[-1].unanswered) == (not inbox_delay_s)
+    cooperative.check_promises()

@@ -12,7 +12,7 @@ from chanmesh.core.leader.merges import iterate_merges
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS
 from chanmesh.testing.simulator.cluster import SimulatedLeaderOptions
 from chanmesh.wire.peer import AttemptId, AttemptKind
-from tests.core.cooperative import Cooperative, SlowSearch, create_document, create_separation
+from tests.core.cooperative import CONTRADICTION, Cooperative, SlowSearch, create_document, create_separation
 
 
 class SlowHubSearch(SlowSearch):
@@ -85,7 +85,7 @@ def save_until_yielded(cooperative, operators):
     save_until_merged(cooperative, operators).agents["h"].agent.set_inbox_delay(0.5)
     cooperative.run_for(3)
     assert list_initiators(cooperative) == [operators]
-    assert list_states(cooperative) == dict.fromkeys(operators, "searching")
+    assert {list_states(cooperative)[operator] for operator in operators} == {"searching"}
     return cooperative
 
 
@@ -159,19 +159,25 @@ def test_only_the_unsatisfiable_change_is_refuted(create_cooperative):
     cooperative.check_promises()
 
 
-def test_blocked_joint_attempt_is_bisected(create_cooperative):
-    """The change of a needs the offline z to move, and every own attempt yields before its verdict."""
+@pytest.mark.parametrize("has_lost_disk", [False, True])
+def test_blocked_joint_attempt_is_bisected(create_cooperative, has_lost_disk):
+    """The change of a needs the unavailable z to move, and every own attempt yields before its verdict."""
     cooperative = create_cooperative(**dict.fromkeys("abcdefgi", 20))
     cooperative.patch_document("h", {"cells": {"a": {"shared_with": ["a", "z"]}}})
     cooperative.add_member(create_document("z", [3]) | {"constraints": {"h": create_separation("x", "h/a")}})
     assert cooperative.wait_for_commit("z", 5)
     cooperative.set_channels("z", [3, 4])
     assert cooperative.wait_for_commit("z", 5)
-    cooperative.stop_agent("z")
+    cooperative.stop_agent("z", {} if has_lost_disk else None)
+    if has_lost_disk:
+        cooperative.start_agent("z")
+        cooperative.patch_document("z", CONTRADICTION)
+        cooperative.run_for(5)
     save_until_yielded(cooperative, "abcdefgi")
     assert cooperative.run_until(lambda: {"abcd", "efgi"} <= set(list_initiators(cooperative)), 15)
     assert all(cooperative.wait_for_commit(operator, 21) for operator in "efgi")
-    assert cooperative.run_until(lambda: list_states(cooperative) == {"a": "blocked"}, 30)
+    assert cooperative.run_until(lambda: list_states(cooperative)["a"] == "blocked", 30)
+    assert all(cooperative.wait_for_commit(operator, 30) for operator in "bcd")
 
 
 def test_initiator_that_goes_offline_does_not_delay_the_others(create_cooperative):

@@ -227,7 +227,9 @@ class Progress(Struct, frozen=True, array_like=True, tag=2, gc=False):
     """Its candidate violates a constraint, so a vote that it has cast is outdated."""
     is_auditing: bool = False
     waiting_for: WaitingFor = ()
-    """In a global attempt: the peers that the sender needs to be detached."""
+    """The silent peers that the sender needs. A global attempt detaches them."""
+    is_behind: bool = False
+    """The sender is working through a backlog of frames, so its peers may take it for silent."""
 
 
 class Abort(Struct, frozen=True, array_like=True, tag=3, gc=False):

@@ -45,6 +45,8 @@ class OpenAttempt:
     progress: dict[str, float] = field(default_factory=dict)
     detached: dict[str, None] = field(default_factory=dict)
     """The members without which a global attempt goes on (`solves`)."""
+    busy_until: dict[str, float] = field(default_factory=dict)
+    """Until when each member that has reported a backlog is not detached for its silence."""
     detach_requests: list[str] = field(default_factory=list)
     lost_race_count: int = 0
     reservation_s: float = 0.0

@@ -15,6 +15,9 @@ from chanmesh.core.options import LeaderOptions
 from chanmesh.wire.control import Abort, Closure, Outcome, Progress, ProofReport, Sync, Vote
 from chanmesh.wire.peer import AttemptId, AttemptKind
 
+BACKLOG_REPORT_DURATION_S = 25.0
+"""Over two intervals between an agent's progress reports."""
+
 
 @dataclass(eq=False)
 class AttemptDecider:
@@ -69,8 +72,13 @@ class AttemptDecider:
             if not message.waiting_for and (message.is_auditing or not attempt.audit.digests):
                 attempt.active_at = attempt.progress[operator] = now
             (attempt.conflicted.add if message.has_conflict else attempt.conflicted.discard)(operator)
+            if message.is_behind:
+                attempt.busy_until[operator] = now + BACKLOG_REPORT_DURATION_S
             if message.waiting_for and attempt.id.is_global:
-                attempt.detach_requests += message.waiting_for
+                busy_until = attempt.busy_until
+                attempt.detach_requests += [
+                    name for name in message.waiting_for if now >= busy_until.get(name, now)
+                ]
                 self._updates.add_recipients((operator,))
         elif attempt.id.is_global:
             attempt.detach_requests.append(operator)

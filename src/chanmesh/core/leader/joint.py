@@ -15,7 +15,7 @@ from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.merges import iterate_merges
 from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.core.options import MAX_RETRY_COUNT, LeaderOptions
-from chanmesh.wire.control import ChangeState, Closure, Outcome
+from chanmesh.wire.control import ChangeState, Closure, Outcome, Presence
 from chanmesh.wire.peer import AttemptKind
 
 MAX_RETRY_DELAY_S = 64.0
@@ -100,21 +100,19 @@ class JointScheduler:
     def _list_dependencies(self) -> dict[str, list[str]]:
         dependencies = self._proofs.list_dependencies()
         for operator in self._changes.list_owners() + self._sessions.list_unavailable():
-            if not self._is_available(operator):
+            sync = self._sessions.find_sync(operator)
+            if sync is None or not sync.is_available:
                 dependencies.pop(operator, None)
-            elif (sync := self._sessions.sessions[operator].sync).state is ChangeState.BLOCKED:
+            elif sync.state is ChangeState.BLOCKED:
                 dependencies.setdefault(operator, []).extend(sync.waiting_for)
         for initiators, blockers in list(self._blockers.items()):
             is_pending = any(self._changes.get_saved(name).number for name in initiators)
-            is_blocked = is_pending and not all(map(self._is_available, blockers))
+            is_blocked = is_pending and set(map(self._sessions.get_presence, blockers)) != {Presence.ONLINE}
             if dependencies.keys().isdisjoint(initiators) and not is_blocked:
                 del self._blockers[initiators]
             for operator in dependencies.keys() & initiators:
                 dependencies[operator] += blockers
         return dependencies
-
-    def _is_available(self, operator: str) -> bool:
-        return (sync := self._sessions.find_sync(operator)) is not None and sync.is_available
 
     def merge_attempts(self, now: float) -> None:
         """Open a joint attempt for each area with several lasting attempts. It replaces the joint ones."""

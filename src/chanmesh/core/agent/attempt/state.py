@@ -196,8 +196,12 @@ class AttemptState:
 
     def _send_progress(self, is_auditing: bool, waiting_for: tuple[str, ...]) -> None:
         has_conflict = not (self._run and self._run.search.is_consistent)
-        progress = Progress(self.id, has_conflict, is_auditing, waiting_for)
+        progress = Progress(self.id, has_conflict, is_auditing, waiting_for, self._is_behind)
         self._context.output.control_messages.append(progress)
+
+    @property
+    def _is_behind(self) -> bool:
+        return self.id.is_global and self._context.load.inbox_delay_s > self._context.options.peer_timeout_s
 
     def close(self) -> None:
         self._exchange.record_last_values()
@@ -215,6 +219,8 @@ class AttemptState:
             self._check_timers(now)
         self._propagate_changes()
         self.wake_at = inf if self.abort or self._is_refuted else self._advance_search(now)
+        if self._is_behind:
+            self.report_progress(now)
         if self._blocking_peers:
             self._request_detachment(now)
         run, exchange = self._run, self._exchange
