@@ -37,6 +37,7 @@ The models check no delays. Those are tested with searches of known duration, fo
 
 ## Wrong guesses
 
+- The count of yields belonged to a revision. An operator that saved every second then never got a turn longer than 8 s. It now lasts until a commit.
 - `yield_count` took the position of `is_merged` in `AttemptId`, which proofs and resumed attempts store. Every such row of 0.4.0 would have failed to decode.
 - At first any overloaded participant made an attempt yield, and one of four operators without a search did. Now only an agent that searches in it does.
 

@@ -130,6 +130,14 @@ def test_changes_at_an_overloaded_agent_take_turns_beside_an_undecidable_one(cre
     cooperative.check_promises()
 
 
+def test_operator_that_keeps_saving_gets_a_long_turn_beside_undecidable_changes(create_cooperative):
+    cooperative = save_until_yielded(create_cooperative(a=inf, b=20, c=inf, d=inf), "abcd")
+    for index in range(100):
+        cooperative.patch_document("b", {"cells": {"y": {"channels": [index]}}})
+        cooperative.run_for(1)
+    assert cooperative.agents["b"].agent.in_force.revision > 1
+
+
 def test_no_attempt_yields_in_a_short_overload(create_cooperative):
     cooperative = save_until_merged(create_cooperative(**dict.fromkeys("abcd", inf)), "abcd")
     for delay_s in (0.5, 0) * 3:

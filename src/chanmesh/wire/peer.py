@@ -37,7 +37,7 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     retry_count: Annotated[int, Meta(ge=0, le=16)] = 0
     """How many earlier attempts at the same revisions timed out. Timeouts double with it."""
     yield_count: Annotated[int, Meta(ge=0, le=32)] | bool = 0
-    """How many earlier attempts at the same revision yielded to a joint one. 0.4.0 stored a flag here."""
+    """How many turns of its initiator have yielded to a joint attempt. 0.4.0 stored a flag here."""
 
     @property
     def is_joint(self) -> bool:

@@ -39,7 +39,6 @@ class _Change:
     abort_count: int = 0
     block_count: int = 0
     retry_count: int = 0
-    yield_count: int = 0
 
 
 class ChangeScheduler:
@@ -50,6 +49,8 @@ class ChangeScheduler:
         self._verdict: ChangeState | None = None
         self._owned: list[ProofNotice] = []
         self._repair_number, self._repair_count, self._repair_at = -1, 0, -inf
+        self._yield_count = 0
+        """Since the last commit. A save does not reset it, or continual saves would get only short turns."""
 
     @property
     def state(self) -> ChangeState:
@@ -83,12 +84,16 @@ class ChangeScheduler:
             self._repair_at = max(self._repair_at, self._watch_blockers(attempt, closure, now))
         if self._is_own(attempt) and attempt.id.is_joint and self._verdict:
             change.joint_blockers = closure.waiting_for
+        if self._is_own(attempt) and outcome is Outcome.SOLVED:
+            self._yield_count = 0
+        elif self._is_own(attempt) and outcome is Outcome.YIELDED and not attempt.id.is_joint:
+            self._yield_count = max(self._yield_count, attempt.id.yield_count + 1)
         if not self._is_own(attempt) or attempt.id.is_joint or not self._is_latest(attempt):
             return
         if outcome is Outcome.CANCELLED:
             change.state, change.retry_at = _CANCELLED, inf
         elif outcome is Outcome.YIELDED:
-            change.yield_count, change.yielded_at = change.yield_count + 1, now
+            change.yielded_at = now
         elif outcome is not Outcome.SOLVED:
             # The second try asks the initiator for its links. Only a timeout lengthens the timeouts further.
             has_timed_out = now - attempt.started_at >= self._context.options.peer_timeout_s
@@ -136,7 +141,7 @@ class ChangeScheduler:
         if not attempt.id.is_joint:
             return inf
         change, index = self._change, attempt.id.initiators.index(self._context.operator)
-        return change.yielded_at + _JOINT_ONLY_S + FIRST_TURN_S * (1 << change.yield_count) * (1 + index / 2)
+        return change.yielded_at + _JOINT_ONLY_S + FIRST_TURN_S * (1 << self._yield_count) * (1 + index / 2)
 
     def schedule_attempts(self, now: float) -> float:
         """Start and withdraw the own attempts. Return when to call again."""
@@ -167,7 +172,7 @@ class ChangeScheduler:
             index = max(range(1, len(own)), key=lambda index: ages[index] / ages[index - 1], default=0)
             self._attempts.leave_attempt(own[index].id.number)
         change.state, kind = _SEARCHING, AttemptKind.CHANGE
-        self._attempts.start_attempt(kind, revision, change.retry_count, now, None, change.yield_count)
+        self._attempts.start_attempt(kind, revision, change.retry_count, now, None, self._yield_count)
         return inf
 
     def _withdraw_outdated(self, now: float) -> list[AttemptState]:
