@@ -2,8 +2,10 @@
 
 import pytest
 
+from chanmesh.core.agent.storage.history import Entry, History
 from chanmesh.core.leader import sessions
 from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import EpochUnavailableError
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.control import Sync, Vote
@@ -196,3 +198,14 @@ def test_hub_acknowledges_its_lists_so_that_the_registry_drops_them():
         cooperative.start_agent(operator)
     cooperative.run_for(15)
     assert not [key for key in cooperative.cluster.registry if key.startswith("log/h/")]
+
+
+def test_history_holds_each_listed_name_once_also_after_a_restart():
+    transaction = Transaction(MemoryRows())
+    history = History("h", transaction, 10)
+    history.add_verdicts([(1, 0)])
+    for epoch in (1, 2):
+        history.append(Entry(epoch, 1, {}, unverified=tuple(f"op{index}" for index in range(epoch))))
+    restarted = History("h", Transaction(MemoryRows(transaction.take_writes())), 10)
+    for each in (history, restarted):
+        assert each.find_result(1).unverified[0] is each.find_result(2).unverified[0]

@@ -6,7 +6,6 @@ other, because naming an operator in force for the first time needs that operato
 
 from collections.abc import Callable, Mapping
 from copy import copy
-from sys import intern
 
 from msgspec.structs import replace
 
@@ -145,8 +144,7 @@ class CommittedState:
         return tuple(sorted(unbound))
 
     def list_unverified(self) -> tuple[str, ...]:
-        # The history keeps up to 1,000 of these lists, so they must share their strings.
-        listed = {intern(peer) for peer in self.header.unconfirmed if peer in self.index.declarations}
+        listed = {peer for peer in self.header.unconfirmed if peer in self.index.declarations}
         return tuple(sorted(listed.union(self.link_digests, self._suspending, self.header.in_force.deferred)))
 
     def list_excluded(self) -> tuple[str, ...]:

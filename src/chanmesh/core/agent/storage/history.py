@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable
+from sys import intern
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -31,13 +32,18 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     def in_force(self) -> InForce | None:
         return None if self.values is None else InForce(self.revision, self.values)
 
+    def intern_names(self) -> "Entry":
+        """A hub's entries repeat thousands of names while its neighbours return or consent one by one."""
+        unbound, unverified = (tuple(map(intern, names)) for names in (self.unbound, self.unverified))
+        return replace(self, unbound=unbound, unverified=unverified)
+
 
 class History:
     def __init__(self, operator: str, transaction: Transaction, length: int) -> None:
         self._operator = operator
         self._transaction = transaction
         self._length = length
-        self._entries = [entry for _, entry in transaction.load_all("history/", Entry)]
+        self._entries = [entry.intern_names() for _, entry in transaction.load_all("history/", Entry)]
         self._timeline = VerdictTimeline(transaction.load("timeline", list[tuple[int, int]]) or ())
 
     def append(self, entry: Entry) -> None:
@@ -47,7 +53,7 @@ class History:
         last = entries[-1] if entries else Entry(0)
         if not entry.moves and replace(last, epoch=entry.epoch, moves=entry.moves, time=entry.time) == entry:
             return
-        entries.append(entry)
+        entries.append(entry := entry.intern_names())
         self._transaction.put(f"history/{format_number(entry.epoch)}", entry)
         if len(entries) > self._length:
             self._transaction.delete(f"history/{format_number(entries.pop(0).epoch)}")
