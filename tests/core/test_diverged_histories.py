@@ -373,3 +373,20 @@ def test_peer_that_takes_part_is_drawn_in_and_not_pinned_although_it_has_gone_of
     overlay.receive_end("b", LinkHandshake(), None)
     overlay.open_unverified_links()
     assert overlay.links["b"].is_full
+
+
+def test_link_from_before_a_revocation_that_the_registry_has_lost_blocks_no_change():
+    cooperative = create_pair()
+    backup = dict(cooperative.agents["a"].store.rows)
+    cooperative.patch_document("b", CONTRADICTION)
+    cooperative.run_for(1)
+    cooperative.stop_agent("b")
+    cooperative.cluster.leader.remove_member("b")
+    cooperative.start_agent("b")
+    cooperative.stop_agent("a", backup)
+    cooperative.replace_registry(RESTORED)
+    cooperative.start_agent("a")
+    cooperative.set_channels("a", [2])
+    assert cooperative.wait_for_commit("a", 30)
+    result = cooperative.read_latest("a")
+    assert (result.assignment, result.unverified) == ({"x": 2}, ("b",))

@@ -162,7 +162,8 @@ class RegistryRecovery:
         # If neither side knows a state, both may have lost it, and its channels may still be on the air.
         is_lost = not is_held and (registry.is_in_force(operator) or standing is not _CURRENT)
         entry, event = registry.open_entry(operator), Event.STATE_DIFFERS if is_lost else Event.STATE_MATCHES
-        self._apply_event(operator, event, report_epoch=entry.epoch, held_epoch=summary.held_epoch * is_held)
+        held_epoch = summary.held_epoch if is_held or not registry.is_in_force(operator) else 0
+        self._apply_event(operator, event, report_epoch=entry.epoch, held_epoch=held_epoch)
         registry.resend_exclusions(operator)
         record, named = registry.get_record(operator), registry.find_neighbours(operator)
         reported = (sync.gap_id, state_epoch, summary.in_force)
@@ -185,7 +186,7 @@ class RegistryRecovery:
                 registry.open_entry(peer).possible_links[operator] = True
 
     def _compare_digests(self, operator: str, sync: Sync) -> None:
-        registry, unmatched = self._registry, {}
+        registry, unmatched, held_epoch = self._registry, {}, self._registry.get_record(operator).held_epoch
         named = set(registry.find_neighbours(operator) or ()) if sync.link_digests else set()
         for peer, digest in sync.link_digests.items():
             state_epoch, others = self._digests.get(peer) or (0, {})
@@ -198,6 +199,10 @@ class RegistryRecovery:
                 registry.open_entry(peer).verified_links[operator] = digest
             elif may_skip_link(registry, peer, SkipReason.ABSENT) or (is_dropped and not digest):
                 registry.open_entry(operator).verified_links[peer] = b""
+            elif digest and not record.state_epoch and record.held_epoch >= held_epoch > 0:
+                # The peer had no state after this store's last epoch. It may have gained one since.
+                entry = registry.open_entry(operator)
+                entry.verified_links[peer], entry.possible_links[peer] = b"", False
             else:
                 unmatched[peer] = digest
         if unmatched:

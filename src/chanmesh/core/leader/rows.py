@@ -44,7 +44,7 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     report_epoch: int = 0
     """The epoch that answered the member's last report."""
     held_epoch: int = 0
-    """From that report, or 0 if the state was lost."""
+    """From that report, or 0 if the state in force was lost."""
     vote_id: bytes = b""
     """That of the vote which `state_epoch` committed. Empty if the state was copied."""
     volatile_epoch: int = 0

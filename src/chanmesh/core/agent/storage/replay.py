@@ -94,11 +94,11 @@ class LogReplayer:
         if not entry.votes.keys() <= committed.candidates.keys():
             recovery.on_foreign_entry(entry.epoch)
         if header.standing is not Standing.UNREPORTED:
-            recovery.add_links(entry.possible_links)
             for peer, digest in entry.verified_links.items():
                 if peer in committed.link_digests and digest in (b"", committed.link_digests[peer]):
                     link = replace(committed.links[peer], state=LinkState.VERIFIED)
                     committed.set_link(peer, link if digest else None)
+            recovery.add_links(entry.possible_links)
             for peer, sealed in entry.link_updates.items():
                 self._apply_link_update(peer, sealed, entry)
         moves: list[Move] = []
