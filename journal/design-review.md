@@ -348,3 +348,54 @@ only in shape. Of the 8,339 lines, 1,140 are blank, 776 docstrings and 596 impor
 
 What remains above 0.3.0 is behaviour that an issue asks for or a measured gain, so a smaller `core` has to give up one of them.
 `LocalProblem` is still mutable, for the fifth review's reasons. The search's innermost loops were being tuned at the time.
+
+## Seventh review: the fixes of 0.5.0
+
+A model that had written none of it read the leader, the agent's recovery, reporting, attempts and audits, and the changes to the search since 0.4.0. It did
+not read the checkers, the step verifier or the Spin models. It found no wrong answer, lost data or leak. All its fixes but one concern the listing after a
+[silent rollback](silent-rollbacks.md), which had been measured only with 1,000 operators.
+
+### Changed
+
+| Finding | Before | After |
+| --- | --- | --- |
+| A member that held a vote beside an offline neighbour got no update after a failover until the wait for restarted members had ended | 4 s plus 0.5 ms for each member, so 14 s at 20,000 | 4 s, like every commit. Reproduced in the simulator with that constant scaled |
+| Each returning neighbour made the leader sort and rewrite the whole list of each hub | A longest step of 2.8 s | 0.5 s. Each list is rewritten once in a step |
+| A hub never acknowledged those lists, so they stayed in the registry until its next durable write and sync | 94 MB of logs | It acknowledges them after 10 s, like link updates |
+| A hub's history held its own copy of each name in each of 1,000 results | 169 MiB | 19 MiB, also after a restart |
+| `status` said `incomplete` without naming the unverified neighbours. `get` and the page called them misspelt, in conflict or offline, although a name that is online without channels is none of those | | All three give the same causes and the remedy |
+| The docs said that any restart after a failover lists an offline neighbour. Only a member that was stopped during the failover does. They did not say that an upgrade is such a case | | Corrected |
+| `make test` started 8 workers on 2 cores. Before Python 3.13, pytest-xdist asks psutil, which ignores the CPU affinity | | `nproc` workers |
+
+The leader's figures are CPU times of single runs on a busy core. The leader ran alone on synthetic syncs of 20,000 members with about 100,000 links, hubs of up to
+2,643 neighbours, and 1% offline. Those members never acknowledge an entry. The history's figures are for 1,000 results that list 3,000 names down to 2,001.
+
+| Members' syncs after a change of leader | CPU | Longest step | Written |
+| --- | --- | --- | --- |
+| All keep running, and reconnect within 2 s | 0.4 to 0.7 s | 0.08 s | nothing of note |
+| All restart within 5 s | 1.6 to 2.6 s | 0.16 s | 0.2 MB |
+| 20 hubs restart, and the rest within one second, 20 s later | 5.9 s before, 2.1 s after | 2.8 s before, 0.5 s after | 2 MB before, 11 MB after, in more steps |
+| 20 hubs restart, and the rest over 120 s | 12.4 s before, 13.2 s after | 0.15 s | 263 MB |
+
+`core` grew by 19 lines.
+
+### Checked
+
+| Check | Outcome |
+| --- | --- |
+| `make test` on two cores, shared with the other checks, before the fixes to `core` | 2,343 tests passed in 21 minutes |
+| 600 new seeds after the fixes to the leader, half with `--faults` and half with `--losses` | All passed |
+| A live upgrade from 0.4.0 with a refuted revision, one process at a time | Channels, past epochs, the explanation and the exclusions were kept. `revert` and a nightly run worked |
+| Five kills of the leader of three replicas, with 12 operators and two streams of additions | The slowest took 0.29 and 0.38 s with everybody online, and 4.2 to 4.3 s with one member offline. Every running member stayed `solved` |
+
+### Not changed
+
+- **One offline member makes every change wait 4 s in a failover.** The 3.8 s of the failover benchmark are for a cooperative with nobody offline, so the
+  target of 5 s is unmeasured for a real one. The wait lets a member reveal an old registry before it decides anything. The listing now protects channels in
+  that case, so a shorter wait may be safe. That needs the model and a sweep.
+- A log entry carries a hub's whole list, which causes the 263 MB above, and 35 MiB of history on the hub's disk. Entries with differences would make the first linear.
+- A name that has left returns to a member's list whenever that member is stopped during a change of leader. It could have joined again in a lost epoch.
+- Each change of leader appears as an epoch of the kind `recovery`. The operations page now says so.
+- A local what-if lists the requests to a name without a link again, although the saved document already makes them.
+- From reading only: a joint attempt is closed within 0.5 s if it has fewer than four initiators and one has no pending revision, which a member with a lost
+  state might be. A peer that wrongly yields 33 times takes `yield_count` past its bound on the wire, until the next save. No run has shown either.
