@@ -17,8 +17,10 @@ as removed only if the seed turns at one commit, the two traces agree up to the 
 | faults 900055893, 900079547, 900011737 | no verdict, livelock | Slow searches: see below. | **No commit of these.** They already passed at 1900b0f, whose search has another schedule. |
 | faults 2015001861, from a later sweep | `op/*` | A delayed nonce of the neighbour's earlier store replaced the right one. The neighbour offered its nonce only if the owner declared constraints. | It offers it for every exclusion that it could not open. |
 | losses 2023002212, from a later sweep | a deferred link stays unverified | It was rightly blocked by a lost member, but each search took 100 s and the next began at most 16 s later, so no status showed it. | While the blockers are offline, a retry waits for twice the search's duration. |
+| faults 3300201144, from a later sweep | P3 | A delayed `Sync` from before a restart replaced the owner's session and ended an audit. The leader refuted revision 2, which does fail, for 0.1 s, although it had been told of revision 3. A participant's relaxation could be missed in the same way. | A new refutation waits until each connected participant has echoed its session's id. Comparing with the known saved revision was rejected: the leader does not take that from a session's first `Sync`. |
 
-`tests/simulator/test_pinned_seeds.py` runs them all.
+`tests/simulator/test_pinned_seeds.py` runs them all. The last fix leaves one case: a participant whose delayed `Sync` is its last one before it disconnects. The
+refutation then stands until it returns, as it would if the leader had never heard of the later save.
 
 ## Searches that outlast 600 s
 

@@ -69,7 +69,10 @@ def test_new_leader_keeps_the_accepted_proof_of_an_attempt_whose_audit_ends_agai
         sync = Sync(1, 1, saved=saved, attempts=(attempt,), proofs=(report,), exclusions={})
         leader.receive(root, sync)
         leader.receive(later_member, sync)
-        rows.update({key: row for key, row in leader.step(0.0).writes.items() if row})
+        output = leader.step(0.0)
+        for operator, update in output.messages:
+            leader.receive(operator, replace(sync, sequence=2, session_id=update.session_id))
+        rows.update({key: row for key, row in (output.writes | leader.step(0.0).writes).items() if row})
         return leader.get_status(0.0).refuted
 
     assert run_term("a", "b") == ("a",)

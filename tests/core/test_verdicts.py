@@ -14,7 +14,7 @@ from chanmesh.core.agent.link.state import UNKNOWN_END, LinkState
 from chanmesh.core.leader.joint import find_cycles
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.recorder import decode_message
-from chanmesh.wire.control import Sync
+from chanmesh.wire.control import Sync, Vote
 from chanmesh.wire.peer import Frame, NonceMessage, TraceReply, TraceRequest
 from tests.core.cooperative import (
     CONTRADICTION,
@@ -230,3 +230,24 @@ def test_neighbour_offers_its_nonce_again_after_a_delayed_one_of_its_earlier_sto
     cooperative.agents["b"].deliver("a", msgpack.encode(NonceMessage(bytes(16))))
     cooperative.run_for(15)
     assert cooperative.read_latest("a").excluded == ("b",)
+
+
+@pytest.mark.parametrize(("operator", "channels"), [("a", [3]), ("b", [1, 2])])
+def test_delayed_sync_from_before_a_restart_refutes_nothing_that_a_later_save_has_ended(operator, channels):
+    cooperative = create_pair()
+    old_syncs = cooperative.hold_messages(operator, LEADER, Sync)
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(1)
+    old_syncs.discard()
+    cooperative.hold_messages(message_type=Vote)
+    cooperative.hold_messages(message_type=Frame)
+    cooperative.hold_messages(message_type=TraceRequest)
+    cooperative.agents[operator].crash(cooperative.cluster.random)
+    cooperative.start_agent(operator)
+    cooperative.set_channels(operator, channels)
+    cooperative.run_for(0.2)
+    deliver, arguments = old_syncs.deliveries[-1]
+    deliver(*arguments)
+    cooperative.run_for(5)
+    assert cooperative.sum_counters()["proof_count"]
+    assert not any(epoch.refuted for epoch in cooperative.history.epochs)

@@ -27,6 +27,7 @@ class ProofTable:
         self._by_member: defaultdict[str, dict[int, None]] = defaultdict(dict)
         self._notified: dict[str, None] = {}
         self.audit: RepeatedAudit | None = None
+        self._unconfirmed: set[str] = set()
         self.is_changed = True
         for proof in self.proofs.values():
             self._index_proof(proof)
@@ -101,7 +102,8 @@ class ProofTable:
                 proof.members[operator] = role
                 self._save_proof(proof)
         sync = self._sessions.find_sync(operator)
-        if self.proofs and sync is not None and sync.exclusions is not None:
+        if operator in self._unconfirmed or (self.proofs and sync and sync.exclusions is not None):
+            self._unconfirmed.discard(operator)
             self.is_changed = True
 
     def remove_proof(self, number: int) -> None:
@@ -150,13 +152,22 @@ class ProofTable:
             self._registry.set_refuted(owner, revision, merged)
 
     def find_refuted(self) -> dict[str, Revision]:
-        """A refutation waits until the owner's neighbours can be told what it leaves out."""
+        alone, refuted = verdicts.find_failing_alone(self.proofs.values()), self._registry.refuted
         failing = {
-            owner: revision
-            for owner, revision in verdicts.find_failing_alone(self.proofs.values()).items()
-            if self._registry.refuted.get(owner) == revision or self._find_exclusions(owner) is not None
+            name: each for name, each in alone.items() if refuted.get(name) == each or self._is_ready(name)
         }
         return verdicts.find_refuted(self.proofs.values(), failing)
+
+    def _is_ready(self, owner: str) -> bool:
+        """A new refutation waits for its exclusions, and for a current sync of each connected participant.
+
+        One without the session's id may be a delayed one from before a restart, and lack a later save.
+        """
+        members = {name for number in self.list_proofs(owner) for name in self.proofs[number].members}
+        sessions = {name: self._sessions.sessions.get(name) for name in members}
+        unconfirmed = {name for name, each in sessions.items() if each and each.sync.session_id != each.id}
+        self._unconfirmed |= unconfirmed
+        return not unconfirmed and self._find_exclusions(owner) is not None
 
     def _find_exclusions(self, owner: str) -> dict[str, bytes] | None:
         """They are a difference from the revision that `owner` believes to be in force."""
