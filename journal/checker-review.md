@@ -124,12 +124,13 @@ Also by a language model, which wrote none of these changes. It read each differ
 | 6ac4d75, e434c83, f35dd15, fd27ec5, 4d2fb8a | New tests only. |
 | 452beb6, b63c393, edb1b11, afe1e29, 5f9d351, e3b9b4a | Accepted by a second reader. With 452beb6, the chaos checker trusts the leader's log, but only to select among the documents that the reads allow. The six undecided runs (900000029, 031, 034, 035, 066 and 082) each ran once more at 26ad917, and all exit with 0. |
 
-Two checks were wrong. The corrections have another reader than their authors.
+Three checks were wrong. The corrections have another reader than their authors.
 
-| Loss seeds | The check | Why it was wrong | Now |
+| Loss seeds or run | The check | Why it was wrong | Now |
 | --- | --- | --- | --- |
 | 900015808, 719012633 | A suspension needed a contradiction at the time of an earlier epoch. | Both ends were locked on conflicting channels, one of them after that epoch. A lock holds at once. | The oracle also takes the locks up to the suspension. |
 | 900024844, 2015000655 | A result counted as told once its agent had applied the epoch in memory. | The agent crashed 6 ms later, before the fsync for which every read waits, and the registry was lost. No client could have read it, and no cell moved. | Such a result is not told. The first version of this correction also excused a full disk, which answers without an fsync. That was the rejected 0e373da again, and is excluded. |
+| Chaos 2000000130 | A later read bounded an operator's revision in force, unless its disk and the registry were both lost. | The registry alone can lose a commit that its agent has not applied. The logged revision was then not among the candidates, the oracle left that operator out, and it called 33 true refutations false. | No read after a lost registry bounds an earlier epoch. The same history passes, with every refutation confirmed. |
 
 Later changes, each read by a model that did not write it:
 
@@ -143,4 +144,5 @@ Later changes, each read by a model that did not write it:
 | 56049ba | Stricter. A simulated crash now forgets the failed writes, as the real process does, so fewer reads count as those of a full disk. |
 | c146c08 | Looser, with the product: a joint attempt gets a head start of 30 s, and a test of the turns at an overloaded agent allows 70, 140 and 200 s instead of 40, 110 and 62 s. That test is of this release. |
 | The chaos run's wait for links | Longer, within the same limit, and accepted by a second reader. Run 2000000099 failed because a link was still unverified in the final nightly run, 6.5 s after one end had regained channels. The run had waited only for changes. It now gives links the same 120 s, and the check is unchanged. That this link would have been repaired is not shown: a retry in its backoff was only inferred. |
+| d2c5cfc | Two assertions on all changes' states now name the changes under test, because the test gained a refuted member. It also requires three more commits. |
 | 9cc29be, 238dcc6, 3b9d1ab, a267e2a | They follow renamed code. |

@@ -385,6 +385,30 @@ def test_refutation_beside_a_lost_disk_is_decided_by_the_revision_in_force(histo
     assert ("P3" in {each.promise for each in report.violations}) == (outcome == "false")
 
 
+@pytest.mark.parametrize(("channels", "is_false"), [([1], False), ([2], True)])
+def test_refutation_is_judged_by_a_commit_that_the_registry_lost_before_its_agent_applied_it(
+    history, channels, is_false
+):
+    in_force = {"revision": 1, "assignment": {"x": 1}}
+    events = [history[name] for name in ("initial_a", "initial_b", "a1", "b1")] + [
+        build_write("a", 2, "first", {"cells": {"x": {"channels": channels}}}, 2),
+        build_write("b", 3, "second", ONLY_ONE, 2),
+        Decision(4, 3, {"a": InForce(2, "a2"), "b": InForce(1, "b1")}, is_first=True),
+        build_read("b", 5, 3, 2, in_force=in_force, refuted_count=1),
+        Fault(6, "registry_loss", is_registry_lost=True),
+        build_read(
+            "a",
+            7,
+            100,
+            1,
+            status="pending",
+            saved_revision=2,
+            in_force={"revision": 1, "assignment": {"x": 2, "y": 3}},
+        ),
+    ]
+    assert any(each.promise == "P3" for each in check_history(events).violations) == is_false
+
+
 def test_decision_must_agree_with_the_reads(history):
     history["decision"] = Decision(7, 3, {"a": InForce(2, "a2"), "b": InForce(1, "b1")}, is_first=True)
     assert check_history(history.values()).violations == []
