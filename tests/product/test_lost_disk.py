@@ -110,7 +110,7 @@ def test_rejoined_operator_is_told_which_neighbour_it_could_not_verify(live):
     birch.stop_agent()
     delete_store(alder)
     alder.start_agent()
-    assert "your channels, or offline: birch" in alder.apply_document("--wait --timeout 30", 5, **sections)
+    assert "Unverified neighbours: birch (" in alder.apply_document("--wait --timeout 30", 5, **sections)
     assert "birch, which is offline" in alder.run_command("set x --locked 2 --dry-run --local", exit_code=4)
 
 
