@@ -58,4 +58,24 @@ the simulator, although the initial ones took 4 s. So the search bounds these ru
 | The turns left the joint attempt about a third of the CPU. | Two or three own attempts were open beside it. | It searches alone for 30 s first. Spacing the turns twice as far gives it as much, but by the formula, the fourth change of a group would then need 668 s for a search of 60 s, instead of 478 s. |
 | A joint attempt was blocked by a member that had lost its disk, and was reopened with the same changes. | 900000027: four times, after 20 to 31 s each, and the own attempts yielded in between. | The next ones take at most half of its changes while that member is unavailable. A limit that lasted until the verdict would have outlived short outages. The first version took a member with a refuted document and no state for available, and merged the halves again. |
 
-A peer that returns still aborts the attempts that have fixed it. That was the commonest abort during the faults, but it costs one restart for each outage, and none later than 10 s after the last repair.
+A peer that returns still aborts the attempts that have fixed it. That was the commonest abort during the faults, but it costs one restart for each outage, and came at most about 15 s after the last repair.
+
+### Results
+
+Seconds from the last repair to the last verdict; the limit is 120. One run each, on a loaded machine. Real processes do not repeat a schedule, so no row isolates a change.
+
+| Version | Cores | 900000027 | 900000041 | 900000048 | 900000069 | 900000083 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Joint attempts with 0.4.0's search | 1 to 3 | | 5 | **failed**; 102 | 8 | **failed** |
+| With drafts of the new search, while the three changes were made | 2 | **failed three times** | | 76 | | under 120 |
+| With all three, [the run queue's fix](agent-overload.md#extra-turns-in-the-run-queue) and the new search | 2 | **failed** | 7 | 71 | 7 | |
+| The same | 3 or 4 | 41 | | | | 47 |
+
+It is not closed. Two new seeds failed with the last version: 930000003, which took 114 s when it was repeated, and 2000000138, which was not traced. In 900000027 and 930000003, a member has lost its disk and
+has only a refuted document, so its channels are fixed. Showing that a change needs it to move is then a refutation over nearly all operators: two such attempts took 102 and 108 s, with no restart.
+
+## Withdrawals
+
+`withdrawal-disk` at a tenth of its size, seed 1, two processes on four shared cores, with 0.4.0's search. Replacing attempts (26ad917) left 21 changes open at 300 s, and ordinary additions had a p99 of 2.35 s.
+Joint attempts with the run queue's fix (d389ed7) decided all in 184 s, with a p99 of 3.11 s; an earlier run had 186 and 1.92 s. [Agent overload](agent-overload.md#extra-turns-in-the-run-queue) has the other runs.
+The full size was not run. The merged attempts' own entry has 94 s for this case, with three processes, so one run says little.
