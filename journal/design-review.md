@@ -352,7 +352,7 @@ What remains above 0.3.0 is behaviour that an issue asks for or a measured gain,
 ## Seventh review: the fixes of 0.5.0
 
 A model that had written none of it read the leader, the agent's recovery, reporting, attempts and audits, and the changes to the search since 0.4.0. It did
-not read the checkers, the step verifier or the Spin models. It found no wrong answer, lost data or leak. All its fixes but one concern the listing after a
+not read the checkers, the step verifier or the Spin models. It found no wrong answer, lost data or leak. Its fixes to the product concern the listing after a
 [silent rollback](silent-rollbacks.md), which had been measured only with 1,000 operators.
 
 ### Changed
@@ -366,6 +366,7 @@ not read the checkers, the step verifier or the Spin models. It found no wrong a
 | `status` said `incomplete` without naming the unverified neighbours. `get` and the page called them misspelt, in conflict or offline, although a name that is online without channels is none of those | | All three give the same causes and the remedy |
 | The docs said that any restart after a failover lists an offline neighbour. Only a member that was stopped during the failover does. They did not say that an upgrade is such a case | | Corrected |
 | `make test` started 8 workers on 2 cores. Before Python 3.13, pytest-xdist asks psutil, which ignores the CPU affinity | | `nproc` workers |
+| On two busy cores, the chaos test of a feed that skips changes once found no violation. Its reader sends at most one read in each iteration of the event loop, so it started few followers, and their last pause ended without a read | 1 to 13 violations in six runs, and 0 in the suite | 9 to 22 in eight runs, with the first writers followed at once. The last read alone gave 2 to 11 |
 
 The leader's figures are CPU times of single runs on a busy core. The leader ran alone on synthetic syncs of 20,000 members with about 100,000 links, hubs of up to
 2,643 neighbours, and 1% offline. Those members never acknowledge an entry. The history's figures are for 1,000 results that list 3,000 names down to 2,001.

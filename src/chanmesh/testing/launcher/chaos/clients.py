@@ -85,6 +85,7 @@ class ClientLoad:
         self._tasks: set[asyncio.Task[None]] = set()
         self._failure: BaseException | None = None
         self._followed: set[str] = set()
+        self._stream_ended = asyncio.Event()
         self._blocked_after = math.inf
         for change in earlier_changes:
             writer = self._get_writer(change.operator)
@@ -102,7 +103,7 @@ class ClientLoad:
             await asyncio.sleep(started_at + duration_s - self._recorder.get_time())
         finally:
             reader.cancel()
-            self._followed.clear()
+            self._stream_ended.set()
 
     async def run_what_ifs(self, what_ifs: Sequence[tuple[Change, bool]]) -> None:
         """Try each change at its time. The second item says whether it is satisfiable."""
@@ -313,7 +314,10 @@ class ClientLoad:
             is_writer = bool(self._writers) and random.random() < 0.5
             operator = random.choice(list(self._writers) if is_writer else self._operators)
             draw = random.random()
-            if draw < 0.01 and operator not in self._followed and len(self._followed) < MAX_FOLLOWER_COUNT:
+            # The first writers are followed at once, because a busy CPU sends far fewer reads than `rate`.
+            is_first_writer = is_writer and len(self._followed) < MAX_FOLLOWER_COUNT // 2
+            is_drawn = draw < 0.01 and len(self._followed) < MAX_FOLLOWER_COUNT
+            if (is_first_writer or is_drawn) and operator not in self._followed:
                 self._followed.add(operator)
                 self._start_task(self._follow_feed(operator))
             elif draw < 0.1:
@@ -326,12 +330,15 @@ class ClientLoad:
                 self._start_task(self._read_assignment(operator))
 
     async def _follow_feed(self, operator: str) -> None:
-        """Pause between reads, so that the feed has to replay changes."""
+        """Pause between reads, so that the feed has to replay changes. The last pause ends in a read too."""
         epoch = 0
-        while operator in self._followed:
+        while True:
             if result := await self._read_assignment(operator, after=epoch):
                 epoch = max(epoch, result.epoch)
-            await asyncio.sleep(self._random.choice((0.05, 0.05, 0.25, 2)))
+            if self._stream_ended.is_set():
+                return
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._stream_ended.wait(), self._random.choice((0.05, 0.05, 0.25, 2)))
 
     async def _read_listings(self, epoch: int) -> None:
         """Read a sample of operators, the owners of refuted revisions, and those that explanations name."""
