@@ -52,7 +52,8 @@ change that kept timing out on an online peer was retried with 4 s each time.
 
 The owner of a refuted revision likewise no longer follows presence and link events to learn that a neighbour's nonce may have changed. It asks only for a nonce that it
 lacks, and a neighbour that cannot open an exclusion offers its own. Dropping the owner's request altogether was considered and rejected: every newcomer's
-first result would read `operator/*`.
+first result would read `operator/*`. Dropping the link event was a mistake: in chaos run 2000000139 a neighbour with a new disk offered its nonce before the link had it,
+and then waited 10 s for its next offer. The owner seals again when a link changes.
 
 ## Compatibility
 

@@ -251,3 +251,15 @@ def test_delayed_sync_from_before_a_restart_refutes_nothing_that_a_later_save_ha
     cooperative.run_for(5)
     assert cooperative.sum_counters()["proof_count"]
     assert not any(epoch.refuted for epoch in cooperative.history.epochs)
+
+
+def test_refuted_owner_seals_again_once_a_link_has_the_new_nonce_of_a_replaced_store():
+    cooperative = create_pair()
+    cooperative.patch_document("b", CONTRADICTION | {"constraints": {"new": create_separation("p", "a/x")}})
+    cooperative.run_for(5)
+    cooperative.hold_messages(message_type=NonceMessage)
+    cooperative.stop_agent("a", rows={})
+    cooperative.start_agent("a")
+    cooperative.patch_document("a", {"cells": {"x": {"shared_with": ["b"]}}})
+    cooperative.run_for(8)
+    assert cooperative.read_latest("a").excluded == ("b/new",)

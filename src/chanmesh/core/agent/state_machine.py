@@ -391,6 +391,7 @@ class Agent:
             return
         self._context.peers.watch_peers(peers)
         self._context.searches.on_links_changed(peers)
+        self._auditor.sealer.on_links_changed(peers)
         for state in self._attempts.open.values():
             state.rebase(peers, is_state_changed, now)
 

@@ -4,7 +4,7 @@ The key is the neighbour's nonce. The owner asks each connected neighbour whose 
 refutation for up to a peer timeout. A neighbour offers its nonce until it can open the declarations.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from math import inf
 
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
@@ -40,6 +40,11 @@ class ExclusionSealer:
             self._send_nonce(sender)
         elif sender in self._sealed:
             self._nonces[sender], self._sealed_for = message.nonce, None
+
+    def on_links_changed(self, peers: Iterable[str]) -> None:
+        """A repaired link may have a new nonce, and the neighbour's next offer may be seconds away."""
+        if not self._sealed.keys().isdisjoint(peers):
+            self._sealed_for = None
 
     def _send_nonce(self, peer: str) -> None:
         nonce = self._context.committed.index.get_declaration(peer).nonce
