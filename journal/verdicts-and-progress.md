@@ -22,6 +22,10 @@ as removed only if the seed turns at one commit, the two traces agree up to the 
 `tests/simulator/test_pinned_seeds.py` runs them all. The last fix leaves one case: a participant whose delayed `Sync` is its last one before it disconnects. The
 refutation then stands until it returns, as it would if the leader had never heard of the later save.
 
+**Open: losses 2011005113.** A revision has two independent contradictions: one cell conflicts with the fixed channel of a lost member, and another has only a withdrawn
+channel. The search reaches the first, so the change is `blocked` although it fails alone, and every retry repeats that. Not tried: after an empty nogood that
+depends on fixed channels, search once more without the constraints on them.
+
 ## Searches that outlast 600 s
 
 The first guess was a deadlock of a region, because the traces end in thousands of lane values of one wave. But dead ends went on at one to three a second, and
