@@ -135,6 +135,7 @@ change of 14 operators needs over 300 simulated seconds and 66,000 frames.
 | Neither end of a link answered for an epoch, after a loss. | The link is not checked. `unverified` has no time limit before the final snapshot. |
 | A replaced disk holds the state in force. | It may still lose its channels. Only a scripted test covers this. |
 | The registry is lost. | The simulator keeps the band plan. |
+| A change beside a member that lost its rules has no solution even if that member moves. | It is accepted as blocked, although P6 asks for a refutation. |
 
 ## Wrong guesses
 

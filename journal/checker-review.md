@@ -144,5 +144,8 @@ Later changes, each read by a model that did not write it:
 | 56049ba | Stricter. A simulated crash now forgets the failed writes, as the real process does, so fewer reads count as those of a full disk. |
 | c146c08 | Looser, with the product: a joint attempt gets a head start of 30 s, and a test of the turns at an overloaded agent allows 70, 140 and 200 s instead of 40, 110 and 62 s. That test is of this release. |
 | The chaos run's wait for links | Longer, within the same limit, and accepted by a second reader. Run 2000000099 failed because a link was still unverified in the final nightly run, 6.5 s after one end had regained channels. The run had waited only for changes. It now gives links the same 120 s, and the check is unchanged. That this link would have been repaired is not shown: a retry in its backoff was only inferred. |
+| Not made: the same wait for `operator/*` | Run 2000000139 failed in the same way, 6.4 s after the reporter had regained channels, and an agent offers its key every 10 s. A wait was written and accepted. That was a wrong guess: the delay was a regression of the product, which 5d9fa43 fixes and the wait would have hidden. |
 | d2c5cfc | Two assertions on all changes' states now name the changes under test, because the test gained a refuted member. It also requires three more commits. |
-| 9cc29be, 238dcc6, 3b9d1ab, a267e2a | They follow renamed code. |
+| 3180fec | Stricter. More feeds are followed, and each is read once more at the end. |
+| Not made: a wider `_can_regain_state` | The oracle does not take a member for lost if a rolled-back registry has a revision in force that its store lacks. Correcting that lets loss seed 2011005113 pass, but its blocked change is contradictory by itself and should be refuted. The seed keeps failing. |
+| 9cc29be, 238dcc6, 3b9d1ab, a267e2a, 975a387, d389ed7 | They follow renamed code. |
