@@ -107,6 +107,7 @@ A lost registry was not measured at 20,000 operators. The leader's share of the 
 | `--losses` 900024844 | A member completed its revision beside a name without a recorded state, and dropped those constraints from `unbound`. | The constraints of an assumed link are unbound. |
 | `--losses` 2024001833 at 32aae32, and one more | A peer sent a frame over an unverified link, and went offline. It was pinned but not fixed, so a nogood named the pin. | A peer that has taken part is drawn in. |
 | `--losses` 2013003813 at b4ad2ac | An old disk held a link to a member that had since been revoked, and the registry lost the revocation. The link blocked a change for ever. | If a member had no state after the last epoch of its neighbour's store, their link becomes an assumed one. |
+| `--losses` 2023006476 at 79f775c | A state from an unrecorded vote had the epoch of a restored record with another revision, and counted as lost. | A later report replaces a record that differs in its epoch or its revision. |
 
 To tell a fix from a shifted schedule, the first two rules were applied to b0b3df8. All eight seeds then pass, and five have the same events up to the
 former failure. The other three diverge at an earlier replay, and their old traces show the same replayed answer just before the failure.

@@ -1,6 +1,7 @@
 """After a lost registry, the stores and the records can be of different histories. Nobody loses channels."""
 
 import pytest
+from msgspec.msgpack import decode, encode
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.leader.rows import RESTORED_KEY
@@ -390,3 +391,18 @@ def test_link_from_before_a_revocation_that_the_registry_has_lost_blocks_no_chan
     assert cooperative.wait_for_commit("a", 30)
     result = cooperative.read_latest("a")
     assert (result.assignment, result.unverified) == ({"x": 2}, ("b",))
+
+
+def test_later_state_replaces_a_restored_record_with_the_same_state_epoch():
+    """A state that an agent took from an unrecorded vote has an epoch that a lost history may have used."""
+    cooperative = create_pair()
+    backup = cooperative.cluster.registry | RESTORED
+    for operator, channel in (("a", 3), ("b", 4)):
+        cooperative.set_channels(operator, [channel])
+        assert cooperative.wait_for_commit(operator, 1)
+    cooperative.read_latest("a")
+    backup["member/a"] = encode([2, *decode(backup["member/a"])[1:]])
+    cooperative.replace_registry(backup)
+    cooperative.run_for(10)
+    assert cooperative.agents["a"].agent._committed.header.state_epoch == 2
+    assert cooperative.read_latest("a").assignment == {"x": 3}

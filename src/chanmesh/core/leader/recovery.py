@@ -150,8 +150,8 @@ class RegistryRecovery:
         was_unreported = standing is _UNREPORTED or (standing is _LOST and not record.state_epoch)
         # A restored record can hold a state that a later history revoked, or undid before it was applied.
         is_later = max(state_epoch, summary.held_epoch) > record.state_epoch
-        is_newer = was_unreported and is_later and state_epoch != record.state_epoch
         is_equal = (state_epoch, summary.in_force) == (record.state_epoch, record.in_force)
+        is_newer = was_unreported and is_later and not is_equal and bool(state_epoch or record.state_epoch)
         is_held = state_epoch > 0 and (is_newer or is_equal)
         if is_held or is_newer:
             self._is_copying |= was_unreported
