@@ -17,8 +17,14 @@ as removed only if the seed turns at one commit, the two traces agree up to the 
 | faults 900055893, 900079547, 900011737 | no verdict, livelock | Slow searches: see below. | **No commit of these.** They already passed at 1900b0f, whose search has another schedule. |
 | faults 2015001861, from a later sweep | `op/*` | A delayed nonce of the neighbour's earlier store replaced the right one. The neighbour offered its nonce only if the owner declared constraints. | It offers it for every exclusion that it could not open. |
 | losses 2023002212, from a later sweep | a deferred link stays unverified | It was rightly blocked by a lost member, but each search took 100 s and the next began at most 16 s later, so no status showed it. | While the blockers are offline, a retry waits for twice the search's duration. |
+| faults 3300201144, from a later sweep | P3 | A delayed `Sync` from before a restart replaced the owner's session and ended an audit. The leader refuted revision 2, which does fail, for 0.1 s, although it had been told of revision 3. A participant's relaxation could be missed in the same way. | A new refutation waits until each connected participant has echoed its session's id. Comparing with the known saved revision was rejected: the leader does not take that from a session's first `Sync`. |
 
-`tests/simulator/test_pinned_seeds.py` runs them all.
+`tests/simulator/test_pinned_seeds.py` runs them all. The last fix leaves one case: a participant whose delayed `Sync` is its last one before it disconnects. The
+refutation then stands until it returns, as it would if the leader had never heard of the later save.
+
+**Open: losses 2011005113.** A revision has two independent contradictions: one cell conflicts with the fixed channel of a lost member, and another has only a withdrawn
+channel. The search reaches the first, so the change is `blocked` although it fails alone, and every retry repeats that. Not tried: after an empty nogood that
+depends on fixed channels, search once more without the constraints on them.
 
 ## Searches that outlast 600 s
 
@@ -50,7 +56,8 @@ change that kept timing out on an online peer was retried with 4 s each time.
 
 The owner of a refuted revision likewise no longer follows presence and link events to learn that a neighbour's nonce may have changed. It asks only for a nonce that it
 lacks, and a neighbour that cannot open an exclusion offers its own. Dropping the owner's request altogether was considered and rejected: every newcomer's
-first result would read `operator/*`.
+first result would read `operator/*`. Dropping the link event was a mistake: in chaos run 2000000139 a neighbour with a new disk offered its nonce before the link had it,
+and then waited 10 s for its next offer. The owner seals again when a link changes.
 
 ## Compatibility
 
