@@ -13,6 +13,7 @@ from chanmesh.search.regions.planner import Planner
 from chanmesh.search.regions.region import Region
 from chanmesh.testing.workloads.contradictions import add_contradiction
 from chanmesh.testing.workloads.generate import generate_workload
+from chanmesh.wire.search.regions import Echo, Phase, Plan
 from tests.search.network import BACKTRACKING_ONLY, EAGER_SPACES, SearchNetwork
 from tests.search.random_instances import DIFFERENT, build_clique, build_documents
 from tests.search.scenarios import assert_solution
@@ -167,6 +168,15 @@ def test_periods_of_the_spaces_grow_while_the_costs_of_the_lanes_do(cell_count, 
         planner._advance_round(cell_count, 9 + cost_growth * now, True, now) > 0 for now in range(300)
     ]
     assert [len(list(seconds)) for is_on, seconds in groupby(has_spaces) if is_on][:4] == expected
+
+
+@pytest.mark.parametrize(("best_cost", "expected"), [(84, Phase.SEARCH), (20, Phase.ADOPT)])
+def test_a_full_region_hands_over_only_a_lane_far_better_than_the_candidate(best_cost, expected):
+    """A city that handed over a slightly better lane started again every 50 s, and never finished."""
+    (engine,) = SearchNetwork(build_clique(["a"], 1)).start().engines.values()
+    planner = Planner(engine._attempt.scope, Random(1), 0)
+    total = Echo(1, 9, best_cost.to_bytes(4, "little"), bytes(4), 1, cell_count=620, conflict_count=196)
+    assert planner.plan_wave(Plan(1, 9, bytes(4), Phase.COUNT), total, 1, 20).phase is expected
 
 
 EAGER_DIVERGENCE = SchedulerOptions(divergence_age_s=1, divergence_conflict_count=1, divergence_duration_s=6)

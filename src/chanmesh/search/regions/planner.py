@@ -15,6 +15,8 @@ _MIN_LATE_FRACTION, _MAX_LATE_FRACTION = 0.07, 0.18
 """Of the frames, which miss their receiver's next tick. At 0.2 a town takes 1.6 times the ticks."""
 _MIN_PROBE_COUNT = 200
 """Fewer probes measure the delay only if no cell joined, because the two ends of a new link differ."""
+_HANDOVER_FACTOR = 4
+"""A handover discards the weights, and the candidate soon has twice an unfinished lane's conflicts."""
 
 
 class Planner:
@@ -122,7 +124,11 @@ class Planner:
             self._contested_at = now
         if best_cost == 0 and not (total.is_changing and plan.growth):
             return Phase.ADOPT if total.is_contested else Phase.END
-        if phase is Phase.COUNT and best_cost < total.conflict_count and not total.is_changing:
+        if (
+            phase is Phase.COUNT
+            and _HANDOVER_FACTOR * best_cost < total.conflict_count
+            and not total.is_changing
+        ):
             return Phase.ADOPT
         if now >= self._contested_at + options.wave_timeout_s:
             return Phase.END
