@@ -63,6 +63,8 @@ The price: a change that backtracking solves retunes two to three times as many 
 | Periods for the spaces also in a sparse region with ticks over 0.2 s (0.4.0) | The spaces lengthen the ticks themselves, and then paused for 30 s. `private-graph`: 45.6 and 22.1 s (real). |
 | **Periods only in a dense region** | 34.4 and 29.9 s. With the last rule above, `private-sites` took 42.0, 26.4 and 23.8 s among 400 operators, against 166.5, 25.0 and 17.3 s in earlier runs. |
 
+With seed 41 it took 59.4 s, and ordinary additions on the same three processes had a p99 of 2.25 s, which misses 1.5 s. Spaces that never pause are the likely cause.
+
 `private-sites` is held out. Two of its engine runs were read to find the cause, and no value was fitted to it.
 
 ## Lossy links
@@ -117,7 +119,7 @@ At the timeout four were 27 to 44 s old, and their joint attempt 6 s. Why they w
 ## Disclosure
 
 `python -m benchmarks.disclosure` failed on two refutations, with 79 records that lacked a channel. A refuted first solve is now followed by joins, which were
-still open, and an open attempt records its last values only when it ends. The benchmark now cancels them first, and no record lacks a channel.
+still open, and an open attempt records its last values only when it ends. With those joins cancelled first, no record lacks a channel in either.
 
 `overfull-subset` rose from 53% to 75%, and `overfull-distances` from 36% to 55%. Part of that is the later start of counting in a cold solve: with
 `global_counting_level=0.5` they show 61% and 45%. Both stay below textbook ABT.
