@@ -72,3 +72,40 @@ Model, 24 to 36 runs each, against the variant of its batch.
 Four generations of an evolution strategy over 23 parameters, 1,024 runs, gained nothing. The return to the committed channel does not make a town harder: 929 ticks from an on-air plan, and 893 from nothing.
 
 The constants were not halved. Each one that was removed alone either cost ticks or guards a case that the model lacks, and this work added three.
+
+## Confirmation
+
+Real processes, `town-cpu`, two processes on two cores of an overloaded machine, one run each, on unseen seeds. CPU seconds; `>` is a timeout after 160 s.
+"Before" is the same revision with the three changes above reverted.
+
+| Kind | Seeds | Before | After |
+| --- | --- | --- | --- |
+| `disk` | 41 to 44 | 167, 102, 111, 125 | >199, 138, 93, >207 |
+| `sectors` | 41 to 44 | >237, 87, 129, >277 | 86, 67, 92, 86 |
+| `buildings`, held out | 41 to 43 | 173, 90, 184 | 83, 35, 66 |
+| `shadowing`, held out | 41 to 43 | 86, 187, 206 | 81, 125, 75 |
+
+`disk` was worse in three of four. The engine did not repeat that: in 14 pairs of runs on `disk` seeds 4 to 6, 11 and 41 to 44, without spaces, it solved 14 within 100 s, against 7 before.
+The cause of the difference is open. No run of either table reached a restart, so only the model supports restarts.
+
+| Other real runs, 4 cores unless stated | Result |
+| --- | --- |
+| le450_15b; the FCC problem that ends in `_107` | 94 s; 127 s. Earlier runs on 8 cores took 112 to 237 s, and 71 s to a timeout. |
+| `onair-disk`, 4,000 operators, seed 41 | 94 s |
+| `additions-disk`, 4,000 operators, seed 42 | At most 11.5 s, median 10.1 s |
+| `additions-disk`, 5,000 operators, seed 1 | 7 of 9 decided, 420 s after the last was submitted. On 8 cores and without restarts, 8 of 9 after 150 s. |
+| `excess-sectors`, seed 3, 3 cores | Stopped undecided after about 200 s, before and after the first change. The lanes' costs rise in both, so the spaces' periods still grow. |
+
+## Large cities never finished
+
+This was found on held-out kinds. A region of over 520 cells counts as full after 15 s. Its lanes are then far from a solution, but better than the candidate:
+84 conflicts against 196. So it handed over, ended, and lost its weights and its size limit. The candidate soon had 200 conflicts again, and the cycle repeated about every 50 s.
+
+A full region now hands over only below a quarter of the candidate's conflicts, and otherwise grows. The factor is from those traces, and no other was tried.
+
+| One city among 2,000 operators, seed 41 | Before | After |
+| --- | --- | --- |
+| `shadowing`, 4 cores | No verdict in 300 s, six cycles | 275 s, in one region of 700 cells |
+| `buildings` | No verdict in 240 s on 4 cores, three cycles | No verdict in 170 s on 8 cores, in one region of 749 cells whose costs still rose |
+
+No run of a corridor or a tight network reached this rule, before or after.
