@@ -385,6 +385,7 @@ The leader's figures are CPU times of single runs on a busy core. The leader ran
 | Check | Outcome |
 | --- | --- |
 | `make test` on two cores, shared with the other checks, before the fixes to `core` | 2,343 tests passed in 21 minutes |
+| The same with the changes to the search | 2,361 passed and 2 failed in 27 minutes: the feed test above, and one that had the old message. Both were fixed and passed on two cores. The whole suite was not run there again |
 | 600 new seeds after the fixes to the leader, half with `--faults` and half with `--losses` | All passed |
 | A live upgrade from 0.4.0 with a refuted revision, one process at a time | Channels, past epochs, the explanation and the exclusions were kept. `revert` and a nightly run worked |
 | Five kills of the leader of three replicas, with 12 operators and two streams of additions | The slowest took 0.29 and 0.38 s with everybody online, and 4.2 to 4.3 s with one member offline. Every running member stayed `solved` |
