@@ -60,11 +60,24 @@ def load_documents(name: str) -> list[Document]:
     return apply_changes(workload.documents, changes)
 
 
+def cancel_attempts(run: ScenarioRun) -> None:
+    """After a refuted first solve the members join as changes, which record their values when they end."""
+    leader = run.cluster.leader
+    while any(driver.agent.is_in_attempt for driver in run.cluster.agents.values()):
+        for attempt in leader.leader.get_status(leader.read_clock()).attempts:
+            leader.leader.cancel_attempt(attempt.id)
+        leader.request_step()
+        run.scheduler.run_until(run.scheduler.now + 0.5, lambda: False)
+
+
 def measure_disclosure(documents: list[Document], options: ScenarioOptions) -> Disclosure:
     decoder = DisclosureDecoder()
     run = ScenarioRun(documents, options, observer=decoder)
     is_decided = run.start_agents() and run.solve()
-    known, shares = decoder.collect_channels(run.documents), decoder.compute_shares(run.documents)
+    shares = decoder.compute_shares(run.documents)
+    if is_decided:
+        cancel_attempts(run)
+    known = decoder.collect_channels(run.documents)
     reported = {operator: driver.agent.get_disclosure() for operator, driver in run.cluster.agents.items()}
     unrecorded_count = sum(
         sum(map(AMBIGUOUS_SOURCE.__ne__, row.values())) > reported[owner].get(cell, {}).get(peer, 0)
