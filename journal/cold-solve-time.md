@@ -42,10 +42,15 @@ needs 7%. No part of that profile points to the overload fix, but no run was mad
 | Change | Gain by itself | Cost |
 | --- | --- | --- |
 | New stores have pages of 1 KiB | The epoch's commit writes 15 KiB instead of 23 to 25. In `medium` its peak rate was 15,500 a second, against at most 11,300 in any run with 4 KiB. | CPU for a commit of 3,000 rows: 52 ms instead of 38. For one row of 10 MiB: 65 ms instead of 26 to 44. Ten rows: the same. |
-| A cold solve counts from level 1, not 0.5 | `tight`, 4,000 simulated operators, two seeds: 360 requests instead of 1,490, and 4 to 5% fewer frames. Counting had been 8% of the CPU. | Five overfull sets of 12 cells are refuted in 2.3 to 3.2 s instead of 1.6 to 2.4 s. Sets of 30 are unchanged. |
 
 Two solves of `medium` took 6.8 and 7.6 s with small pages, and 10.5 and 11.0 s without. That overstates the gain: the host was contended, and the
 second pair was already 1.7 s behind at the last vote. [storage.md](storage.md) had found no gain from small pages, for commits of one row.
+
+## Reverted
+
+5765d03 let a cold solve count from level 1, not 0.5. In `tight` with 4,000 simulated operators and two seeds, that gave 360 requests instead of 1,490, and 4 to 5% fewer frames.
+Five overfull sets of 12 cells were refuted in 2.3 to 3.2 s instead of 1.6 to 2.4 s. Its disclosure was measured only afterwards: a neighbour saw 75% of a list in
+`overfull-subset` instead of 61%, and 55% in `overfull-distances` instead of 45%. Privacy comes before so small a gain. The comparison with 0.2.0 was made with it.
 
 ## Not kept
 

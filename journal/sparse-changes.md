@@ -89,7 +89,7 @@ The 67 s of seed 12 at 20,000 operators was not reproduced, and that size has no
 
 Counted: each field of the classes in `search/options.py`, and each module-level name in `search/`, whose value contains a number. Not counted: flags, sizes of
 formats and identifiers, and guards against overflow. Literals inside functions are not counted either, and the planner has about 20.
-0.3.0 has 104 in `options.py` by this method, where the review counted 106. 0.4.0 has 93, and this release 91. **The target of 53 is missed.**
+0.3.0 has 104 in `options.py` by this method, where the review counted 106. 0.4.0 has 93, and this release 91, or 90 without the later counting. **The target of 53 is missed.**
 
 | Constant | Now |
 | --- | --- |
@@ -122,4 +122,4 @@ At the timeout four were 27 to 44 s old, and their joint attempt 6 s. Why they w
 still open, and an open attempt records its last values only when it ends. With those joins cancelled first, no record lacks a channel in either.
 
 `overfull-subset` rose from 53% to 75%, and `overfull-distances` from 36% to 55%. Part of that is the later start of counting in a cold solve: with
-`global_counting_level=0.5` they show 61% and 45%. Both stay below textbook ABT.
+`global_counting_level=0.5` they show 61% and 45%. The later start was [reverted](cold-solve-time.md#reverted).

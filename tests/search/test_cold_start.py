@@ -1,4 +1,4 @@
-"""The start of a cold attempt: the random delay before an agent's first values, and the late counting."""
+"""The random delay before an agent's first values in a cold attempt."""
 
 from chanmesh.search.options import SearchOptions
 from chanmesh.testing.workloads.generate import generate_scenario
@@ -27,12 +27,6 @@ def test_an_agent_starts_once_all_its_neighbours_have():
     assert network.run(1_001) == "solved"
     first_at, second_at = frame_times
     assert first_at > 1 and second_at - first_at < 0.5
-
-
-def test_a_converging_solve_sends_few_counting_requests():
-    network = SearchNetwork(generate_scenario("tight", 600, 1), SearchOptions()).start()
-    assert network.run() == "solved"
-    assert 2 * network.get_total("counting_request_count") < network.get_total("dead_end_count")
 
 
 def test_a_change_is_not_delayed():

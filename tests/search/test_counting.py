@@ -39,7 +39,7 @@ from tests.search.random_instances import (
     solve_centrally,
 )
 
-COUNTING_ONLY = SchedulerOptions(stall_dead_end_count=1, global_stall_level=inf, global_counting_level=0.5)
+COUNTING_ONLY = SchedulerOptions(stall_dead_end_count=1, global_stall_level=inf)
 EAGER = replace(SearchOptions.textbook(), has_counting=True, scheduler=COUNTING_ONLY)
 
 

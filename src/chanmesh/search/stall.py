@@ -50,10 +50,8 @@ class StallDetector:
 
     def should_count(self, cell: Cell) -> bool:
         """Return whether to count around `cell`, which costs a few frames for each of its constraints."""
-        scope = self._scope
-        min_level = scope.options.scheduler.global_counting_level if scope.context.is_cold else _MIN_LEVEL
         cell_level = _MIN_LEVEL * len(cell.arcs) / SPARSE_ARC_COUNT
-        return self.level >= min(self._stall_level, max(min_level, cell_level))
+        return self.level >= min(self._stall_level, max(_MIN_LEVEL, cell_level))
 
     def record_activity(self, moved_cells: Sequence[Cell], failed_cells: Sequence[Cell], now: float) -> None:
         scope, options, counts = self._scope, self._scope.options.scheduler, self._dead_end_counts
