@@ -52,3 +52,18 @@ Cold solves of 20,000 operators on the same four 8-core virtual machines, under 
 
 The stores were on disk, except for the last two runs of 0.3.0. The musts are 1.25 times the figures of seed 1, which is strict for a worst of three seeds.
 On four other such machines, `withdrawal-disk` at 0.3.0 had decided 19,803 of 20,000 changes 30 s after the last one, with a p99 of 1.76 s for ordinary additions.
+
+## The quick subset before 0.5.0
+
+Seeds 31 to 33 at 55f8054, on a quiet 32-core machine. [The results](../docs/search-results.md#the-quick-subset) have the figures. With a timeout of 240 s
+a run takes 12 to 14 minutes, because `onair-disk` uses all of it. At the timeouts 101, 555 and 580 agents were still searching.
+
+`town-disk` alternated with 0.4.0, whose timeout was 120 s. The corrected lanes won once and lost once, and the third seed is not comparable, so this shows no gain for this kind.
+
+| Seed | 0.4.0, CPU s | 55f8054, CPU s |
+| --- | --- | --- |
+| 31 | Over 242 | 133 |
+| 32 | Over 179 | 181 |
+| 33 | 83 | Over 431 |
+
+Two changes followed this run: a full region hands over only a far better lane, and the later counting of cold solves was reverted.
