@@ -398,3 +398,38 @@ Seeds 900000000 to 900099999 and 100 chaos runs, at b0b3df8, with fewer exemptio
 | losses | 900079870 | P6: opg8 stays refuted, although its revision fits those in force |
 | losses | 900091416 | P6: opb15 still waits for ['oph90'], which the registry knows not to be members |
 | losses | 900099225 | P2: a result was reported at 15.586 s, and was unknown at 17.703 s |
+
+## 0.5.0
+
+### Seeds during the fixes
+
+New seeds from 2,000,000,000 on ran on each commit while the product changed, in the mix of the final run below: 26 of 182,092 failed. A change of the
+protocol or of `tuning.py` shifts a seed, so each reproduces only at its commit. The rate fell from 23 in the first 62,000 seeds to 3 in the other 120,000.
+
+| Finding | Seeds (`--losses` unless stated) | First at | Outcome |
+| --- | --- | --- | --- |
+| P2: a restored store gives another `unverified` for an epoch | 2000000093 and 7 more | 26ad917 | Fixed in 5531c93. |
+| P6: no verdict, or no repair of a link, within 600 s of a long search, mostly at 15% loss | Plain 2008000170 and 5 more | 26ad917 | Addressed by 6d236fb and a1f26dc. 2013001439 was not traced. |
+| P12: a move into a conflict with an intact member | 2015000655, 2002001313 | 93ecac5 | The check was wrong: [checker-review.md](checker-review.md#third-review). Only the first was traced. |
+| P12: an old disk replays an epoch of a silent rollback as `solved` | 2006001073 | 238dcc6 | Fixed in e7436f2. |
+| P2: a reported epoch is unknown | 2008001293 and 2 more | e7436f2 | Fixed in 6585b1c. |
+| A nogood has a literal that no link key opens | 2024001833, 2020002172 | 32aae32 | Fixed in 741172a. |
+| P1: `operator/*` stays with all members online | `--faults` 2015001861 | 32aae32 | Fixed in af1790c. |
+| P6: an old disk's link to a revoked member blocks a change | 2013003813 | b4ad2ac | Fixed in eec93a1. |
+| P6: a change that is contradictory by itself stays blocked beside a lost member | 2011005113 | 5f86347 | **Open**. |
+| P12: an intact disk loses its channels after three lost registries in 1.1 s | 2023006476 | 5d9fa43, merged with the search of 55f8054 | Fixed in 0df676e. |
+
+Beside them, 10 of 153 new chaos runs failed, on one to three cores each.
+
+| Finding | Seeds | Outcome |
+| --- | --- | --- |
+| P6: changes to `small-operators` with 100 or 200 operators are undecided after 120 s | 2000000012, 033, 047, 103, 138 | **Open**. The last two ran with the new [joint attempts](joint-attempts.md). |
+| P1: `unverified` after a change of leader, without a loss | 2000000032, 060 | The check had not followed the product. |
+| P3: 33 refutations have a solution | 2000000130 | The oracle was wrong. |
+| P6: a link is unverified in the final nightly run | 2000000099 | The run now waits for links within its timeout. The cause is not shown. |
+| P1: `operator/*` in the final nightly run | 2000000139 | Fixed in 5d9fa43. |
+
+Further runs at 0bffff9, which lacked a file and did not start, are not counted.
+
+A harsher mix, in which most lost registries are silent rollbacks and the members that know better are stopped, found one more case (916001008). The
+registry and the disks of both ends go back to one consistent state, so no disk holds the lost epoch, and a channel that it gave is unprotected. It is **open**.
