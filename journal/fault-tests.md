@@ -433,3 +433,17 @@ Further runs at 0bffff9, which lacked a file and did not start, are not counted.
 
 A harsher mix, in which most lost registries are silent rollbacks and the members that know better are stopped, found one more case (916001008). The
 registry and the disks of both ends go back to one consistent state, so no disk holds the lost epoch, and a channel that it gave is unprotected. It is **open**.
+
+### Final run
+
+At 50d8710, on one 32-core machine, each seed once. Simulator seeds count from 3,000,000,000. Multiples of 200 ran with `--liveness`, other multiples of 10
+without faults, and the rest with `--faults` if the seed mod 20 is below 10, and otherwise with `--losses`. 0 of 58,837 failed. The rest of the planned 100,000 did not run.
+No result is counted apart any more: an unprotected channel after a silent rollback fails its seed.
+
+Chaos seeds 3,000,000,000 to 3,000,000,099 had the options of 0.4.0's runs, and ran nine at a time, the first ones beside the whole test suite. All exit
+with 0, and no verdict was undecided. They had 1,390 repaired faults, 304 losses of disks and 141 of the registry, and confirmed 67,482 refuted results and
+4 blocked changes.
+
+That is not the same test as for 0.4.0. A run used 1.8 cores on average, and was not limited to any, where it had had about one. It also waits for links now.
+The 14 runs of `small-operators` converged within 97 s, but such runs failed shortly before on two or three cores, so that finding stays open. Loss seed
+2011005113 still fails at this commit.
