@@ -437,12 +437,14 @@ registry and the disks of both ends go back to one consistent state, so no disk 
 ### Final run
 
 At 50d8710, on one 32-core machine, each seed once. Simulator seeds count from 3,000,000,000. Multiples of 200 ran with `--liveness`, other multiples of 10
-without faults, and the rest with `--faults` if the seed mod 20 is below 10, and otherwise with `--losses`. 2 of 85,447 failed. The rest of the planned 100,000 did not run.
+without faults, and the rest with `--faults` if the seed mod 20 is below 10, and otherwise with `--losses`. 3 of 100,000 failed.
 No result is counted apart any more: an unprotected channel after a silent rollback fails its seed.
 
 Loss seed 3000063655 is of the kind of 2011005113. A restored registry has a revision in force that the member's old disk lacks. Its neighbour's change has
 no solution even if that member moves, and stays blocked. The oracle reports this only because it does not take that member for lost. Beside other lost
 members, it accepts such a change as blocked, so this count is a lower bound.
+
+Loss seed 3000089476 has the same symptom, but there the old disk holds the revision in force. It was not traced further.
 
 In `--faults` 3000082067, a member applied its first commit in memory, its disk filled 6 ms later, and the registry was emptied. No client had read that
 channel, but an agent with a full disk answers without an fsync, so the check takes it as told. A newcomer then took a conflicting channel, and listed
