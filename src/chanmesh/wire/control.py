@@ -213,6 +213,8 @@ class Vote(Struct, frozen=True, array_like=True, tag=1, gc=False):
     """In a global attempt: the cancelling digests of the unlisted links, which need their other end."""
     summary: StateSummary | None = None
     """Of the sender's new state, if the vote changes its revision in force or its values."""
+    waiting_for: WaitingFor = ()
+    """In a relaxed attempt: the fixed members that the candidate does not fit, so that it cannot commit."""
 
     @property
     def is_locking(self) -> bool:

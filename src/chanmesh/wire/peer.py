@@ -24,6 +24,8 @@ class AttemptKind(IntEnum):
     """A change that is not saved and never commits."""
     COLD = 3
     """Every member's revision in force, without its committed channels, or a held member's saved one."""
+    RELAXED = 5
+    """A blocked change, whose search omits the links to fixed members. Only its votes check those."""
 
 
 class AttemptId(Struct, frozen=True, array_like=True, gc=False):

@@ -35,6 +35,7 @@ class _Change:
     waiting_for: tuple[str, ...] = ()
     joint_blockers: tuple[str, ...] = ()
     retry_at: float = -inf
+    relax_at: float = -inf
     yielded_at: float = -inf
     abort_count: int = 0
     block_count: int = 0
@@ -92,6 +93,8 @@ class ChangeScheduler:
             return
         if outcome is Outcome.CANCELLED:
             change.state, change.retry_at = _CANCELLED, inf
+        elif attempt.id.kind is AttemptKind.RELAXED:
+            change.relax_at = max(change.relax_at, now + 2 * (now - attempt.started_at))
         elif outcome is Outcome.YIELDED:
             change.yielded_at = now
         elif outcome is not Outcome.SOLVED:
@@ -130,7 +133,7 @@ class ChangeScheduler:
         self._repair_at = now + _REPAIR_DELAY_S
 
     def _is_own(self, attempt: AttemptState) -> bool:
-        is_change = attempt.id.kind is AttemptKind.CHANGE and attempt.id.number != self._repair_number
+        is_change = attempt.id.kind is not AttemptKind.WHAT_IF and attempt.id.number != self._repair_number
         return is_change and self._context.operator in attempt.id.initiators
 
     def _is_latest(self, attempt: AttemptState) -> bool:
@@ -152,7 +155,9 @@ class ChangeScheduler:
         if self._verdict:
             return inf
         if change.state in (_BLOCKED, _CANCELLED) and now < change.retry_at:
+            self._start_relaxed_attempt(attempts, now)
             return change.retry_at
+        attempts = [each for each in attempts if each.id.kind is AttemptKind.CHANGE]
         searched_until = max(map(self._get_search_deadline, filter(self._is_latest, attempts)), default=-inf)
         if now < searched_until:
             change.state = _SEARCHING
@@ -162,8 +167,7 @@ class ChangeScheduler:
         if now < start_at:
             change.state = _QUEUED
             return start_at
-        committed, revision = self._context.committed, self._attempts.select_saved()
-        if committed.is_in_force and not revision.is_newer_than(committed.header.in_force):
+        if not self._is_pending(revision := self._attempts.select_saved()):
             change.state, change.waiting_for = _BLOCKED, revision.deferred
             return inf
         if len(own) >= options.max_own_attempt_count:
@@ -175,15 +179,30 @@ class ChangeScheduler:
         self._attempts.start_attempt(kind, revision, change.retry_count, now, None, self._yield_count)
         return inf
 
+    def _start_relaxed_attempt(self, attempts: list[AttemptState], now: float) -> None:
+        """A blocked change may have no solution wherever its blockers move. No retry waits for the answer."""
+        change, is_open = self._change, any(each.id.kind is AttemptKind.RELAXED for each in attempts)
+        if change.state is _BLOCKED and now >= change.relax_at and not is_open:
+            change.relax_at = now + _BLOCKED_BACKOFF.get_delay_s(change.block_count + 1)
+            if self._is_pending(revision := self._attempts.select_saved()):
+                retry_count = min(change.block_count, MAX_RETRY_COUNT)
+                self._attempts.start_attempt(AttemptKind.RELAXED, revision, retry_count, now)
+
+    def _is_pending(self, revision: Revision) -> bool:
+        committed = self._context.committed
+        return not committed.is_in_force or revision.is_newer_than(committed.header.in_force)
+
     def _withdraw_outdated(self, now: float) -> list[AttemptState]:
         """Leave the own attempts that can no longer commit. Return the others, oldest first."""
-        committed, in_force, remaining = self._context.committed, self._context.committed.header.in_force, []
+        remaining = []
         for attempt in list(filter(self._is_own, self._attempts.open.values())):
             # The presence of a new neighbour arrives only after the attempt has started.
             is_young = now < attempt.started_at + self._context.options.peer_timeout_s
             defers_too_few = is_young and attempt.revision.is_newer_than(self._attempts.select_saved())
-            is_pending = attempt.revision.is_newer_than(in_force) or not committed.is_in_force
+            is_pending = self._is_pending(attempt.revision)
             is_stopped = self.state is _REFUTED or (self.state is _CANCELLED and attempt.id.is_joint)
+            if attempt.id.kind is AttemptKind.RELAXED:
+                is_stopped |= self.state is _CANCELLED or not self._is_latest(attempt)
             if is_pending and not defers_too_few and not is_stopped:
                 remaining.append(attempt)
             elif is_pending or not attempt.id.is_joint:  # It goes on at the revision in force.

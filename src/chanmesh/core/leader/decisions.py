@@ -170,7 +170,11 @@ class AttemptDecider:
         wake_at = inf
         for attempt in sorted(undecided, key=lambda each: each.opened_at):
             votes = attempt.find_closed_set()
-            if not votes or not self._rule.is_balanced(votes) or not self._is_current(attempt, votes, now):
+            if not votes or not self._rule.is_balanced(votes):
+                continue
+            if waiting_for := max(vote.waiting_for for vote in votes.values()):
+                self.close_attempt(attempt, Outcome.ABORTED, waiting_for)
+            if waiting_for or not self._is_current(attempt, votes, now):
                 continue
             if attempt.id.kind is AttemptKind.WHAT_IF:
                 others = [vote for name, vote in votes.items() if name not in attempt.id.initiators]

@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 EpochKind = Literal["change", "nightly", "cold", "recovery"]
-AttemptKindName = Literal["change", "what-if", "cold"]
+AttemptKindName = Literal["change", "what-if", "cold", "relaxed"]
 ChangeStateName = Literal["queued", "searching", "blocked", "cancelled", "refuted", "offline"]
 Verdict = Literal["solved", "partial", "unsatisfiable"]
 """A partial epoch leaves out refuted revisions. Only a test cluster's first solve can be unsatisfiable."""

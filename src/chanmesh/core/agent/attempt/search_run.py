@@ -44,7 +44,8 @@ class SearchRun:
         fixed = {*filter(self._is_fixed, (*context.peers.unreachable, *committed.unverified)), *detached}
         overlay.fixed = fixed
         self.search.set_document(overlay.index.document)
-        self.install_links({**self._adapter.outdated, **overlay.links, **committed.link_digests})
+        self._omitted = dict.fromkeys(sorted(fixed) if attempt.kind is AttemptKind.RELAXED else ())
+        self.install_links(self._adapter.outdated | overlay.links | committed.link_digests | self._omitted)
         saved = context.rows.load_state(attempt.number) if may_resume and not detached else {}
         preferred, offset_s, load = self._get_preferred(), (context.wall_clock() or now) - now, context.load
         search_context = AttemptContext(
@@ -73,7 +74,9 @@ class SearchRun:
         adapter, overlay, index = self._adapter, self._overlay, self._overlay.index
         for peer in peers:
             link = overlay.links.get(peer)
-            if link is not None and (link.is_full or link.is_verified):
+            if peer in self._omitted:
+                adapter.remove_link(peer)
+            elif link is not None and (link.is_full or link.is_verified):
                 adapter.set_link(peer, link.own, link.declaration, link.end.values if link.end else None)
             elif (base := self._context.committed.links.get(peer)) is None:
                 adapter.remove_link(peer)
@@ -135,4 +138,4 @@ class SearchRun:
 
     def close(self) -> None:
         self.search.end_attempt()
-        self._context.searches.release_adapter(self._adapter, self._overlay.links)
+        self._context.searches.release_adapter(self._adapter, self._overlay.links | self._omitted)

@@ -323,11 +323,13 @@ class AttemptState:
             return inf
         if not builder.check_candidate(overlay.values):
             context.counters["guard_rejection_count"] += 1
-        elif blockers := builder.list_blockers():
+        elif (blockers := builder.list_blockers()) and self.id.kind is not AttemptKind.RELAXED:
             self._request_abort(tuple(peer for peer in blockers if peer in context.peers.unreachable))
         elif builder.is_revised and (overlay.is_initiator or builder.has_joint_link):
             self._vote_count, self.voted_values = self._vote_count + 1, overlay.values
-            self.vote = builder.cast_vote(self.revision)
+            self.vote = replace(
+                builder.cast_vote(self.revision), waiting_for=blockers[:MAX_WAITING_FOR_COUNT]
+            )
         return inf
 
     def _get_vote_delay(self) -> float:

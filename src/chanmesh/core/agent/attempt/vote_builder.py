@@ -57,7 +57,8 @@ class VoteBuilder:
         return tuple(
             peer
             for peer, reason in self._skipped.items()
-            if not (peers.is_absent(peer) if reason is SkipReason.ABSENT else peers.is_stateless(peer))
+            if reason is SkipReason.NONE
+            or not (peers.is_absent(peer) if reason is SkipReason.ABSENT else peers.is_stateless(peer))
         )
 
     def check_candidate(self, values: Mapping[str, int]) -> bool:
@@ -79,7 +80,10 @@ class VoteBuilder:
     def _check_link(self, peer: str, link: TentativeLink, values: Mapping[str, int]) -> bool:
         own, base, end = build_end(link.own, values), link.base, link.end
         if end is not None and not satisfies_link(own, end):
-            return False
+            if self._attempt.kind is not AttemptKind.RELAXED or peer not in self._overlay.fixed:
+                return False
+            self._skipped[peer], self.is_revised = SkipReason.NONE, True  # No reason allows this skip.
+            return True
         self._skipped.pop(peer, None)
         change: LinkChange | None
         if not (link.is_full or link.is_verified):

@@ -1,0 +1,90 @@
+"""P6: a change is blocked only if a fixed member could give it a solution by moving."""
+
+import pytest
+
+from chanmesh.search.engine import SearchEngine
+from chanmesh.search.interface import SearchOutput
+from chanmesh.wire.control import Vote
+from chanmesh.wire.peer import AttemptKind
+from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation, wrap_method
+
+FAULTS = ["offline", "lost disk", "lost disk and registry"]
+
+
+def fix_member(fault):
+    """f stays on channel 1. a/x = 2 and b/x = 3 differ from it, and from each other."""
+    cooperative = Cooperative(
+        create_document("f", [1], "ab"),
+        create_document("a", [2], differs_from="bf"),
+        create_document("b", [1, 3], "a", "f"),
+    )
+    cooperative.stop_agent("f", None if fault == "offline" else {})
+    if fault == "lost disk and registry":
+        cooperative.replace_registry({})
+    if fault != "offline":
+        cooperative.start_agent("f")
+        cooperative.patch_document("f", CONTRADICTION)
+        cooperative.run_for(20)
+        assert cooperative.list_refuted() == "f"
+    return cooperative
+
+
+def add_cells(cooperative, operator, names, neighbours):
+    """The new cells have the channels 1 and 3, and differ from each other and from each neighbour's cell."""
+    rule = {"type": "separation", "cells": list(names), "distance": 1}
+    constraints = {name + peer: create_separation(name, f"{peer}/x") for name in names for peer in neighbours}
+    cells = {name: {"channels": [1, 3]} for name in names}
+    cooperative.patch_document(operator, {"cells": cells, "rules": {"all": rule}, "constraints": constraints})
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize(("names", "neighbours"), [("pqr", "f"), ("pq", "bf")], ids=["alone", "with b"])
+def test_change_without_a_solution_wherever_the_fixed_member_moves_is_refuted(fault, names, neighbours):
+    cooperative = fix_member(fault)
+    add_cells(cooperative, "a", names, neighbours)
+    cooperative.set_channels("a", [1] if neighbours == "f" else [2])  # The first dead end has to name f.
+    assert cooperative.run_until(lambda: "a" in cooperative.list_refuted(), 5)
+    assert cooperative.sum_counters()["blocked_count"]
+    assert cooperative.read_latest("a").status == "unsatisfiable"
+    assert cooperative.agents["a"].agent.get_explanation().neighbours == tuple(neighbours[:-1])
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("channel", [1, 3], ids=["directly", "through b"])
+def test_change_that_needs_the_fixed_member_to_move_stays_blocked(fault, channel):
+    cooperative = fix_member(fault)
+    cooperative.set_channels("a", [channel])
+    assert not cooperative.wait_for_commit("a", 200)
+    status = cooperative.agents["a"].agent.get_status()
+    assert (status.state, status.waiting_for) == ("blocked", ("f",))
+    relaxed = {vote.attempt for vote in cooperative.list_messages(Vote) if vote.waiting_for}
+    assert 1 <= len(relaxed) <= cooperative.cluster.leader.leader.counters["blocked_count"]
+    assert not cooperative.get_leader_status().attempts
+    assert cooperative.read_latest("b").assignment == {"x": 3}
+    cooperative.set_channels("a", [1, 4])  # The reused engine has its link to f again.
+    assert cooperative.wait_for_commit("a", 1)
+    assert cooperative.read_latest("a").assignment == {"x": 4}
+    cooperative.check_promises()
+
+
+def test_retry_does_not_wait_for_a_long_relaxed_search(monkeypatch):
+    cooperative = Cooperative(create_document("a", [2], differs_from="f"), create_document("f", [1, 2], "a"))
+    attempts = cooperative.agents["a"].agent._attempts
+
+    def list_relaxed_tags():
+        return [each.tag for each in attempts.list_ids() if each.kind is AttemptKind.RELAXED]
+
+    def step_unless_relaxed(step, engine, now):
+        is_relaxed = engine._attempt.scope.context.tag in list_relaxed_tags()
+        return SearchOutput(wake_at=now + 0.1) if is_relaxed else step(engine, now)
+
+    wrap_method(SearchEngine, "step", step_unless_relaxed)(monkeypatch)
+    cooperative.stop_agent("f")
+    cooperative.set_channels("a", [1])
+    cooperative.run_for(3)
+    assert list_relaxed_tags()
+    assert cooperative.agents["a"].agent.get_status().waiting_for == ("f",)
+    cooperative.agents["f"].start()
+    assert cooperative.wait_for_commit("a", 1)
+    assert not list_relaxed_tags()
