@@ -67,7 +67,7 @@ SEARCH_LAYERS = (
     {"arc_consistency", "interface", "options", "sealing"},
     {"derivation", "priority", "ticker"},
     {"problem"},
-    {"cliques", "keyring", "outbox"},
+    {"assignment", "cliques", "keyring", "outbox"},
     {"disclosure", "local_solver"},
     {"scope"},
     {"abt", "counting", "local_search", "spaces", "stall"},

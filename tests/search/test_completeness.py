@@ -48,8 +48,8 @@ def do_nothing(*arguments):
 
 
 def skip_notices(backtracking):
-    backtracking._hard_arcs.update(backtracking._problem.changed_arcs)
-    backtracking._problem.changed_arcs = {}
+    backtracking._hard_arcs.update(backtracking._assignment.changed_arcs)
+    backtracking._assignment.changed_arcs = {}
 
 
 MUTATIONS = {

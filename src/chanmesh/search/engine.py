@@ -5,10 +5,11 @@ from collections.abc import Mapping, Sequence
 
 from chanmesh.errors import PeerProtocolError
 from chanmesh.model.document import Document
+from chanmesh.search.assignment import Assignment
 from chanmesh.search.interface import AttemptContext, BoundConstraint, Priority, SearchOutput
 from chanmesh.search.options import SearchOptions
 from chanmesh.search.priority import compute_weight
-from chanmesh.search.problem import LocalProblem
+from chanmesh.search.problem import LocalProblem, Peer
 from chanmesh.search.scheduler import Scheduler
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.search import SearchItem
@@ -48,6 +49,8 @@ class SearchEngine:
         self._seed = seed
         self._problem = LocalProblem()
         self._weight = 1
+        self._peer_weights: dict[Peer, int] = {}
+        """Besides `counters`, all that an attempt leaves to the next."""
         self._is_rebased = False
         """Whether `values` predates the last rebase."""
         self._attempt: Scheduler | None = None
@@ -58,47 +61,54 @@ class SearchEngine:
 
     @property
     def is_consistent(self) -> bool:
-        return self.values is not None and not (
-            self._is_rebased or self._problem.violated_arcs or self._problem.unchecked_cells
-        )
+        if self._attempt is None or self.values is None or self._is_rebased:
+            return False
+        assignment = self._attempt.scope.assignment
+        return not (assignment.violated_arcs or assignment.unchecked_cells)
 
     def set_document(self, document: Document) -> None:
         self._problem.set_document(document)
         self._weight = compute_weight(document)
 
     def set_link(self, peer: str, constraints: Sequence[BoundConstraint], key: bytes) -> None:
-        linked = self._problem.set_link(peer, constraints, key)
-        if self._attempt is not None:
-            self._attempt.update_link(linked)
+        self._replace_link(peer, constraints, key)
 
     def remove_link(self, peer: str) -> None:
-        unlinked = self._problem.set_link(peer, (), None)
+        self._peer_weights.pop(self._replace_link(peer, (), None), None)
+
+    def _replace_link(self, name: str, constraints: Sequence[BoundConstraint], key: bytes | None) -> Peer:
         if self._attempt is None:
-            del self._problem.peers[peer]
+            peer = self._problem.peers.get(name) or Peer(name)
+            self._problem.set_link(peer, constraints, key)
         else:
-            self._attempt.update_link(unlinked)
+            peer = self._attempt.scope.learn_priority(name, ())
+            self._attempt.scope.assignment.remove_arcs(peer.arcs)
+            self._problem.set_link(peer, constraints, key)
+            self._attempt.update_link(peer)
+        return peer
 
     def set_view(self, peer: str, values: Mapping[str, int] | None) -> None:
-        self._problem.set_view(self._problem.peers[peer], values)
+        previous_masks = self._problem.set_view(self._problem.peers[peer], values)
+        if previous_masks and self._attempt is not None:
+            self._attempt.scope.assignment.update_arcs(previous_masks)
 
     def rebase(self, document: Document, preferred: Mapping[str, int]) -> None:
-        has_new_cells = self._problem.set_document(document)
+        changed_cells = self._problem.set_document(document)
         self._weight = compute_weight(document)
         if self._attempt is not None:
-            self._attempt.rebase(preferred, has_new_cells)
+            self._problem.set_initial_channels(preferred)
+            self._attempt.rebase(changed_cells)
             self._is_rebased = True
 
     def begin_attempt(self, context: AttemptContext, now: float) -> None:
-        self.end_attempt()
-        self._attempt = Scheduler(
-            AttemptScope(
-                self._operator, self._problem, self._weight, context, self._options, self.counters, self._seed
-            )
+        self._problem.set_initial_channels(context.preferred)
+        assignment = Assignment(self._problem, self._peer_weights)
+        scope = AttemptScope(
+            self._operator, assignment, self._weight, context, self._options, self.counters, self._seed
         )
+        self._attempt, self.values = Scheduler(scope), None
 
     def end_attempt(self) -> None:
-        if self._attempt is not None:
-            self._attempt.scope.close()
         self._attempt = self.values = None
 
     def receive(self, peer: str, priority: Priority, items: Sequence[SearchItem]) -> None:
@@ -119,7 +129,7 @@ class SearchEngine:
             self._attempt.step(now)
         if self._attempt.backtracking.moved_cells or self._is_rebased or self.values is None:
             self._is_rebased = False
-            channels = self._problem.get_channels()
+            channels = self._attempt.scope.assignment.get_channels()
             if len(channels) < len(self._problem.cells):
                 self.values = None
             elif channels != self.values:

@@ -1,22 +1,24 @@
-"""One agent's share of the problem: its cells, rules and links, and its current values.
+"""One agent's share of the problem: its cells, rules and links, the views, and the committed channels.
 
-It outlives attempts and is updated incrementally. A *mask* is a set of one cell's channels, by their index
-in its sorted domain. A *wide mask* spans all cells: bit `cell.offset + index` is one channel of one cell.
+It outlives attempts, and is read-only to them. Only the engine updates it, with the core's changes.
+
+A *mask* is a set of one cell's channels, by their index in its sorted domain. A *wide mask* spans all cells:
+bit `cell.offset + index` is one channel of one cell.
 """
 
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from copy import copy
 from operator import attrgetter
 
-from chanmesh.model.channel_sets import ChannelSet
+from chanmesh.model.channel_sets import ChannelSet, has_channel
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document
 from chanmesh.model.rules import BaseRule, Constraint, Rule
 from chanmesh.search.arc_consistency import compute_mask, prune_domains
-from chanmesh.search.interface import BoundConstraint, Priority
+from chanmesh.search.interface import BoundConstraint
 from chanmesh.search.options import MAX_CACHE_SIZE
-from chanmesh.search.priority import OFFLINE_RANK, UNKNOWN_PRIORITY, compute_rank, compute_tie_break
+from chanmesh.search.priority import compute_tie_break
 
 Clause = tuple[int, ...]
 """Wide masks. It is violated when the values intersect every one of them."""
@@ -32,9 +34,9 @@ def iterate_bits(mask: int) -> Iterator[int]:
 class Cell:
     __slots__ = (
         "arcs",
-        "channel",
         "channels",
         "full_mask",
+        "initial_channel",
         "initial_value",
         "name",
         "offset",
@@ -42,7 +44,6 @@ class Cell:
         "retune_cost",
         "rule_masks",
         "rules",
-        "value",
     )
 
     def __init__(self, name: str) -> None:
@@ -50,11 +51,10 @@ class Cell:
         self.channels: list[int] = []
         self.full_mask = 0
         self.offset = 0
-        self.value = 0
-        """The mask of the current channel, or 0 without one."""
-        self.channel: int | None = None
+        self.initial_channel: int | None = None
+        """The channel that the cell has unless an attempt retunes it."""
         self.initial_value = 0
-        """The mask of the channel that the cell has unless the attempt retunes it, or 0 without one."""
+        """The mask of `initial_channel`, or 0 without one."""
         self.retune_cost = 1
         self.preferred_indices: dict[int, int] = {}
         """The order in which to try channels of equal cost, by mask. The others come last."""
@@ -86,11 +86,19 @@ class Cell:
     def get_channel(self, value: int) -> int | None:
         return self.channels[value.bit_length() - 1] if value else None
 
+    def satisfies_rules(self, get_channel: Callable[["Cell"], int | None]) -> bool:
+        """Return whether `get_channel` gives this cell a channel, and one that violates no rule."""
+        channel = get_channel(self)
+        return channel is not None and not any(
+            has_channel(rule.get_conflicts(index, list(map(get_channel, cells))), channel)
+            for rule, index, cells in self.rules
+        )
+
 
 class Peer:
     """A neighbour, or within an attempt any operator that a nogood or an item names."""
 
-    __slots__ = ("arcs", "key", "last_weight", "name", "priority", "rank", "tie_break", "view")
+    __slots__ = ("arcs", "key", "name", "tie_break", "view")
 
     def __init__(self, name: str) -> None:
         self.name = name
@@ -98,15 +106,6 @@ class Peer:
         self.arcs: Sequence[Arc] = ()
         self.view: Mapping[str, int] | None = None
         self.tie_break = compute_tie_break(name)
-        self.priority: Priority = UNKNOWN_PRIORITY
-        self.rank = compute_rank(UNKNOWN_PRIORITY, self.tie_break)
-        self.last_weight = 0
-        """Its weight when it was last heard from, in any attempt. It steers choices and binds nothing."""
-
-    @property
-    def is_offline(self) -> bool:
-        """Whether it is fixed at its view in this attempt, and so outranks every agent."""
-        return self.rank == OFFLINE_RANK
 
 
 class Arc:
@@ -146,27 +145,21 @@ class LocalProblem:
         self.peers: dict[str, Peer] = {}
         self.bit_count = 0
         self._cells_by_offset: list[Cell] = []
-        self._clause_cells: dict[Clause, tuple[Cell, ...]] = {}
-        self.state = 0
-        """The wide mask of the current values."""
-        self.violated_arcs: dict[Arc, None] = {}
-        self.changed_arcs: dict[Arc, None] = {}
-        """The violated arcs that the search has not examined since they became violated."""
-        self.unchecked_cells: dict[Cell, None] = {}
-        """The cells that have no value, or whose value may violate a rule."""
-        self.touched_cells: dict[Cell, None] = {}
-        """The cells whose views changed since the local searches last took them."""
-        self.initial_masks: dict[Arc, int] | None = None
-        """Unless None: the mask that each arc had before its peer's cell first moved in this attempt."""
+        self.initial_channels: Mapping[str, int] = {}
+        """Each cell's committed channel, or else the one that it has on the air. It may be withdrawn."""
+        self.initial_violated_arcs: dict[Arc, None] = {}
+        """Those that the cells' initial values violate."""
+        self.initial_unchecked_cells: dict[Cell, None] = {}
+        """The cells that have no initial value, or whose initial value may violate a rule."""
         self._removed_cells: dict[str, Cell] = {}
         """Cells that links name and the document does not. They have no value, so they violate nothing."""
         self.document = Document("", {})
 
-    def set_document(self, document: Document) -> bool:
-        """Return whether cells, domains or rules changed, which invalidates all masks."""
+    def set_document(self, document: Document) -> dict[Cell, None]:
+        """Return the cells whose existence, domain or rules changed. Any of them invalidates all masks."""
         previous, self.document = self.document, document
         if document is previous:
-            return False
+            return {}
         entries = find_changed_names(previous.cells, document.cells)
         changed = {
             self._get_or_create_cell(name): None
@@ -184,7 +177,7 @@ class LocalProblem:
                 cell.retune_cost = entry.retune_cost
                 values = dict.fromkeys(filter(None, map(cell.find_value, entry.preferred)))
                 cell.preferred_indices = {value: index for index, value in enumerate(values)}
-        return bool(changed)
+        return changed
 
     @property
     def rules(self) -> list[BaseRule]:
@@ -230,130 +223,83 @@ class LocalProblem:
             if (channels := domains.get(name, [])) != cell.channels:
                 changed[cell] = None
                 cell.channels, cell.full_mask = channels, (1 << len(channels)) - 1
-                cell.value = cell.find_value(cell.channel)
-                cell.channel = cell.get_channel(cell.value)
                 for arc in cell.arcs:
-                    self._update_arc(arc, arc.peer_channel)
+                    arc.mask = 0 if arc.peer_channel is None else arc.compute_mask(arc.peer_channel)
+                self._set_initial_channel(cell, cell.initial_channel)
         for cell in changed:
             cell.rule_masks = {}
-        self.unchecked_cells = {cell: None for cell in self.unchecked_cells | changed if cell.name in entries}
-        self.bit_count = self.state = 0
+        self.initial_unchecked_cells = {
+            cell: None for cell in self.initial_unchecked_cells | changed if cell.name in entries
+        }
+        self.bit_count = 0
         for cell in self.cells.values():
             cell.offset = self.bit_count
-            self.state |= cell.value << cell.offset
             self.bit_count += len(cell.channels)
-        self._cells_by_offset, self._clause_cells = list(self.cells.values()), {}
+        self._cells_by_offset = list(self.cells.values())
 
     def find_cell(self, bit: int) -> Cell:
         """Return the cell that `bit` of a wide mask belongs to."""
         return self._cells_by_offset[bisect_right(self._cells_by_offset, bit, key=attrgetter("offset")) - 1]
 
-    def list_cells(self, clause: Clause) -> tuple[Cell, ...]:
-        cells = self._clause_cells.get(clause)
-        if cells is None:
-            found, mask = [], 0
-            for part in clause:
-                mask |= part
-            while mask:
-                found.append(self.find_cell(mask.bit_length() - 1))
-                mask &= (1 << found[-1].offset) - 1
-            if len(self._clause_cells) >= MAX_CACHE_SIZE:
-                self._clause_cells.clear()
-            cells = self._clause_cells[clause] = tuple(found)
-        return cells
+    def find_cells(self, clause: Clause) -> tuple[Cell, ...]:
+        cells, mask = [], 0
+        for part in clause:
+            mask |= part
+        while mask:
+            cells.append(self.find_cell(mask.bit_length() - 1))
+            mask &= (1 << cells[-1].offset) - 1
+        return tuple(cells)
 
-    def get_or_create_peer(self, name: str) -> Peer:
-        peer = self.peers.get(name)
-        if peer is None:
-            peer = self.peers[name] = Peer(name)
-        return peer
-
-    def set_link(self, name: str, constraints: Sequence[BoundConstraint], key: bytes | None) -> Peer:
-        """Replace the arcs to a peer. A `key` of None leaves it without a link."""
-        peer = self.get_or_create_peer(name)
+    def set_link(self, peer: Peer, constraints: Sequence[BoundConstraint], key: bytes | None) -> None:
+        """Replace the arcs to `peer`. A `key` of None removes it from `peers`."""
+        self.peers[peer.name] = peer
+        if key is None:
+            del self.peers[peer.name]
         for arc in peer.arcs:
             del arc.cell.arcs[arc]
             arc.peer_channel, arc.mask = None, 0
-            self.violated_arcs.pop(arc, None)
-            self.changed_arcs.pop(arc, None)
+            self.initial_violated_arcs.pop(arc, None)
         peer.key, peer.view = key, None
         peer.arcs = [Arc(self._get_or_create_cell(bound.own_cell), peer, bound) for bound in constraints]
         for arc in peer.arcs:
             arc.cell.arcs[arc] = None
-        return peer
 
     def _get_or_create_cell(self, name: str) -> Cell:
         return self.cells.get(name) or self._removed_cells.setdefault(name, Cell(name))
 
-    def set_view(self, peer: Peer, view: Mapping[str, int] | None) -> None:
-        peer.view = view
+    def set_view(self, peer: Peer, view: Mapping[str, int] | None) -> dict[Arc, int | None]:
+        """Return the previous mask of each arc that changed, or None if its peer's channel was unknown."""
+        peer.view, previous_masks = view, {}
         for arc in peer.arcs:
             channel = None if view is None else view.get(arc.peer_cell)
             if channel != arc.peer_channel:
-                self._update_arc(arc, channel)
+                previous_masks[arc] = None if arc.peer_channel is None else arc.mask
+                arc.peer_channel, arc.mask = channel, 0 if channel is None else arc.compute_mask(channel)
+                if arc.mask & arc.cell.initial_value:
+                    self.initial_violated_arcs[arc] = None
+                elif self.initial_violated_arcs:
+                    self.initial_violated_arcs.pop(arc, None)
+        return previous_masks
 
-    def _update_arc(self, arc: Arc, channel: int | None) -> None:
-        if self.initial_masks is not None and arc.peer_channel is not None:
-            self.initial_masks.setdefault(arc, arc.mask)
-        arc.peer_channel = channel
-        arc.mask = 0 if channel is None else arc.compute_mask(channel)
-        self.touched_cells[arc.cell] = None
-        if arc.mask & arc.cell.value:
-            self.violated_arcs[arc] = self.changed_arcs[arc] = None
-        elif arc in self.violated_arcs:
-            del self.violated_arcs[arc]
-            self.changed_arcs.pop(arc, None)
-
-    def assign_value(self, cell: Cell, value: int) -> None:
-        previous, cell.value, cell.channel = cell.value, value, cell.get_channel(value)
-        self.state ^= (previous ^ value) << cell.offset
-        for arc in cell.arcs:
-            if arc.mask & value:
-                self.violated_arcs[arc] = self.changed_arcs[arc] = None
-            elif arc.mask & previous:
-                del self.violated_arcs[arc]
-                self.changed_arcs.pop(arc, None)
-
-    def check_rules(self) -> None:
-        """Remove from `unchecked_cells` those that have a value and satisfy their rules."""
-        self.unchecked_cells = {
-            cell: None
-            for cell in self.unchecked_cells
-            if not cell.value
-            or any(
-                cell.compute_mask(rule.get_conflicts(index, [each.channel for each in cells])) & cell.value
-                for rule, index, cells in cell.rules
-            )
-        }
-
-    def set_initial_channels(self, committed: Mapping[str, int]) -> dict[str, int]:
-        """Return each cell's `committed` channel, or else the one that it has on the air, if any."""
-        channels = {}
+    def set_initial_channels(self, committed: Mapping[str, int]) -> None:
+        channels = self.initial_channels = {}
         for name, cell in self.cells.items():
             channel = committed.get(name, self.document.cells[name].current)
-            cell.initial_value = cell.find_value(channel)
+            if channel != cell.initial_channel:
+                self._set_initial_channel(cell, channel)
             if channel is not None:
                 channels[name] = channel
-        return channels
+        get_channel = attrgetter("initial_channel")
+        self.initial_unchecked_cells = {
+            cell: None for cell in self.initial_unchecked_cells if not cell.satisfies_rules(get_channel)
+        }
 
-    def reset_values(self, channels: Mapping[str, int]) -> None:
-        """Start an attempt from `channels`. A cell that they give no valid channel has no value."""
-        for name, cell in self.cells.items():
-            channel = channels.get(name)
-            if channel != cell.channel or channel is None:
-                self.assign_value(cell, cell.find_value(channel))
-                self.unchecked_cells[cell] = None
-        self.changed_arcs.update(self.violated_arcs)
-        self.touched_cells = {}
-
-    def end_attempt(self, ranked_peers: Iterable[Peer]) -> None:
-        """Drop what only the attempt needed. `ranked_peers` are those whose priorities it has set."""
-        self.initial_masks, self._clause_cells = None, {}
-        for peer in ranked_peers:
-            peer.priority = UNKNOWN_PRIORITY
-            peer.rank = compute_rank(UNKNOWN_PRIORITY, peer.tie_break)
-            if peer.key is None:
-                self.peers.pop(peer.name, None)
-
-    def get_channels(self) -> dict[str, int]:
-        return {name: cell.channel for name, cell in self.cells.items() if cell.channel is not None}
+    def _set_initial_channel(self, cell: Cell, channel: int | None) -> None:
+        cell.initial_value = cell.find_value(channel)
+        cell.initial_channel = cell.get_channel(cell.initial_value)
+        self.initial_unchecked_cells[cell] = None
+        for arc in cell.arcs:
+            if arc.mask & cell.initial_value:
+                self.initial_violated_arcs[arc] = None
+            else:
+                self.initial_violated_arcs.pop(arc, None)

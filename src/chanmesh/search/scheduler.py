@@ -91,20 +91,19 @@ class Scheduler:
 
     def update_link(self, peer: Peer) -> None:
         """The arcs to `peer` were replaced or removed."""
-        self.scope.learn_priority(peer.name, ())
         if self.scope.keyring.update_link(peer):
             self.backtracking.invalidate_masks()
         for component in (self._counting, self._table):
             if component is not None:
                 component.update_link(peer)
 
-    def rebase(self, committed: Mapping[str, int], has_new_cells: bool) -> None:
-        """The committed channels changed, and if `has_new_cells` also cells, domains or rules."""
-        if has_new_cells:
-            self.scope.update_cells()
+    def rebase(self, changed_cells: dict[Cell, None]) -> None:
+        """The committed channels changed, and the existence, domains or rules of `changed_cells`."""
+        if changed_cells:
+            self.scope.update_cells(changed_cells)
             self.backtracking.invalidate_masks()
             self._counting = None
-        self.backtracking.follow_committed(committed)
+        self.backtracking.follow_committed()
         if self._table is not None:
             self._table.update_cells()
 
@@ -131,7 +130,7 @@ class Scheduler:
         if scope.context.is_cold and not self._stall.has_diverged:
             self._stall.has_diverged = True
             for peer in scope.problem.peers.values():
-                if peer.arcs and not peer.is_offline:
+                if peer.arcs and peer not in scope.offline_peers:
                     scope.outbox.send_item(peer, "divergence", Divergence())
 
     def _has_many_conflicts(self, now: float) -> bool:
@@ -166,7 +165,7 @@ class Scheduler:
     # Stepping
 
     def step(self, now: float) -> None:
-        scope, problem = self.scope, self.scope.problem
+        scope, assignment = self.scope, self.scope.assignment
         scope.started_at = min(scope.started_at, now)
         self._is_deferring = self._may_defer and self._should_defer(now)
         if not self._is_deferring and self._list_regions():
@@ -185,8 +184,8 @@ class Scheduler:
         self.backtracking.step(now, adopted or moves, self._get_resume_time(is_suspended, now))
         if scope.is_refuted:
             return
-        if is_suspended and problem.unchecked_cells:
-            problem.check_rules()
+        if is_suspended and assignment.unchecked_cells:
+            assignment.check_rules()
         self._record_activity(adopted or moves, now)
         if self._table is not None or self._stall.is_stalled:
             self._finish_step(now)
@@ -194,7 +193,7 @@ class Scheduler:
     def _step_regions(self, now: float) -> Mapping[Cell, int]:
         """Return the values that regions hand over."""
         scope, table = self.scope, self._get_table()
-        touched, scope.problem.touched_cells = scope.problem.touched_cells, {}
+        touched, scope.assignment.touched_cells = scope.assignment.touched_cells, {}
         self._record_candidate_changes(touched)
         table.run_ticks(now)
         adopted: dict[Cell, int] = {}
@@ -219,12 +218,15 @@ class Scheduler:
 
     def _is_suspended(self, now: float) -> bool:
         """Return whether another search has this agent's conflicts, in place of backtracking."""
-        regions, problem = self._list_regions(), self.scope.problem
+        regions, assignment = self._list_regions(), self.scope.assignment
         if any(region.plan.is_dense or now < self._resting_until for region in regions):
             self._resting_until = now + self._options.rest_s
         if now < self._resting_until:
             return bool(
-                regions or problem.violated_arcs or not problem.unchecked_cells or now < self._adopting_until
+                regions
+                or assignment.violated_arcs
+                or not assignment.unchecked_cells
+                or now < self._adopting_until
             )
         return self._stall.is_stalled and any(
             self._may_run_min_conflicts(cell) and not self._find_region(cell)
@@ -233,9 +235,9 @@ class Scheduler:
 
     def _iterate_conflict_cells(self) -> Iterator[Cell]:
         """Yield each cell once for each violated constraint, and once if it may violate a rule."""
-        problem = self.scope.problem
-        yield from (arc.cell for arc in problem.violated_arcs)
-        yield from (cell for cell in problem.unchecked_cells if cell.value)
+        assignment = self.scope.assignment
+        yield from (arc.cell for arc in assignment.violated_arcs)
+        yield from (cell for cell in assignment.unchecked_cells if assignment.values[cell])
 
     def _get_resume_time(self, is_suspended: bool, now: float) -> float:
         """Return when backtracking may decide next. One decision interrupts a long suspension."""
@@ -282,7 +284,7 @@ class Scheduler:
             self._get_counting().start(cells, now)
 
     def _start_region(self, cell: Cell, now: float) -> None:
-        if cell.value and cell.arcs and self.scope.options.regions.size_limit:
+        if self.scope.assignment.values[cell] and cell.arcs and self.scope.options.regions.size_limit:
             self._get_table().start_region(cell, now)
 
     def _record_activity(self, suggestion: Mapping[Cell, int], now: float) -> None:

@@ -41,7 +41,8 @@ class StallDetector:
         """
         scope, options = self._scope, self._scope.options.scheduler
         return (
-            len(scope.problem.violated_arcs) >= options.divergence_conflict_count + scope.weight // HUB_WEIGHT
+            len(scope.assignment.violated_arcs)
+            >= options.divergence_conflict_count + scope.weight // HUB_WEIGHT
             and now >= scope.started_at + options.divergence_age_s
             and self.level >= _MIN_LEVEL
             and not (self.has_diverged or scope.preferred)

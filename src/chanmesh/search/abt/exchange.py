@@ -4,6 +4,7 @@ It is created when an agent first meets a nogood or a subscription, which most a
 """
 
 from collections.abc import Hashable, Iterable, Mapping
+from typing import cast
 
 from chanmesh import limits
 from chanmesh.errors import PeerProtocolError
@@ -25,10 +26,6 @@ def has_exchange_rows(context: AttemptContext) -> bool:
     return any(key.startswith(NOGOOD_PEER_PREFIX) for key in context.saved)
 
 
-def _build_backtrack(nogood: Nogood, owners: Iterable[Peer]) -> Backtrack:
-    return Backtrack(nogood, {peer.name: (peer.priority[0], peer.priority[1]) for peer in owners})
-
-
 def _add_key(keys: set[Hashable], key: Hashable) -> bool:
     """Return whether `key` is new to the bounded set `keys`."""
     if key in keys:
@@ -44,9 +41,9 @@ class NogoodExchange:
         context = scope.context
         self._scope = scope
         self._outbox = scope.outbox
-        self._subscriber = Subscriber(scope.seed)
+        self._subscriber = Subscriber(scope.seed, scope.offline_peers)
         self._publisher = Publisher(scope.keyring)
-        self.store = NogoodStore(self._subscriber.follow_literal)
+        self.store = NogoodStore(scope.ranks, self._subscriber.follow_literal)
         self._nogood_peers: dict[Peer, None] = {}
         """The agents that sent a nogood or subscribed. They are told of a restart and of an eviction."""
         self.has_stale_masks = False
@@ -69,11 +66,15 @@ class NogoodExchange:
         keys = sorted(key for key in rows if key.startswith(NOGOOD_PEER_PREFIX))
         return [self._scope.learn_priority(key.removeprefix(NOGOOD_PEER_PREFIX), ()) for key in keys]
 
+    def _build_backtrack(self, nogood: Nogood, owners: Iterable[Peer]) -> Backtrack:
+        priorities = {peer.name: self._scope.get_priority(peer) for peer in owners}
+        return Backtrack(nogood, cast("dict[str, tuple[int, int]]", priorities))
+
     def _remove_rows(self, nogood_ids: list[bytes]) -> None:
         for nogood_id in self._rows.remove_nogoods(nogood_ids):
             if stored := self.store.nogoods.get(nogood_id):
                 self._rows.add_nogood(
-                    _build_backtrack(stored.nogood, [each.owner for each in stored.literals])
+                    self._build_backtrack(stored.nogood, [each.owner for each in stored.literals])
                 )
         self._rows.write_row()
 
@@ -83,7 +84,7 @@ class NogoodExchange:
             self._outbox.output.writes[NOGOOD_PEER_PREFIX + peer.name] = b""
 
     def _send_eviction(self, peer: Peer) -> None:
-        if not peer.is_offline:
+        if peer not in self._scope.offline_peers:
             self._outbox.send_item(peer, "eviction", Eviction())
 
     def receive_nogood(self, sender: Peer, item: Backtrack) -> None:
@@ -135,7 +136,7 @@ class NogoodExchange:
                 store.set_clause(stored, tuple(map(scope.keyring.open_token, stored.own_tokens)))
         store.update_ranks(scope.promoted_peers)
         scope.promoted_peers.clear()
-        store.refresh(scope.rank, scope.problem.state)
+        store.refresh(scope.rank, scope.assignment.state)
 
     def resubscribe(self, owner: Peer) -> None:
         self._subscriber.replace_list(owner, self.store.literals.get(owner, {}).values())
@@ -154,7 +155,7 @@ class NogoodExchange:
         return _add_key(self._sent.setdefault(target, set()), terms)
 
     def send_nogood(self, target: Peer, nogood: Nogood, owners: Iterable[Peer]) -> None:
-        self._outbox.send_item(target, nogood.id, _build_backtrack(nogood, owners))
+        self._outbox.send_item(target, nogood.id, self._build_backtrack(nogood, owners))
 
     def finish_step(self) -> None:
         self._rows.write_row()
@@ -175,7 +176,7 @@ class NogoodExchange:
 
     def _forward_nogood(self, stored: StoredNogood) -> None:
         owners = [literal.owner for literal in stored.literals]
-        target = min(owners, key=lambda owner: owner.rank)
+        target = min(owners, key=self._scope.ranks.__getitem__)
         if _add_key(self._forwarded.setdefault(target, set()), stored.nogood.id):
             self._scope.counters["forwarded_nogood_count"] += 1
             self.send_nogood(target, stored.nogood, owners)
@@ -184,7 +185,7 @@ class NogoodExchange:
     def _notify_owners(self, owners: list[Peer]) -> None:
         """Without this agent's priority, holders with stale ones could each wait for the next to move."""
         for owner in owners:
-            if not owner.is_offline:
+            if owner not in self._scope.offline_peers:
                 self._outbox.send_priority(owner)
 
     def _evict_nogoods(self) -> None:
@@ -208,5 +209,5 @@ class NogoodExchange:
     def _send_subscriptions(self) -> None:
         for owner, subscribe in self._subscriber.take_items():
             self._outbox.send_item(owner, ("subscribe", subscribe.start), subscribe)
-        for subscriber, truths in self._publisher.take_items(self._scope.problem.state):
+        for subscriber, truths in self._publisher.take_items(self._scope.assignment.state):
             self._outbox.send_item(subscriber, "truths", truths)

@@ -5,7 +5,7 @@ the literal changes. Any other is *live*, and is a clause over this agent's cell
 if all its other agents outrank this one.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 
 from chanmesh.search.local_solver.restrictions import RankedClause
 from chanmesh.search.priority import UNCONDITIONAL_RANK
@@ -51,7 +51,7 @@ class StoredNogood(RankedClause):
 
 
 class NogoodStore:
-    def __init__(self, on_new_literal: Callable[[Literal], None]) -> None:
+    def __init__(self, ranks: Mapping[Peer, int], on_new_literal: Callable[[Literal], None]) -> None:
         self.nogoods: dict[bytes, StoredNogood] = {}
         self.live: dict[StoredNogood, None] = {}
         self.violated: dict[StoredNogood, None] = {}
@@ -60,6 +60,7 @@ class NogoodStore:
         """Those of `violated` whose ranks or own values have changed since the owner last cleared this."""
         self.literals: dict[Peer, dict[bytes, Literal]] = {}
         self._changed: dict[StoredNogood, None] = {}
+        self._ranks = ranks
         self._on_new_literal = on_new_literal
         self._own_rank = self._state = self._clock = 0
 
@@ -121,8 +122,8 @@ class NogoodStore:
                 stored.is_binding = stored.is_pinned = False
                 literal.watchers[stored] = None
                 return
-            if literal.owner.rank < rank:
-                rank = literal.owner.rank
+            if (owner_rank := self._ranks[literal.owner]) < rank:
+                rank = owner_rank
         if stored not in self.live:
             self.live[stored] = None
             stored.last_used = self._clock

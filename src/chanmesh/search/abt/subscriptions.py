@@ -5,7 +5,7 @@ The owner sends the whole bitmap whenever it differs from what the subscriber be
 assumption is corrected at once and a newer bitmap replaces an undelivered one.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 
 from chanmesh import limits
 from chanmesh.errors import PeerProtocolError
@@ -32,15 +32,16 @@ class _FollowedList:
 class Subscriber:
     """The tokens that this agent follows at their owners."""
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, offline_peers: Container[Peer] = ()) -> None:
         """`seed` is random for each start. A stored counter would repeat after a restart on an old disk."""
         self._version = seed % _START_ID_LIMIT << _SEQUENCE_BITS
+        self._offline_peers = offline_peers
         self._lists: dict[Peer, _FollowedList] = {}
         self._unsent: dict[Peer, _FollowedList] = {}
 
     def follow_literal(self, literal: Literal) -> None:
         owner = literal.owner
-        if owner.is_offline:
+        if owner in self._offline_peers:
             return  # An offline owner's literal keeps its assumed truth.
         followed = self._lists.get(owner)
         if followed is None:

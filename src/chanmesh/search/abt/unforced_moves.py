@@ -14,15 +14,18 @@ from chanmesh.search.problem import Arc, Cell
 from chanmesh.search.scope import AttemptScope
 
 
-def _is_awaiting_declarer(arc: Arc) -> bool:
+def _is_awaiting_declarer(scope: AttemptScope, arc: Arc) -> bool:
     """Return whether `arc` is the constraint of a peer that can move, on a cell that has not moved."""
-    return not (arc.is_own or arc.peer.is_offline) and bool(arc.cell.value & arc.cell.initial_value)
+    return not (arc.is_own or arc.peer in scope.offline_peers) and bool(
+        scope.assignment.values[arc.cell] & arc.cell.initial_value
+    )
 
 
-def _is_forced_by_chain(cell: Cell) -> bool:
+def _is_forced_by_chain(scope: AttemptScope, cell: Cell) -> bool:
     """Return whether a member of a long chain excludes the initial channel. Restoring it reverses that."""
     return any(
-        arc.mask & cell.initial_value and get_generation(arc.peer.priority).number > 1 for arc in cell.arcs
+        arc.mask & cell.initial_value and get_generation(scope.get_priority(arc.peer)).number > 1
+        for arc in cell.arcs
     )
 
 
@@ -37,17 +40,17 @@ class UnforcedMoves:
 
     def absorb_own_change(self, conflicts: list[tuple[Cell, ...]]) -> Mapping[Cell, int]:
         """Return values that end `conflicts` and those of an own change, as a local what-if promises."""
-        arcs = self._scope.problem.changed_arcs
-        if any(arc.peer.priority != UNKNOWN_PRIORITY for arc in arcs):
+        arcs = self._scope.assignment.changed_arcs
+        if any(self._scope.get_priority(arc.peer) != UNKNOWN_PRIORITY for arc in arcs):
             return {}
-        accepted: set[Reason] = {arc for arc in arcs if _is_awaiting_declarer(arc)}
+        accepted: set[Reason] = {arc for arc in arcs if _is_awaiting_declarer(self._scope, arc)}
         return self._repair_alone(conflicts + [(arc.cell,) for arc in arcs if arc not in accepted], accepted)
 
     def yield_as_declarer(self, arc: Arc) -> Mapping[Cell, int]:
         """Return values that satisfy `arc`, if it is own and violated, and its cells have not moved."""
         if (
             arc.is_own
-            and arc.mask & arc.cell.value & arc.cell.initial_value
+            and arc.mask & self._scope.assignment.values[arc.cell] & arc.cell.initial_value
             and arc not in self._yielded_arcs
             and not self._scope.context.has_peer_moved(arc.peer.name, arc.peer_cell, arc.peer_channel)
         ):
@@ -59,7 +62,7 @@ class UnforcedMoves:
         """Return values that end `conflicts` and violate no arc outside `ignored` anew, or none."""
         if not conflicts:
             return {}
-        repair = Repair(self._scope.problem, Restrictions(self._scope.problem, (), -1, ignored))
+        repair = Repair(Restrictions(self._scope.assignment, (), -1, ignored))
         return repair.values if repair.repair_conflicts(conflicts) else {}
 
     def list_optional_moves(self) -> list[Cell]:
@@ -69,11 +72,11 @@ class UnforcedMoves:
         established ones moves without a retuning.
         """
         scope, cells = self._scope, {}
-        for arc in scope.problem.changed_arcs if scope.preferred or not scope.context.is_cold else ():
-            if _is_awaiting_declarer(arc) and not scope.context.is_cold:
+        for arc in scope.assignment.changed_arcs if scope.preferred or not scope.context.is_cold else ():
+            if _is_awaiting_declarer(scope, arc) and not scope.context.is_cold:
                 continue
-            is_cheap = arc.peer.priority == UNKNOWN_PRIORITY or not arc.cell.initial_value
-            if is_cheap and arc.peer.rank < scope.rank and arc not in self._optional_move_arcs:
+            is_cheap = scope.get_priority(arc.peer) == UNKNOWN_PRIORITY or not arc.cell.initial_value
+            if is_cheap and scope.ranks[arc.peer] < scope.rank and arc not in self._optional_move_arcs:
                 self._optional_move_arcs.add(arc)
                 cells[arc.cell] = True
         return list(cells)
@@ -81,13 +84,13 @@ class UnforcedMoves:
     def restore_cells(self, build_restrictions: Callable[[], Restrictions]) -> Mapping[Cell, int]:
         """Return values that undo the retunings that nothing forces any more."""
         scope, counts, repair = self._scope, self._restoration_counts, None
-        for cell in scope.problem.cells.values():
+        for cell, value in scope.assignment.values.items():
             if (
-                cell.initial_value & ~cell.value
+                cell.initial_value & ~value
                 and counts.get(cell, 0) < scope.options.max_restorations
-                and not _is_forced_by_chain(cell)
+                and not _is_forced_by_chain(scope, cell)
             ):
-                repair = repair or Repair(scope.problem, build_restrictions())
+                repair = repair or Repair(build_restrictions())
                 if repair.restore_cell(cell):
                     counts[cell] = counts.get(cell, 0) + 1
         return {} if repair is None else repair.values

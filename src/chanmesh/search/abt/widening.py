@@ -40,8 +40,8 @@ class LiteralWidener:
         premises = [each for each in nogoods if all(literal.owner in culprits for literal in each.literals)]
         premises.reverse()  # The newest are the widest.
         masks, channel_sets = {arc: arc.mask for arc in dead_end.arcs}, {}
-        for arc in sorted(arcs, key=lambda arc: arc.peer.rank):
-            others = SelectedRestrictions(scope.problem, premises, masks | {arc: 0})
+        for arc in sorted(arcs, key=lambda arc: scope.ranks[arc.peer]):
+            others = SelectedRestrictions(scope.assignment, premises, masks | {arc: 0})
             channels = self._build_literal(arc, scope.get_solver().find_feasible(arc.cell, arc.mask, others))
             if channels[-1] - channels[0] > 1:
                 channel_sets[arc] = channels
@@ -49,18 +49,16 @@ class LiteralWidener:
                     masks[arc] &= ~self._find_supports(arc, masks[arc], start, stop)
         if not channel_sets:
             return dead_end
-        restrictions = SelectedRestrictions(scope.problem, premises, masks)
-        core = scope.get_solver().solve(
-            restrictions, {each: each.value for each in scope.problem.cells.values()}
-        )
+        restrictions = SelectedRestrictions(scope.assignment, premises, masks)
+        core = scope.get_solver().solve(restrictions, scope.assignment.values)
         return DeadEnd(core, restrictions, channel_sets) if isinstance(core, Core) else dead_end
 
     def _record_failure(self, arc: Arc, culprit_count: int) -> bool:
         """Return whether the literal of `arc` could have more than the peer's current value."""
-        if isinstance(arc.constraint, Separation) or arc.peer.is_offline:
+        if isinstance(arc.constraint, Separation) or arc.peer in self._scope.offline_peers:
             return False
         failed_channels = self._scope.disclosure.record_peer_value(arc)
-        if culprit_count > 1 or arc.cell.value & ~arc.mask:
+        if culprit_count > 1 or self._scope.assignment.values[arc.cell] & ~arc.mask:
             self._supported_arcs.add(arc)
         return arc in self._supported_arcs and len(failed_channels) > 1
 
@@ -76,7 +74,7 @@ class LiteralWidener:
                 supports = self._find_supports(arc, feasible, start, last)
                 if not supports:
                     intervals.append((start, last))
-                elif not supports & (arc.cell.value | arc.cell.initial_value):
+                elif not supports & (self._scope.assignment.values[arc.cell] | arc.cell.initial_value):
                     channel = arc.cell.channels[supports.bit_length() - 1]
                     disclosure.charge_channels(arc.peer, arc.cell, [channel])
         return build_union(intervals)

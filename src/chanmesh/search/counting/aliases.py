@@ -25,6 +25,7 @@ class AliasGraph:
 
     def __init__(self, scope: AttemptScope) -> None:
         self._scope = scope
+        self._offline = scope.offline_peers
         self._aliases: dict[Vertex, dict[bytes, Peer]] = {}
         self._neighbours: dict[Vertex, dict[bytes, Neighbour]] = {}
         self._capacities: dict[Vertex, list[int]] = {}
@@ -43,7 +44,7 @@ class AliasGraph:
     def index_shared_vertices(self, peer: Peer) -> dict[bytes, Vertex]:
         """Return the own vertices that have a constraint with `peer`, by their aliases on its link."""
         cells = dict.fromkeys(
-            arc.cell for arc in peer.arcs if arc.cell in self.vertices and not peer.is_offline
+            arc.cell for arc in peer.arcs if arc.cell in self.vertices and peer not in self._offline
         )
         operator = self._scope.operator
         return {self._derive_alias(peer, operator, cell.name): self.vertices[cell] for cell in cells}
@@ -55,7 +56,7 @@ class AliasGraph:
                 self._derive_alias(arc.peer, self._scope.operator, cell.name): arc.peer
                 for cell in vertex.cells
                 for arc in cell.arcs
-                if not arc.peer.is_offline
+                if arc.peer not in self._offline
             }
         return self._aliases[vertex]
 
@@ -67,7 +68,7 @@ class AliasGraph:
                 for other, edge in vertex.edges.items()
                 for alias, peer in self.get_aliases(other).items()
             }
-            for arc in (arc for cell in vertex.cells for arc in cell.arcs if not arc.peer.is_offline):
+            for arc in (arc for cell in vertex.cells for arc in cell.arcs if arc.peer not in self._offline):
                 alias = self._derive_alias(arc.peer, arc.peer.name, arc.peer_cell)
                 neighbour = neighbours.setdefault(alias, Neighbour(arc.peer, Edge(vertex.channels), None))
                 neighbour.edge.add_rule(arc.constraint, arc.index)

@@ -51,13 +51,14 @@ class Responder:
             self._held_values.pop(vertex, None)
 
     def _get_held_values(self, vertex: Vertex) -> set[int]:
-        values, channel = self._held_values.setdefault(vertex, set()), vertex.cells[0].channel
+        assignment = self._scope.assignment
+        values, channel = self._held_values.setdefault(vertex, set()), assignment.channels[vertex.cells[0]]
         # A candidate is sent only if every cell has a value.
         if (
             channel is not None
             and channel not in values
-            and all(cell.channel == channel for cell in vertex.cells)
-            and all(cell.value for cell in self._scope.problem.cells.values())
+            and all(assignment.channels[cell] == channel for cell in vertex.cells)
+            and all(assignment.values.values())
         ):
             values.add(channel)
         return values
@@ -175,8 +176,9 @@ class Responder:
                 confined_count += is_confined
                 if self._reported_counts.get(vertex) != len(values):
                     self._reported_counts[vertex] = len(values)
-                    for arc in (arc for each in vertex.cells for arc in each.arcs if not arc.peer.is_offline):
-                        self._scope.disclosure.record_channels(arc.peer, arc.cell, values)
+                    for arc in (arc for each in vertex.cells for arc in each.arcs):
+                        if arc.peer not in self._scope.offline_peers:
+                            self._scope.disclosure.record_channels(arc.peer, arc.cell, values)
         if not (answers and blocks) or confined_count < len(request.conjecture.cells):
             return CountingReply(request.id, tuple(answers))
         peers: dict[Peer, None] = {}

@@ -94,7 +94,7 @@ class CellLanes:
         """Return the candidate value of `neighbour` as its value in all lanes, or no channel if unknown."""
         (operator, name), problem = neighbour, self._scope.problem
         if operator == self._scope.operator:
-            channel = problem.cells[name].channel
+            channel = self._scope.assignment.channels[problem.cells[name]]
         else:
             channel = (problem.peers[operator].view or {}).get(name)
         return LaneValues(0, name, () if channel is None else (channel,))

@@ -30,14 +30,15 @@ class _WeightedRestrictions(Restrictions):
     soft_rule_types = (Separation,)
 
     def __init__(self, scope: AttemptScope, weights: Mapping[Hashable, float], random: Random) -> None:
-        super().__init__(scope.problem, (), scope.rank, set())
+        super().__init__(scope.assignment, (), scope.rank, set())
         self.moved: dict[Cell, int] = {}
+        self._offline_peers = scope.offline_peers
         self._size = scope.weight
         self._weights = weights
         self._random = random
 
     def record_moves(self, values: Mapping[Cell, int]) -> None:
-        self.moved = {cell: value for cell, value in values.items() if value != cell.value}
+        self.moved = {cell: value for cell, value in values.items() if value != self.assignment.values[cell]}
         self._cells.clear()
 
     def list_separations(self, cell: Cell) -> list[tuple[Cell, int]]:
@@ -47,7 +48,8 @@ class _WeightedRestrictions(Restrictions):
             for rule_index, (rule, index, cells) in enumerate(cell.rules)
             if isinstance(rule, Separation)
             for other in [cells[1 - index]]
-            if (channel := other.get_channel(self.moved.get(other, other.value))) is not None
+            if (channel := other.get_channel(self.moved.get(other, self.assignment.values[other])))
+            is not None
         ]
 
     def list_masks(self, cell: Cell) -> list[tuple[Hashable, int]]:
@@ -62,13 +64,15 @@ class _WeightedRestrictions(Restrictions):
         masks = self.list_masks(cell)
         # A larger operator's cell is harder to move, so its constraint starts with a higher weight.
         sizes = [
-            _SIZE_OFFSET + (key.peer.last_weight if isinstance(key, Arc) else self._size) for key, _ in masks
+            _SIZE_OFFSET
+            + (self.assignment.peer_weights.get(key.peer, 0) if isinstance(key, Arc) else self._size)
+            for key, _ in masks
         ]
         scale = len(sizes) / max(1, sum(sizes))
         for (key, mask), size in zip(masks, sizes, strict=True):
             mask_costs[mask] = mask_costs.get(mask, 0) + size * scale + self._weights.get(key, 0)
         for arc in cell.arcs:
-            if arc.peer.is_offline:
+            if arc.peer in self._offline_peers:
                 result.blocked |= arc.mask
         for mask, weight in mask_costs.items():
             for index in iterate_bits(mask):
@@ -90,7 +94,7 @@ class MinConflicts:
         """
         scope, weights, options = self._scope, self._weights, self._scope.options.lanes
         restrictions = _WeightedRestrictions(scope, weights, self._random)
-        repair = Repair(scope.problem, restrictions)
+        repair = Repair(restrictions)
         for cell in cells:
             if cell not in self._moved and self._random.random() < options.move_probability:
                 repair.repair_cells((cell,), _NODE_COUNT)
@@ -105,5 +109,7 @@ class MinConflicts:
         self._moved = restrictions.moved
         for cell, value in self._moved.items():
             separations = restrictions.list_separations(cell)
-            scope.problem.unchecked_cells.update((other, None) for other, mask in separations if mask & value)
+            scope.assignment.unchecked_cells.update(
+                (other, None) for other, mask in separations if mask & value
+            )
         return self._moved

@@ -12,10 +12,11 @@ def list_joining_cells(scope: AttemptScope, sender: Peer, probe: Probe, random: 
 
     The lanes start from those values, so that they retune nothing that only backtracking's thrashing did.
     """
+    values = scope.assignment.values
     cells = {
         arc.cell: None
         for arc in sender.arcs
         if arc.peer_cell in probe.cells
-        and (arc.cell.name in probe.invited_cells or arc.cell.value != scope.get_start_value(arc.cell))
+        and (arc.cell.name in probe.invited_cells or values[arc.cell] != scope.get_start_value(arc.cell))
     }
     return [cell for cell in cells if cell.name in probe.invited_cells or random.random() < probe.plan.growth]

@@ -184,7 +184,7 @@ class Region:
                 for cell, receivers in self.lanes.receivers.items():
                     self.lanes.send_values(cell, [peer] if peer in receivers else ())
         for peer, invited in self._unsent.items():
-            if not peer.is_offline:
+            if peer not in self._scope.offline_peers:
                 probe = Probe(wave.plan, self._list_member_names(peer), tuple(invited), peer is wave.parent)
                 self._scope.outbox.send_item(peer, ("probe", wave.plan.region), probe)
         self._unsent, self._new_peers = {}, {}
@@ -237,9 +237,9 @@ class Region:
         self.lanes.enter_wave(plan.wave, plan.sources, imported)
 
     def _take_echo(self) -> Echo:
-        plan, problem, links = self.plan, self._scope.problem, self._wave.links
-        conflict_count = 2 * sum(cell in self.cells for cell in problem.unchecked_cells)
-        for arc in problem.violated_arcs:
+        plan, assignment, links = self.plan, self._scope.assignment, self._wave.links
+        conflict_count = 2 * sum(cell in self.cells for cell in assignment.unchecked_cells)
+        for arc in assignment.violated_arcs:
             if arc.cell in self.cells:
                 conflict_count += 1 if arc.peer in links and arc.peer_cell in links[arc.peer].cells else 2
         echo = Echo(

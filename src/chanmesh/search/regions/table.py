@@ -37,7 +37,7 @@ class RegionTable:
         """Give the region of `plan` those of `cells` that no region of a higher rank has."""
         for cell in cells:
             owner = self.cell_regions.get(cell)
-            if not (cell.value and self._may_join(cell, plan)) or (
+            if not (self._scope.assignment.values[cell] and self._may_join(cell, plan)) or (
                 owner and (owner.plan.region == plan.region or owner.plan.rank > plan.rank)
             ):
                 continue

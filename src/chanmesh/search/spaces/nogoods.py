@@ -83,7 +83,7 @@ class NogoodRouter:
                 table.follow_variable(literal.variable, holder.variable.rank, literal.codes)
         self._pending = []
         for owner, nogoods in outgoing.items():
-            if not (peer := scope.learn_priority(owner, ())).is_offline:
+            if (peer := scope.learn_priority(owner, ())) not in scope.offline_peers:
                 scope.outbox.send_item(peer, nogoods[0].id, SpaceNogoods(table.region, nogoods))
         return has_stored
 

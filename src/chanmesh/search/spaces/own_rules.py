@@ -96,8 +96,8 @@ class OwnRules:
         """Return values of the own cells that extend `values`. Others keep their candidate if they can."""
         if not self._members:
             return values
-        cells = list(self._scope.problem.cells.values())
-        kept = {cell: cell.value for cell in cells if cell.value and cell not in values}
+        cells = list(candidate := self._scope.assignment.values)
+        kept = {cell: value for cell, value in candidate.items() if value and cell not in values}
         while (result := self._scope.get_solver().probe(_exclude_others({**kept, **values}), cells)).core:
             if not (core := [cell for cell in kept if result.core >> cell.offset & cell.full_mask]):
                 break

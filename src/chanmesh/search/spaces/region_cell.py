@@ -10,8 +10,9 @@ from itertools import compress
 from math import sqrt
 from random import Random
 
-from chanmesh.search.options import MAX_CACHE_SIZE, SpaceOptions
+from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.problem import Cell, iterate_bits
+from chanmesh.search.scope import AttemptScope
 from chanmesh.search.spaces.reasons import Reason, Relation, choose_reasons, resolve_reasons
 from chanmesh.search.spaces.variable import Literal, Variable
 from chanmesh.wire.fields import MAX_CODE_COUNT, Codebook
@@ -31,7 +32,7 @@ def _intersect_literals(literals: Sequence[Literal], spaces: int) -> int:
 
 
 class RegionCell:
-    def __init__(self, cell: Cell, variable: Variable, options: SpaceOptions, random: Random) -> None:
+    def __init__(self, cell: Cell, variable: Variable, scope: AttemptScope, random: Random) -> None:
         self.cell = cell
         self.channels = cell.channels
         self.variable = variable
@@ -39,7 +40,9 @@ class RegionCell:
         self.siblings: dict[Variable, None] = {}
         """The own members that it is tied to through other cells or wider rules."""
         self.reasons = [
-            Reason(arc.mask, (), offline=(arc.peer.name,)) for arc in cell.arcs if arc.peer.is_offline
+            Reason(arc.mask, (), offline=(arc.peer.name,))
+            for arc in cell.arcs
+            if arc.peer in scope.offline_peers
         ]
         """Those that do not come from `relations`."""
         self.indices: list[int] = []
@@ -50,7 +53,8 @@ class RegionCell:
         self.is_outdated = True
         self.stable = 0
         """The spaces in which the last update kept its value."""
-        self._options = options
+        self._assignment = scope.assignment
+        self._options = options = scope.options.spaces
         self._all_spaces = (1 << options.count) - 1
         self._random = random
         self._active: list[tuple[int, Reason]] = []
@@ -122,7 +126,7 @@ class RegionCell:
             elif (
                 len(cells) == 2
                 and cells[1 - index].arcs
-                and (channel := cells[1 - index].channel) is not None
+                and (channel := self._assignment.channels.get(cells[1 - index])) is not None
             ):
                 self._frozen_mask |= cell.get_rule_mask(rule_index, channel)
 

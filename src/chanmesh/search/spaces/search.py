@@ -112,7 +112,7 @@ class SpaceSearch:
         for cell, peers in self._cells.items():
             if cell.arcs and cell not in self._members:
                 variable = table.get_or_create_variable(scope.operator, self._random.randbytes(HANDLE_BYTES))
-                member = self._members[cell] = RegionCell(cell, variable, scope.options.spaces, self._random)
+                member = self._members[cell] = RegionCell(cell, variable, scope, self._random)
                 member.set_space_count(self._space_count)
                 table.add_member(member, peers)
         table.has_new_neighbours, self._has_input = False, True

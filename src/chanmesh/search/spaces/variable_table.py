@@ -180,7 +180,7 @@ class VariableTable:
             ]
             for variable in followed:
                 variable.nogood_count, variable.activity = 0, 0.0
-            if not (peer := scope.learn_priority(owner, ())).is_offline:
+            if (peer := scope.learn_priority(owner, ())) not in scope.offline_peers:
                 scope.outbox.send_item(
                     peer, ("subscription", self.region), SpaceSubscription(self.region, entries)
                 )
@@ -210,7 +210,7 @@ class VariableTable:
             variable.score,
         )
         for peer in receivers:
-            if peer.is_offline:
+            if peer in scope.offline_peers:
                 continue
             if member.cell in [arc.cell for arc in peer.arcs]:
                 scope.outbox.send_item(peer, variable.handle, readable)
