@@ -54,7 +54,7 @@ class HeldLeader(Leader):
         voters = attempt.votes if outcome is Outcome.SOLVED else ()
         others = [name for name in self._sessions.sessions if name not in voters]
         self._sessions.republish(others)
-        self._updates.add_broadcast(others)
+        self._sessions.add_recipients(others, is_broadcast=True)
 
     def _start_recovery(self, highest_epoch: int) -> None:
         self._registry.update_header(is_held=False)

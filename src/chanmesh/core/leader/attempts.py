@@ -1,7 +1,7 @@
 """The open attempts and their votes. None of it is durable: agents tell a new leader again."""
 
 from collections import OrderedDict
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import cast
@@ -9,10 +9,11 @@ from typing import cast
 from msgspec.structs import replace
 
 from chanmesh.core.leader.audits import Audit
+from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.status import AttemptKindName, AttemptStatus, format_attempt_id
 from chanmesh.core.options import LeaderOptions
-from chanmesh.wire.control import Closure, Sync, Vote
-from chanmesh.wire.peer import DIGEST_MODULUS, AttemptId
+from chanmesh.wire.control import Closure, Outcome, Sync, Vote, WaitingFor
+from chanmesh.wire.peer import DIGEST_MODULUS, AttemptId, AttemptKind
 
 KEPT_VOTE_NUMBER = 0
 """The number of a vote that has outlived its session. A newer vote or revision replaces it."""
@@ -53,14 +54,12 @@ class OpenAttempt:
     reserved_until: float = float("-inf")
 
     def find_closed_set(self) -> dict[str, Vote] | None:
-        """Return the initiators' votes with every vote that they need, or None while one is missing."""
+        """Return the votes that the initiators need, all of a global attempt, or None if one is missing."""
         if self.missing or self.digest_sum % DIGEST_MODULUS:
             return None
         if not all(name in self.votes for name in self._iterate_needed()):
             return None
-        return (
-            self.votes if self.id.is_global else {name: self.votes[name] for name in self._iterate_needed()}
-        )
+        return {name: self.votes[name] for name in self._iterate_needed()} or self.votes
 
     @property
     def is_settled(self) -> bool:
@@ -78,6 +77,14 @@ class OpenAttempt:
                     if link.needs_peer and peer not in visited:
                         visited.add(peer)
                         stack.append(peer)
+
+    def get_deadline(self, options: LeaderOptions) -> float:
+        """Return when it is given up. The longer it has run, the more a retry loses."""
+        first_s = options.global_stall_timeout_s if self.id.is_global else options.stall_timeout_s
+        timeout_s = max(first_s * (1 << self.id.retry_count), self.active_at - self.opened_at)
+        deadline = self.active_at + min(timeout_s, MAX_STALL_TIMEOUT_S)
+        has_owner = self.confirmed or self.id.is_global
+        return deadline if has_owner else min(deadline, self.orphaned_at + options.initiator_timeout_s)
 
     def get_status(self, now: float) -> AttemptStatus:
         missing = self.missing or [name for name in self._iterate_needed() if name not in self.votes]
@@ -98,17 +105,19 @@ class OpenAttempt:
 
 
 class AttemptTable:
-    def __init__(self, options: LeaderOptions, random_bytes: Callable[[int], bytes]) -> None:
+    def __init__(self, sessions: SessionTable, cluster_id: int, random_bytes: Callable[[int], bytes]) -> None:
+        self._sessions = sessions
+        self._cluster_id = cluster_id
         self._random_bytes = random_bytes
-        self._options = options
         self.open: dict[int, OpenAttempt] = {}
         self.global_attempt: OpenAttempt | None = None
+        self.undecided: dict[OpenAttempt, None] = {}
+        """The attempts that may be ready to commit."""
+        self.closed: list[tuple[OpenAttempt, Closure]] = []
+        """The attempts that this step has closed."""
         self.closures: OrderedDict[int, Closure] = OrderedDict()
         self._voted: dict[str, dict[OpenAttempt, Vote]] = {}
         self._initiated: dict[str, dict[OpenAttempt, None]] = {}
-
-    def draw_number(self) -> int:
-        return int.from_bytes(self._random_bytes(7))
 
     def get_votes(self, operator: str) -> Mapping[OpenAttempt, Vote]:
         return self._voted.get(operator, {})
@@ -116,19 +125,30 @@ class AttemptTable:
     def list_initiated(self, operator: str) -> list[OpenAttempt]:
         return list(self._initiated.get(operator, ()))
 
+    def start_attempt(
+        self, kind: AttemptKind, members: Sequence[str], retry_count: int, now: float
+    ) -> OpenAttempt:
+        """Open an attempt that no single agent can start, and tell `members` to join it."""
+        number, is_global = int.from_bytes(self._random_bytes(7)), kind is AttemptKind.COLD
+        attempt_id = AttemptId(self._cluster_id, number, kind, () if is_global else (*members,), retry_count)
+        self._sessions.add_recipients(members, is_broadcast=is_global)
+        return self.open_attempt(attempt_id, members, now)
+
     def open_attempt(self, attempt_id: AttemptId, members: Iterable[str], now: float) -> OpenAttempt:
         """`members` are the initiators, or all whose votes a global attempt needs."""
-        attempt = self.open[attempt_id.number] = OpenAttempt(
-            attempt_id, now, now, now, dict.fromkeys(members)
-        )
+        attempt = OpenAttempt(attempt_id, now, now, now, dict.fromkeys(members))
+        self.open[attempt_id.number] = attempt
         self.global_attempt = attempt if attempt_id.is_global else self.global_attempt
         attempt.listeners.update(attempt.missing)
         for operator in attempt_id.initiators:
             self._initiated.setdefault(operator, {})[attempt] = None
         return attempt
 
-    def close_attempt(self, attempt: OpenAttempt, closure: Closure) -> None:
-        del self.open[attempt.id.number]
+    def close_attempt(
+        self, attempt: OpenAttempt, outcome: Outcome, waiting_for: WaitingFor = (), retuned_count: int = 0
+    ) -> None:
+        del self.open[number := attempt.id.number]
+        self.undecided.pop(attempt, None)
         self.global_attempt = None if attempt.id.is_global else self.global_attempt
         for operator in attempt.votes:
             del self._voted[operator][attempt]
@@ -136,7 +156,10 @@ class AttemptTable:
             del self._initiated[operator][attempt]
             if not self._initiated[operator]:
                 del self._initiated[operator]
-        self.closures[closure.attempt] = closure
+        closure = self.closures[number] = Closure(number, outcome, waiting_for, retuned_count)
+        self.closed.append((attempt, closure))
+        for operator in attempt.listeners:
+            self._sessions.add_closure(operator, closure)
         if len(self.closures) > MAX_CLOSURE_COUNT:
             self.closures.popitem(last=False)
 
@@ -154,6 +177,12 @@ class AttemptTable:
         attempt.missing.pop(operator, None)
         attempt.voters.add(operator)
         attempt.conflicted.discard(operator)
+
+    def excuse_voter(self, attempt: OpenAttempt, operator: str) -> None:
+        """Let a global attempt commit without the vote of `operator`."""
+        attempt.missing.pop(operator, None)
+        attempt.conflicted.discard(operator)
+        self.undecided[attempt] = None
 
     def withdraw_votes(self, operator: str, sync: Sync) -> None:
         for attempt, vote in list(self.get_votes(operator).items()):
@@ -177,28 +206,16 @@ class AttemptTable:
             if attempt.id.has_initiator(operator):
                 attempt.missing[operator] = None
 
-    def confirm_attempts(self, operator: str, sync: Sync | None, now: float) -> list[OpenAttempt]:
-        """Note which attempts of `operator` its `sync` lists. Return those that it has given up."""
-        abandoned = []
-        for attempt in self._initiated.get(operator, ()):
+    def confirm_attempts(self, operator: str, sync: Sync | None, now: float) -> None:
+        """Note which attempts of `operator` its `sync` lists, and abort those that it has given up."""
+        for attempt in self.list_initiated(operator):
             if sync is not None and attempt.id in sync.attempts:
                 attempt.confirmed.add(operator)
             elif operator in attempt.confirmed:
                 attempt.confirmed.remove(operator)
                 attempt.orphaned_at = now
                 if sync is not None:
-                    abandoned.append(attempt)
-        return abandoned
-
-    def get_deadline(self, attempt: OpenAttempt) -> float:
-        """Return when `attempt` is given up. The longer it has run, the more a retry loses."""
-        options = self._options
-        first_s = options.global_stall_timeout_s if attempt.id.is_global else options.stall_timeout_s
-        timeout_s = max(first_s * (1 << attempt.id.retry_count), attempt.active_at - attempt.opened_at)
-        deadline = attempt.active_at + min(timeout_s, MAX_STALL_TIMEOUT_S)
-        if attempt.confirmed or attempt.id.is_global:
-            return deadline
-        return min(deadline, attempt.orphaned_at + options.initiator_timeout_s)
+                    self.close_attempt(attempt, Outcome.ABORTED)
 
 
 def is_withdrawn(vote: Vote, sync: Sync) -> bool:

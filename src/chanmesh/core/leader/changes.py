@@ -1,6 +1,7 @@
 """The saved revisions that are not in force. Those that last are stored, so that a new leader knows them."""
 
 from collections.abc import Callable, Mapping, Sequence
+from typing import cast
 
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import PendingChange
@@ -9,68 +10,56 @@ from chanmesh.core.leader.status import ChangeStateName, ChangeStatus
 from chanmesh.core.transaction import Table
 from chanmesh.wire.control import NO_REVISION, ChangeState, Revision
 
-_STATE_NAMES: dict[ChangeState, ChangeStateName] = {
-    ChangeState.SEARCHING: "searching",
-    ChangeState.CANCELLED: "cancelled",
-}
-
 
 class ChangeTable:
-    def __init__(self, registry: RegistryState, wall_clock: Callable[[], float]) -> None:
+    def __init__(self, registry: RegistryState, sessions: SessionTable, wall_clock: Callable[[], float]):
         self._registry = registry
+        self._sessions = sessions
         self._wall_clock = wall_clock
         self._stored = Table(registry.transaction, "change/", str, PendingChange)
-        self._changes = dict(self._stored)
-
-    def list_owners(self) -> list[str]:
-        return list(self._changes)
+        self.pending = dict(self._stored)
 
     def get_saved(self, operator: str) -> Revision:
-        change = self._changes.get(operator)
+        change = self.pending.get(operator)
         return NO_REVISION if change is None else change.revision
 
     def add_revision(self, operator: str, revision: Revision) -> None:
-        change = self._changes.get(operator)
+        change = self.pending.get(operator)
         known = change.revision if change else self._registry.get_record(operator).in_force
         if revision.is_newer_than(known):
-            self._changes[operator] = PendingChange(
-                revision, change.saved_at if change else self._wall_clock()
-            )
+            saved_at = change.saved_at if change else self._wall_clock()
+            self.pending[operator] = PendingChange(revision, saved_at)
 
     def on_committed(self, operator: str, revision: Revision) -> None:
         if not (saved := self.get_saved(operator)).is_newer_than(revision):
             self.remove_change(operator)
         elif revision != self._registry.get_record(operator).in_force:
-            self._changes[operator] = PendingChange(saved, self._wall_clock())
+            self.pending[operator] = PendingChange(saved, self._wall_clock())
 
     def remove_change(self, operator: str) -> None:
-        self._changes.pop(operator, None)
+        self.pending.pop(operator, None)
         self._stored.remove(operator)
 
     @property
     def has_unstored(self) -> bool:
-        return not self._registry.header.is_held and self._changes != self._stored
+        return not self._registry.header.is_held and self.pending != self._stored
 
     def store_changes(self) -> None:
         if self.has_unstored:
-            for operator, change in self._changes.items():
+            for operator, change in self.pending.items():
                 if self._stored.get(operator) != change:
                     self._stored.put(operator, change)
 
-    def list_statuses(
-        self, sessions: SessionTable, dependencies: Mapping[str, Sequence[str]]
-    ) -> list[ChangeStatus]:
-        statuses, now = [], self._wall_clock()
-        for operator, change in self._changes.items():
-            sync, fields = sessions.find_sync(operator), (operator, change.revision.number)
-            age_s = max(now - change.saved_at, 0.0)
-            if self._registry.refuted.get(operator) == change.revision:
-                statuses.append(ChangeStatus(*fields, "refuted", age_s))
-            elif sync is None:
-                statuses.append(ChangeStatus(*fields, "offline", age_s))
-            elif operator in dependencies or sync.state is ChangeState.BLOCKED:
-                waiting_for = tuple(sorted({*dependencies.get(operator, ()), *sync.waiting_for}))
-                statuses.append(ChangeStatus(*fields, "blocked", age_s, waiting_for))
-            else:
-                statuses.append(ChangeStatus(*fields, _STATE_NAMES.get(sync.state, "queued"), age_s))
-        return statuses
+    def get_status(self, operator: str, dependencies: Mapping[str, Sequence[str]]) -> ChangeStatus:
+        change, sync, waiting_for = self.pending[operator], self._sessions.find_sync(operator), set()
+        if self._registry.refuted.get(operator) == change.revision:
+            state: ChangeStateName = "refuted"
+        elif sync is None:
+            state = "offline"
+        elif operator in dependencies or sync.state is ChangeState.BLOCKED:
+            state, waiting_for = "blocked", {*dependencies.get(operator, ()), *sync.waiting_for}
+        else:
+            is_outdated = sync.state in (ChangeState.REFUTED, ChangeState.COMMITTED)
+            state = "queued" if is_outdated else cast(ChangeStateName, sync.state.value)
+        age_s = max(self._wall_clock() - change.saved_at, 0.0)
+        return ChangeStatus(operator, change.revision.number, state, age_s, tuple(sorted(waiting_for)))

@@ -52,10 +52,7 @@ class CommitRule:
     def is_stale(self, operator: str, vote: Vote) -> bool:
         if vote.applied_epoch < max(self._floors.get(operator, 0), self._registry.last_reset_epoch):
             return True
-        versions = self._versions.get(operator)
-        if not versions:
-            return False
-        keys = get_written_keys(vote)
+        versions, keys = self._versions.get(operator, {}), get_written_keys(vote)
         return any(versions.get(key, 0) > vote.applied_epoch for key in (versions if keys is None else keys))
 
     def is_balanced(self, votes: Mapping[str, Vote]) -> bool:

@@ -5,16 +5,14 @@ each other's search (`merges`). A joint attempt runs beside its initiators' own 
 depend on its outcome (journal/joint-attempts.md).
 """
 
-from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 from itertools import chain
 
 from chanmesh.backoff import Backoff
 from chanmesh.core.leader.attempts import OpenAttempt
-from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.merges import iterate_merges
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.core.options import MAX_RETRY_COUNT, LeaderOptions
+from chanmesh.core.options import MAX_RETRY_COUNT
 from chanmesh.wire.control import ChangeState, Closure, Outcome, Presence
 from chanmesh.wire.peer import AttemptKind
 
@@ -49,14 +47,10 @@ def _iterate_postorder(
 
 
 class JointScheduler:
-    def __init__(
-        self, tables: LeaderTables, decider: AttemptDecider, options: LeaderOptions, counters: Counter[str]
-    ) -> None:
-        self._registry, self._sessions, self._attempts, self._proofs, self._changes = tables
+    def __init__(self, tables: LeaderTables) -> None:
+        self._registry, self._sessions, self._attempts, self._proofs, self._changes, *_ = tables
+        self._options, self._counters = tables.options, tables.counters
         self._is_contradictory = self._proofs.is_contradictory
-        self._decider = decider
-        self._options = options
-        self._counters = counters
         self._retries: dict[tuple[str, ...], tuple[int, float]] = {}
         """For initiators whose attempts had no verdict: the next one's retry count and earliest start."""
         self._blockers: dict[tuple[str, ...], tuple[str, ...]] = {}
@@ -81,9 +75,8 @@ class JointScheduler:
         if now >= due_at:
             next_at = now + _RETRY_BACKOFF.get_delay_s(retry_count + 1)
             self._retries[initiators] = (min(retry_count + 1, MAX_RETRY_COUNT), next_at)
-            self._decider.start_attempt(
-                AttemptKind.CHANGE, initiators, max(retry_count, min_retry_count), now
-            )
+            retry_count = max(retry_count, min_retry_count)
+            self._attempts.start_attempt(AttemptKind.CHANGE, initiators, retry_count, now)
         return now >= due_at
 
     def open_joint_attempts(self, now: float) -> None:
@@ -99,7 +92,7 @@ class JointScheduler:
 
     def _list_dependencies(self) -> dict[str, list[str]]:
         dependencies = self._proofs.list_dependencies()
-        for operator in self._changes.list_owners() + self._sessions.list_unavailable():
+        for operator in list(self._changes.pending) + self._sessions.list_unavailable():
             sync = self._sessions.find_sync(operator)
             if sync is None or not sync.is_available:
                 dependencies.pop(operator, None)
@@ -120,7 +113,7 @@ class JointScheduler:
         for attempt in [each for each in self._attempts.open.values() if each.id.is_joint]:
             pending = [name for name in attempt.id.initiators if self._changes.get_saved(name).number]
             if len(pending) < min(len(attempt.id.initiators), self._options.min_merged_count):
-                self._decider.close_attempt(attempt, Outcome.YIELDED)  # The rest do better alone.
+                self._attempts.close_attempt(attempt, Outcome.YIELDED)  # The rest do better alone.
             else:
                 merged.update(pending)
         areas = {
@@ -135,7 +128,7 @@ class JointScheduler:
         for group in iterate_merges(areas, self._may_merge, self._options, now):
             if self._merge_changes(group, now):
                 for attempt in [each for each in group if each.id.is_joint]:
-                    self._decider.close_attempt(attempt, Outcome.YIELDED)
+                    self._attempts.close_attempt(attempt, Outcome.YIELDED)
 
     def _merge_changes(self, group: list[OpenAttempt], now: float) -> bool:
         """Return whether an attempt opens. Its timeouts are long, because the area's hubs are loaded."""

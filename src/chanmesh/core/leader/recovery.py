@@ -18,7 +18,6 @@ from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import MemberSession
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.core.leader.updates import UpdateQueue
 from chanmesh.wire.control import ReportAnswer, SkipReason, Standing, StateSummary, Sync
 
 BATCH_INTERVAL_S = 0.25
@@ -49,9 +48,8 @@ def may_skip_link(registry: RegistryState, peer: str, reason: SkipReason) -> boo
 
 
 class RegistryRecovery:
-    def __init__(self, tables: LeaderTables, updates: UpdateQueue) -> None:
+    def __init__(self, tables: LeaderTables) -> None:
         self._registry, self._sessions, self._changes = tables.registry, tables.sessions, tables.changes
-        self._updates = updates
         self._pending: dict[str, None] = {}
         self._digests: dict[str, tuple[int, dict[str, bytes]]] = {}
         """Each member's unmatched link digests, with the state epoch that they belong to."""
@@ -77,7 +75,7 @@ class RegistryRecovery:
         self._sessions.republish(self._sessions.sessions)
         for operator in list(self._registry.records):
             self._apply_event(operator, Event.REGISTRY_BEHIND, unconfirmed=())
-        for operator in self._changes.list_owners():
+        for operator in list(self._changes.pending):
             self._changes.remove_change(operator)
 
     def on_sync(self, operator: str, sync: Sync, is_new_session: bool) -> None:
@@ -125,7 +123,7 @@ class RegistryRecovery:
             registry.update_unconfirmed(operator, peers)
             registry.open_entry(operator).unknown_epoch = session.unchecked_epoch
         session.unchecked_epoch = 0
-        self._updates.add_recipients((operator,))
+        self._sessions.add_recipients((operator,))
 
     def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
         registry, record = self._registry, self._registry.get_record(operator)

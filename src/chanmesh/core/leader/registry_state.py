@@ -116,8 +116,6 @@ class RegistryState:
         return next(reversed(self._resets), 0)
 
     def list_resets_after(self, epoch: int) -> tuple[tuple[int, str], ...]:
-        if self.last_reset_epoch <= epoch:
-            return ()
         epochs = sorted(takewhile(lambda each: each > epoch, reversed(self._resets)))
         return tuple((each, operator) for each in epochs for operator in self._resets[each])
 

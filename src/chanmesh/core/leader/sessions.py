@@ -1,6 +1,7 @@
-"""The leader's sessions with agents, and the presence that follows from them."""
+"""The leader's sessions with agents: which are owed an update, and the presence that follows from them."""
 
 from collections.abc import Iterable
+from itertools import islice
 
 from msgspec import Struct
 
@@ -37,6 +38,9 @@ class SessionTable:
         self._unpublished = dict(self._unseen)
         self._published: dict[str, Presence] = {}
         self._last_number = registry.header.term << 20
+        self._recipients: dict[str, None] = {}
+        self._broadcast: dict[str, None] = {}
+        """Recipients of an update for all members, who wait behind the others."""
 
     def take_number(self) -> int:
         """Return a number above all that this or an earlier term has taken."""
@@ -88,6 +92,28 @@ class SessionTable:
             self.republish(self._unseen)
             self._unseen = {}
 
+    @property
+    def has_recipients(self) -> bool:
+        return bool(self._recipients or self._broadcast)
+
+    def add_recipients(self, operators: Iterable[str], is_broadcast: bool = False) -> None:
+        (self._broadcast if is_broadcast else self._recipients).update(dict.fromkeys(operators))
+
+    def add_closure(self, operator: str, closure: Closure) -> None:
+        if (session := self.sessions.get(operator)) is not None:
+            session.closures.append(closure)
+            self._recipients[operator] = None
+
+    def take_recipients(self, max_count: int) -> Iterable[str]:
+        recipients = dict.fromkeys(islice(self._recipients, max_count))
+        recipients |= dict.fromkeys(islice(self._broadcast, max_count - len(recipients)))
+        for operator in recipients:
+            self._recipients.pop(operator, None)
+            self._broadcast.pop(operator, None)
+        # An emptied dictionary keeps its table, which makes each later iteration slow.
+        self._recipients, self._broadcast = self._recipients or {}, self._broadcast or {}
+        return recipients
+
     def list_unavailable(self) -> list[str]:
         return sorted(name for name in self._unavailable if not self.get_presence(name).is_connected)
 
@@ -113,10 +139,8 @@ class SessionTable:
         self._unpublished.update(dict.fromkeys(operators))
 
     def take_presence_changes(self) -> dict[str, Presence]:
-        changes = {}
-        for operator in self._unpublished:
-            presence = self.get_presence(operator)
-            if self._published.get(operator) is not presence:
-                self._published[operator] = changes[operator] = presence
+        presences = ((name, self.get_presence(name)) for name in self._unpublished)
+        changes = {name: each for name, each in presences if self._published.get(name) is not each}
+        self._published |= changes
         self._unpublished = {}
         return changes

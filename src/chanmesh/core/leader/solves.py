@@ -6,16 +6,12 @@ neighbours search on with its committed channels fixed. Those of all detached me
 namely the committed one.
 """
 
-from collections import Counter
 from collections.abc import Iterable
-from dataclasses import InitVar, dataclass
 from math import inf
 
 from chanmesh.core.leader.attempts import OpenAttempt
-from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.core.leader.updates import UpdateQueue
-from chanmesh.core.options import MAX_RETRY_COUNT, LeaderOptions, scale_offline_timeout
+from chanmesh.core.options import MAX_RETRY_COUNT, scale_offline_timeout
 from chanmesh.wire.control import Outcome, Presence
 from chanmesh.wire.peer import AttemptKind
 
@@ -24,17 +20,9 @@ MIN_BROADCAST_INTERVAL_S = 1.0
 MAX_UNKNOWN_COUNT = 1_000
 
 
-@dataclass(eq=False)
 class SolveScheduler:
-    _tables: LeaderTables
-    _updates: UpdateQueue
-    _decider: AttemptDecider
-    _options: LeaderOptions
-    _counters: Counter[str]
-    now: InitVar[float]
-
-    def __post_init__(self, now: float) -> None:
-        self._registry, self._sessions, self._attempts, *_ = self._tables
+    def __init__(self, tables: LeaderTables, now: float) -> None:
+        self._registry, self._sessions, self._attempts, *_, self._options, self._counters = tables
         self._retry_count = 0
         if (attempt_id := self._registry.header.global_attempt) is not None:
             members = self._list_participants(self._registry.records)
@@ -49,7 +37,7 @@ class SolveScheduler:
         if header.global_attempt is not None or not header.is_cold_due:
             return
         if members := self._list_participants(self._sessions.sessions):
-            attempt = self._decider.start_attempt(AttemptKind.COLD, members, self._retry_count, now)
+            attempt = self._attempts.start_attempt(AttemptKind.COLD, members, self._retry_count, now)
             self._registry.update_header(global_attempt=attempt.id)
             self._reset_roster(attempt)
 
@@ -80,7 +68,7 @@ class SolveScheduler:
         if session is None:
             if operator in self._members:
                 self._offline_since.setdefault(operator, now)
-                self._decider.excuse_voter(attempt, operator)
+                self._attempts.excuse_voter(attempt, operator)
         elif operator in self._fixed:
             # Unless a frame has drawn it in, only the neighbours that ask need to know.
             self._detach_member(attempt, operator, needs_broadcast=attempt.id in session.sync.attempts)
@@ -96,7 +84,7 @@ class SolveScheduler:
         """Detach the members that agents have named, or that are overdue."""
         if (attempt := self._attempts.global_attempt) is None:
             return
-        is_stalled = now >= self._attempts.get_deadline(attempt)
+        is_stalled = now >= attempt.get_deadline(self._options)
         due, attempt.detach_requests = attempt.detach_requests, []
         self._settled_at = min(self._settled_at, now) if attempt.is_settled else inf
         if is_stalled:
@@ -119,11 +107,11 @@ class SolveScheduler:
         self._counters["stall_count"] += is_stalled and attempt.active_at == now
         if self._needs_broadcast and now >= self._broadcast_at:
             self._needs_broadcast, self._broadcast_at = False, now + MIN_BROADCAST_INTERVAL_S
-            self._updates.add_broadcast(self._sessions.sessions)
+            self._sessions.add_recipients(self._sessions.sessions, is_broadcast=True)
 
     def _detach_member(self, attempt: OpenAttempt, operator: str, needs_broadcast: bool) -> None:
         attempt.detached[operator] = None
         self._offline_since.pop(operator, None)
         self._attempts.withdraw_vote(attempt, operator)
-        self._decider.excuse_voter(attempt, operator)
+        self._attempts.excuse_voter(attempt, operator)
         self._needs_broadcast = self._needs_broadcast or needs_broadcast

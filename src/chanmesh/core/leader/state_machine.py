@@ -32,7 +32,7 @@ from chanmesh.core.leader.status import (
     format_attempt_id,
 )
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.core.leader.updates import UpdateQueue
+from chanmesh.core.leader.updates import iterate_updates
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import ConflictError
@@ -60,16 +60,16 @@ class Leader:
         rows = MemoryRows(stored)
         self._registry = registry = RegistryState(Transaction(rows), random_bytes, options, minimum_epoch)
         self._sessions = SessionTable(registry, options.reconnect_timeout_s, now)
-        self._attempts = AttemptTable(options, random_bytes)
+        self._attempts = AttemptTable(self._sessions, registry.header.cluster_id, random_bytes)
         self._proofs = ProofTable(registry, self._sessions)
-        self._changes = ChangeTable(registry, wall_clock)
+        self._changes = ChangeTable(registry, self._sessions, wall_clock)
         rows.clear()  # The tables are loaded, and the transaction would keep outdated rows alive.
-        tables = LeaderTables(registry, self._sessions, self._attempts, self._proofs, self._changes)
-        self._updates = UpdateQueue(tables, options.max_step_update_count)
-        self._recovery = RegistryRecovery(tables, self._updates)
-        self._decider = AttemptDecider(tables, self._updates, self._recovery, options, self.counters)
-        self._solves = SolveScheduler(tables, self._updates, self._decider, options, self.counters, now)
-        self._joint = JointScheduler(tables, self._decider, options, self.counters)
+        state = (registry, self._sessions, self._attempts, self._proofs, self._changes)
+        self._tables = tables = LeaderTables(*state, options, self.counters)
+        self._recovery = RegistryRecovery(tables)
+        self._decider = AttemptDecider(tables, self._recovery)
+        self._solves = SolveScheduler(tables, now)
+        self._joint = JointScheduler(tables)
         self._nightly: NightlyRun | None = None
         self._events: list[tuple[str, AgentMessage | None]] = []
         self._removed: dict[str, None] = {}
@@ -103,7 +103,7 @@ class Leader:
                 self._attempts.withdraw_vote(attempt, operator)
                 attempt.detach_requests.append(operator)
             elif operator in attempt.listeners:
-                self._decider.close_attempt(attempt, Outcome.ABORTED)
+                self._attempts.close_attempt(attempt, Outcome.ABORTED)
         self._changes.remove_change(operator)
         self._registry.remove_member(operator)
 
@@ -122,7 +122,7 @@ class Leader:
         attempts = {format_attempt_id(number): attempt for number, attempt in self._attempts.open.items()}
         if attempt_id not in attempts:
             raise ConflictError(f"no attempt {attempt_id!r} is open")
-        self._decider.close_attempt(attempts[attempt_id], Outcome.CANCELLED)
+        self._attempts.close_attempt(attempts[attempt_id], Outcome.CANCELLED)
 
     def request_audit(self) -> int:
         """Have the participants of every standing refutation recheck it. Return the audit's round."""
@@ -130,7 +130,7 @@ class Leader:
             raise ConflictError(f"epoch {self.epoch} leaves out no refuted revision, so it has no refutation")
         self._proofs.audit = RepeatedAudit(self.epoch, self._sessions.take_number(), standing)
         for number in standing:
-            self._updates.add_recipients(self._proofs.proofs[number].members)
+            self._sessions.add_recipients(self._proofs.proofs[number].members)
         return self._proofs.audit.round
 
     # Queries
@@ -150,13 +150,14 @@ class Leader:
         return tuple(attempt.get_status(now) for attempt in self._attempts.open.values())
 
     def get_status(self, now: float) -> LeaderStatus:
-        registry, sessions, nightly = self._registry, self._sessions, self._nightly
+        registry, sessions, changes, nightly = self._registry, self._sessions, self._changes, self._nightly
+        dependencies = self._proofs.list_dependencies()
         return LeaderStatus(
             epoch=self.epoch,
             verdict=registry.verdict,
             history=self.list_summaries(),
             attempts=self.list_attempts(now),
-            changes=tuple(self._changes.list_statuses(sessions, self._proofs.list_dependencies())),
+            changes=tuple(changes.get_status(name, dependencies) for name in changes.pending),
             online_count=len(sessions.sessions),
             offline=tuple(sorted(registry.records.keys() - sessions.sessions.keys())),
             unavailable=tuple(sessions.list_unavailable()),
@@ -177,34 +178,34 @@ class Leader:
 
     def step(self, now: float) -> LeaderOutput:
         """Handle the queued events. A step decides at most one epoch."""
-        registry, sessions, updates = self._registry, self._sessions, self._updates
+        registry, sessions = self._registry, self._sessions
         self._handle_events(now)
         if now >= self._maintenance_at:
             self._run_maintenance(now)
         sessions.expire_unseen(now)
         wake_at = min(self._recovery.step(now), self._decider.commit_attempts(now))
-        for attempt, closure in self._decider.closed:
+        for attempt, closure in self._attempts.closed:
             self._joint.on_attempt_closed(attempt, closure, now)
             self._on_attempt_closed(attempt, closure.outcome, now)
-        self._decider.closed.clear()
+        self._attempts.closed.clear()
         if self._proofs.is_changed:
-            updates.add_recipients(self._proofs.publish_refuted())
+            sessions.add_recipients(self._proofs.publish_refuted())
             self._joint.open_joint_attempts(now)
         self._solves.open_global_attempt(now)
         wake_at = min(wake_at, self._advance_nightly(now))
         registry.prune_unconfirmed()
         if registry.has_open_epoch:
-            updates.add_recipients(registry.close_epoch())
+            sessions.add_recipients(registry.close_epoch())
             self._followers_due_at = self._followers_pushed_at + self._options.follower_interval_s
         if now >= self._followers_due_at:
-            updates.add_broadcast(sessions.followers)
+            sessions.add_recipients(sessions.followers, is_broadcast=True)
             self._followers_pushed_at, self._followers_due_at = now, inf
         if self._attempts.open or self._joint.has_cycles or self._changes.has_unstored:
             self._maintenance_at = min(self._maintenance_at, now + MAINTENANCE_INTERVAL_S)
-        messages, presence = updates.take_updates(self._nightly), sessions.take_presence_changes()
+        messages = list(iterate_updates(self._tables, self._nightly)) if sessions.has_recipients else []
         timers = (self._maintenance_at, self._followers_due_at, sessions.reconnect_deadline or inf)
-        wake_at = now if updates.has_recipients else min(wake_at, *timers)
-        writes = registry.transaction.take_writes()
+        wake_at = now if sessions.has_recipients else min(wake_at, *timers)
+        writes, presence = registry.transaction.take_writes(), sessions.take_presence_changes()
         return LeaderOutput(writes, bool(messages), messages, presence, wake_at if wake_at < inf else None)
 
     def _handle_events(self, now: float) -> None:
@@ -214,7 +215,8 @@ class Leader:
                 self._handle_sync(operator, message, now)
             elif message is None:
                 self._sessions.remove_session(operator)
-                self._decider.handle_disconnection(operator, now)
+                self._attempts.end_session(operator, None)
+                self._attempts.confirm_attempts(operator, None, now)
                 self._solves.update_member(operator, now)
                 if self._nightly is not None:
                     self._nightly.missing.pop(operator, None)
@@ -233,7 +235,7 @@ class Leader:
         if not sessions.accept_sync(operator, sync):
             return
         is_new_session = sessions.sessions[operator] is not previous
-        self._updates.add_recipients((operator,))
+        self._sessions.add_recipients((operator,))
         if self._recovery.is_registry_behind(operator, sync):
             self._start_recovery(sync.applied_epoch)
         self._recovery.on_sync(operator, sync, is_new_session)
@@ -264,7 +266,7 @@ class Leader:
         self.counters["new_history_count"] += 1
         self._recovery.start_recovery(highest_epoch)
         for attempt in list(self._attempts.open.values()):
-            self._decider.close_attempt(attempt, Outcome.ABORTED)
+            self._attempts.close_attempt(attempt, Outcome.ABORTED)
         for number in list(self._proofs.proofs):
             self._proofs.remove_proof(number)
         if not self._was_cold_requested:
@@ -272,7 +274,7 @@ class Leader:
         self._nightly = None
         for operator in filterfalse(self._registry.is_in_force, self._removed):
             self._registry.remove_member(operator)
-        self._updates.add_broadcast(self._sessions.sessions)
+        self._sessions.add_recipients(self._sessions.sessions, is_broadcast=True)
 
     def _on_attempt_closed(self, attempt: OpenAttempt, outcome: Outcome, now: float) -> None:
         self._solves.on_attempt_closed(attempt, outcome)
@@ -283,7 +285,7 @@ class Leader:
         if self._nightly is None and header.is_nightly_due and not sessions.reconnect_deadline:
             quiet_s = self._options.nightly_quiet_s
             self._nightly = NightlyRun(sessions.take_number(), sessions.sessions, quiet_s, now)
-            self._updates.add_broadcast(sessions.sessions)
+            self._sessions.add_recipients(sessions.sessions, is_broadcast=True)
             return now
         if self._nightly is not None and self._nightly.decide_if_finished(self._registry, now):
             self._nightly = None
@@ -293,7 +295,6 @@ class Leader:
         self._maintenance_at = inf
         self._solves.maintain_global_attempt(now)
         self._decider.expire_attempts(now)
-        if not self._registry.header.is_held:
-            self._joint.merge_attempts(now)
-            self._joint.open_joint_attempts(now)
-            self._changes.store_changes()
+        self._joint.merge_attempts(now)
+        self._joint.open_joint_attempts(now)
+        self._changes.store_changes()
