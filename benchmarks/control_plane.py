@@ -69,11 +69,11 @@ class SingleAgentHost(ControlListener):
         self._open_changes[self._save_channels([1, 2, 2 + self._agent.saved_revision])] = now
 
     def on_session_opened(self, operator: str) -> None:
-        self._agent.on_control_connected()
+        self._agent.session.set_connected(True)
         self._step_agent()
 
     def on_session_lost(self, operator: str) -> None:
-        self._agent.on_control_lost()
+        self._agent.session.set_connected(False)
 
     def on_leader_message(self, operator: str, message: LeaderMessage) -> None:
         self._agent.receive_control(message)

@@ -37,6 +37,7 @@ ALLOWED_IMPORTS = {
     "agent": CORE
     | {
         "core.agent",
+        "migration.consent",
         "migration.store",
         "net",
         "coordinator.band_plan_file",

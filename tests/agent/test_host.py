@@ -260,7 +260,7 @@ async def test_applied_epoch_is_committed_without_a_further_request(tmp_path, mo
 @run_async
 async def test_leader_pushes_epochs_only_while_a_client_follows_them(tmp_path):
     async with run_solved_pair(tmp_path) as (host, _):
-        service, session = host.services["a"], host.runners["a"].core._session
+        service, session = host.services["a"], host.runners["a"].core.session
         epoch = (await service.read_assignment()).epoch
         poll = asyncio.create_task(service.read_assignment(after=epoch, timeout_s=60))
         await wait_until(lambda: session.is_following)

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.link.binding import bind_constraints, find_unbound, validate_declaration
 from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.agent.link.upgrade import add_implied_consent
 from chanmesh.errors import PeerProtocolError
+from chanmesh.migration.consent import add_implied_consent
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Allowed, Forbidden, Offset, Separation
 from chanmesh.wire.declaration import Declaration

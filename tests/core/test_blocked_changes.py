@@ -70,7 +70,7 @@ def test_change_that_needs_the_fixed_member_to_move_stays_blocked(fault, channel
 
 def test_retry_does_not_wait_for_a_long_relaxed_search(monkeypatch):
     cooperative = Cooperative(create_document("a", [2], differs_from="f"), create_document("f", [1, 2], "a"))
-    attempts = cooperative.agents["a"].agent._attempts
+    attempts = cooperative.agents["a"].agent.attempts
 
     def list_relaxed_tags():
         return [each.tag for each in attempts.list_ids() if each.kind is AttemptKind.RELAXED]

@@ -125,7 +125,7 @@ def test_member_aborts(monkeypatch):
     agent = cooperative.agents["m05"].agent
 
     def abort_attempts():
-        for state in agent._attempts.open.values():
+        for state in agent.attempts.open.values():
             AttemptState._request_abort(state)
         cooperative.clients.read_latest("m05")
 
@@ -187,13 +187,13 @@ def test_silent_member_is_detached_unless_it_reports_a_backlog(monkeypatch, inbo
     cooperative = create_ring(monkeypatch)
     cooperative.patch_document("m05", {"cells": {"hard": {"channels": [70]}}})
     assert cooperative.wait_for_commit("m05", 71)
-    cooperative.agents["m05"].agent.set_inbox_delay(inbox_delay_s)
+    cooperative.agents["m05"].agent.load.inbox_delay_s = inbox_delay_s
     hold = cooperative.hold_messages(None, "m05", Frame)
     cooperative.cluster.leader.request_solve(is_cold=True)
     cooperative.run_for(60)
     hold.release()
     cooperative.run_for(1)
-    cooperative.agents["m05"].agent.set_inbox_delay(0)
+    cooperative.agents["m05"].agent.load.inbox_delay_s = 0
     assert cooperative.run_until(lambda: not cooperative.get_leader_status().attempts, 60)
     assert ("m05" in cooperative.get_leader_status().history[-1].unanswered) == (not inbox_delay_s)
     cooperative.check_promises()

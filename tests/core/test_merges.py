@@ -82,7 +82,7 @@ def save_until_merged(cooperative, operators):
 
 def save_until_yielded(cooperative, operators):
     """The hub's inbox stays late, so only the joint attempt remains after 15 s."""
-    save_until_merged(cooperative, operators).agents["h"].agent.set_inbox_delay(0.5)
+    save_until_merged(cooperative, operators).agents["h"].agent.load.inbox_delay_s = 0.5
     cooperative.run_for(3)
     assert list_initiators(cooperative) == [operators]
     assert {list_states(cooperative)[operator] for operator in operators} == {"searching"}
@@ -141,7 +141,7 @@ def test_operator_that_keeps_saving_gets_a_long_turn_beside_undecidable_changes(
 def test_no_attempt_yields_in_a_short_overload(create_cooperative):
     cooperative = save_until_merged(create_cooperative(**dict.fromkeys("abcd", inf)), "abcd")
     for delay_s in (0.5, 0) * 3:
-        cooperative.agents["h"].agent.set_inbox_delay(delay_s)
+        cooperative.agents["h"].agent.load.inbox_delay_s = delay_s
         cooperative.run_for(1)
     assert list_initiators(cooperative) == ["a", "abcd", "b", "c", "d"]
     assert min(attempt.age_s for attempt in cooperative.get_leader_status().attempts) > 6

@@ -41,7 +41,7 @@ def test_delay_of_the_own_inbox_only_postpones_retransmissions_and_peer_timeouts
     cooperative.hold_messages("a", "b")
     cooperative.hold_messages("b", "a")
     for agent in agents:
-        agent.set_inbox_delay(40)
+        agent.load.inbox_delay_s = 40
     cooperative.cluster.leader.request_solve(is_cold=True)
     cooperative.run_for(38)
     for agent in agents:

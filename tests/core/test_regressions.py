@@ -207,7 +207,7 @@ def test_searching_bystander_does_not_keep_a_stalled_audit_open():
     replies = cooperative.hold_messages(message_type=TraceReply)
     cooperative.set_channels("a", [2])
     cooperative.run_for(0.5)
-    (attempt,) = cooperative.agents["a"].agent.attempt_documents
+    (attempt,) = cooperative.agents["a"].agent.attempts.list_ids()
     assert replies.deliveries
     for _ in range(15):
         cooperative.cluster.leader.deliver("c", msgpack.encode(Progress(attempt)))

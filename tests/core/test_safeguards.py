@@ -15,7 +15,6 @@ from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.link import copies
 from chanmesh.core.agent.recovery import StoreRecovery
-from chanmesh.core.agent.reporter import StateReporter
 from chanmesh.core.agent.state_machine import Agent
 from chanmesh.core.agent.storage.committed import CommittedState
 from chanmesh.core.agent.storage.replay import LogReplayer
@@ -299,7 +298,7 @@ def acknowledge_applied_epoch(build_sync, *arguments):
 
 
 @register_race(
-    "durable acknowledgement", wrap_method(StateReporter, "_build_sync", acknowledge_applied_epoch), "behind"
+    "durable acknowledgement", wrap_method(LeaderSession, "_build_sync", acknowledge_applied_epoch), "behind"
 )
 def hub_loses_power_after_applying_its_log(_):
     cooperative = create_star()
@@ -354,13 +353,13 @@ def replace_a_delayed_vote(monkeypatch):
 
 def delete_on_withdrawal(build_sync, self, *arguments):
     sync = build_sync(self, *arguments)
-    for vote_id in self._session._withdrawn:
+    for vote_id in self._withdrawn:
         self._context.committed.candidates.remove(vote_id)
     return sync
 
 
 @register_race(
-    "acknowledged withdrawal", wrap_method(StateReporter, "_build_sync", delete_on_withdrawal), "behind"
+    "acknowledged withdrawal", wrap_method(LeaderSession, "_build_sync", delete_on_withdrawal), "behind"
 )
 def vote_overtakes_its_withdrawal(monkeypatch):
     cooperative, deliver_first_vote = replace_a_delayed_vote(monkeypatch)
@@ -406,7 +405,9 @@ def send_each_vote_once(collect_reports, self, *arguments):
     return messages
 
 
-@register_race("repeated vote", wrap_method(LeaderSession, "collect_reports", send_each_vote_once), "stalled")
+@register_race(
+    "repeated vote", wrap_method(LeaderSession, "_collect_reports", send_each_vote_once), "stalled"
+)
 def leader_crashes_with_one_of_two_votes(_):
     cooperative = create_star()
     votes = cooperative.hold_messages("h", LEADER, Vote)

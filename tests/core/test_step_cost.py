@@ -65,7 +65,7 @@ def test_backlog_postpones_an_old_search_until_it_ends(monkeypatch):
     cooperative.cluster.leader.request_solve(is_cold=True)
     cooperative.run_for(2)
     agent, now, search_times = cooperative.agents["b"].agent, cooperative.agents["b"].read_clock(), []
-    (attempt,) = agent._attempts.open.values()
+    (attempt,) = agent.attempts.open.values()
     monkeypatch.setattr(attempt, "step", search_times.append)
     attempt.wake_at = now
     assert agent.step(now, has_backlog=True).wake_at == now

@@ -23,7 +23,8 @@ def test_only_the_last_1000_idempotency_keys_are_kept_across_restarts():
         store.write(output.deleted_prefixes, output.writes)
     for reader in (agent, Agent("a", store)):
         found = [
-            reader.find_idempotent_revision(f"key-{9999 - number}", b"request") for number in range(1, 1006)
+            reader.revisions.find_idempotent_revision(f"key-{9999 - number}", b"request")
+            for number in range(1, 1006)
         ]
         assert found == [None] * 5 + list(range(6, 1006))
     assert len(store.scan("idempotency/")) == 1000

@@ -73,7 +73,7 @@ def forget_committed_channels(monkeypatch):
 
 def delete_the_derivation_log_after_the_verdict(monkeypatch):
     def delete_rows(self):
-        for number in self._context.rows.stored.keys() - self._attempts.open.keys():
+        for number in self._context.rows.stored.keys() - self.attempts.open.keys():
             self._context.rows.delete_rows(number)
 
     monkeypatch.setattr(Agent, "_delete_unused_rows", delete_rows)

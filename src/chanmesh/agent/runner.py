@@ -28,6 +28,7 @@ from chanmesh.core.io import AgentOutput, is_batched
 from chanmesh.core.options import AgentOptions
 from chanmesh.errors import ChanmeshError
 from chanmesh.limits import MAX_INBOX_BYTES, MAX_INBOX_MESSAGE_COUNT
+from chanmesh.migration.consent import ConvertingAgent
 from chanmesh.migration.store import convert_store
 from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence, Sync
 from chanmesh.wire.peer import PeerMessage
@@ -147,11 +148,11 @@ class AgentRunner:
 
     def on_control_connected(self) -> None:
         self._is_control_connected = True
-        self._notify_core(Agent.on_control_connected, is_urgent=True)
+        self._notify_core(lambda core: core.session.set_connected(True), is_urgent=True)
 
     def on_control_lost(self) -> None:
         self._is_control_connected = False
-        self._notify_core(Agent.on_control_lost, is_urgent=True)
+        self._notify_core(lambda core: core.session.set_connected(False), is_urgent=True)
 
     def set_presence(self, peer: str, presence: Presence) -> None:
         self._notify_core(lambda core: core.set_presence(peer, presence))
@@ -231,7 +232,7 @@ class AgentRunner:
 
     def _update_following(self) -> None:
         is_following = self._follower_count > 0
-        self._notify_core(lambda core: core.set_following(is_following), is_urgent=is_following)
+        self._notify_core(lambda core: core.session.set_following(is_following), is_urgent=is_following)
 
     def _request_vote(self) -> bool:
         """Return whether the core may vote now. Otherwise it steps again when it may."""
@@ -261,8 +262,8 @@ class AgentRunner:
                 runtime.scheduler.set_timer(self._step_job, self._resume_at)
                 return
             self._drain_inbox(core)
-            core.set_inbox_delay(now - self.inbox[0][2] if self.inbox else 0.0)
-            core.set_cpu_busy(runtime.scheduler.is_busy(now))
+            core.load.inbox_delay_s = now - self.inbox[0][2] if self.inbox else 0.0
+            core.load.is_cpu_busy = runtime.scheduler.is_busy(now)
             has_backlog = not may_search or (bool(self.inbox) and now < self._drain_deadline)
             output = core.step(now, has_backlog)
             self._apply_output(output, now)
@@ -289,7 +290,7 @@ class AgentRunner:
             core.completed_read,
             core.saved_revision,
             core.is_ready,
-            core.finished_what_if_count,
+            core.what_ifs.finished_count,
         )
         if progress != self._progress:
             self._progress = progress
@@ -416,7 +417,7 @@ class AgentRunner:
 
     def _restart_core(self) -> None:
         self._store.stage([], convert_store(self._store))
-        self.core = Agent(
+        self.core = ConvertingAgent(
             self.operator,
             self._store,
             options=self._runtime.options,
@@ -427,9 +428,9 @@ class AgentRunner:
         self.core.set_band_plan(self.band_plan.plan, self.band_plan.version)
         self._durable_epoch = self.core.applied_epoch
         if self._follower_count:
-            self.core.set_following(True)
+            self.core.session.set_following(True)
         if self._is_control_connected:
-            self.core.on_control_connected()
+            self.core.session.set_connected(True)
 
 
 def _resolve_waiters(waiters: Iterable[asyncio.Future[None]], error: Exception | None = None) -> None:

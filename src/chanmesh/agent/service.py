@@ -242,7 +242,10 @@ class AgentService:
         if edit.is_replacement and self.has_lost_revisions:
             await protections.wait_for_copies(self._runner.get_core())
         core = self._runner.get_core()
-        if idempotency is not None and (revision := core.find_idempotent_revision(*idempotency)) is not None:
+        if (
+            idempotency is not None
+            and (revision := core.revisions.find_idempotent_revision(*idempotency)) is not None
+        ):
             return WriteReply(self.operator, revision)
         if if_match is not None and if_match != core.saved_revision:
             raise RevisionMismatchError(f"the saved revision is {core.saved_revision}, not {if_match}")
@@ -325,5 +328,5 @@ class AgentService:
         except TimeoutError:
             return WhatIfResult("undecided", reason="the search did not end within the timeout")
         finally:
-            core.cancel_what_if(what_if)
+            core.what_ifs.remove_what_if(what_if)
             runner.request_step()

@@ -5,8 +5,8 @@ A driver feeds events, calls `step` once for all of them, and carries out the ou
 object and builds a new one from the store, exactly as after a crash. A driver gives a client the result of
 an epoch only once the writes that applied it are durable, because the registry can be lost too.
 
-An overloaded driver has four hints, which affect only timing: `step(now, has_backlog=True)`, for a finite
-time, `set_inbox_delay`, `set_cpu_busy`, and the constructor's `request_vote`, the only call into the driver.
+An overloaded driver has three hints, which affect only timing: `step(now, has_backlog=True)`, for a finite
+time, the fields of `Agent.load`, and the constructor's `request_vote`, the only call into the driver.
 """
 
 from collections.abc import Container, Iterable

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState
-from chanmesh.core.agent.link.upgrade import add_implied_consent
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header, LinkChange
 from chanmesh.core.io import StoreReader
 from chanmesh.core.timeline import UNSATISFIABLE, VerdictTimeline
 from chanmesh.core.transaction import Transaction
+from chanmesh.migration.consent import add_implied_consent
 from chanmesh.migration.formats import REMOVED_ATTEMPT_KINDS, read_format_version
 from chanmesh.model.document import Document
 from chanmesh.search.derivation import LOG_PREFIX, decode_derivation

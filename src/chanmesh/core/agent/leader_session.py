@@ -1,27 +1,37 @@
-"""An agent's side of its session with the leader: what to send, and when to send it again."""
+"""An agent's side of its session with the leader: what it sends, after which write, and when again."""
 
-from collections.abc import Iterable
+from dataclasses import dataclass
+from itertools import filterfalse
 from math import inf
 
 from msgspec.structs import replace
 
 from chanmesh.backoff import Backoff
-from chanmesh.core.agent.attempt.state import AttemptState
-from chanmesh.core.options import AgentOptions
-from chanmesh.wire.control import AgentMessage, Update
+from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.core.agent.audit.auditor import Auditor
+from chanmesh.core.agent.change import ChangeScheduler
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.recovery import StoreRecovery
+from chanmesh.wire.control import AgentMessage, ChangeState, Standing, Sync, Update
 
 
+@dataclass(eq=False)
 class LeaderSession:
-    def __init__(self, boot_id: int, options: AgentOptions) -> None:
-        self.boot_id = boot_id
+    _context: AgentContext
+    _attempts: AttemptTable
+    _auditor: Auditor
+    _change: ChangeScheduler
+    _recovery: StoreRecovery
+
+    def __post_init__(self) -> None:
+        self._header = self._context.committed.header
+        self._boot_id = int.from_bytes(self._context.random_bytes(7))
         self.is_connected = False
         self.is_answered = False
         """The leader has answered since the connection was made."""
         self.sequence = 0
         self.answered_sequence = 0
-        self.is_following = False
-        self._options = options
-        self._is_sync_requested = False
+        self.is_following = self._is_sync_requested = self._was_outside_band_plan = False
         self.id = 0
         self._version = (0, 0)
         self._retry_at = inf
@@ -31,6 +41,13 @@ class LeaderSession:
         self._sent_aborts: set[int] = set()
         self._withdrawn: dict[bytes, int] = {}
         """Vote id to the first sync that withdrew it."""
+        self._durable_epoch = self._header.applied_epoch
+        self._log_ack_at = inf
+        self._reported: object = None
+        self._reported_attempts: set[int] = set()
+        self._sealed: object = (None, False)
+        self._exclusions_sequence = 0
+        """The first sync that has the present exclusions."""
 
     def set_connected(self, is_connected: bool) -> None:
         self.is_connected, self._is_sync_requested = is_connected, True
@@ -44,13 +61,15 @@ class LeaderSession:
         self._is_sync_requested = self._is_sync_requested or self.answered_sequence == self.sequence
 
     def set_following(self, is_following: bool) -> None:
+        """Ask the leader to push new epochs, not only those that concern this operator."""
         self._is_sync_requested = self._is_sync_requested or is_following != self.is_following
         self.is_following = is_following
 
-    def check_update(self, update: Update, applied_epoch: int) -> bool:
-        """Return whether `update` is the newest and continues `applied_epoch`. If need be, sync again."""
+    def check_update(self, update: Update) -> bool:
+        """Return whether `update` is the newest and continues the applied epoch. If need be, sync again."""
+        applied_epoch = self._header.applied_epoch if update.cluster_id == self._header.cluster_id else 0
         is_overtaken = (update.sequence, update.version) <= (self.answered_sequence, self._version)
-        if update.boot_id != self.boot_id or is_overtaken:
+        if update.boot_id != self._boot_id or is_overtaken:
             if update.session_id <= self.id:
                 return False  # Otherwise a delayed sync has replaced this session at the leader.
         elif update.previous_epoch == applied_epoch:
@@ -60,8 +79,8 @@ class LeaderSession:
         self.request_catch_up()
         return False
 
-    def accept_update(self, update: Update) -> list[bytes]:
-        """Return the ids of the votes that can no longer commit."""
+    def accept_update(self, update: Update, now: float) -> None:
+        """Call it after replaying `update`, because it deletes the votes that can no longer commit."""
         if update.sequence > self.answered_sequence:
             self._retry_at = inf
         self.answered_sequence, self._version = update.sequence, update.version
@@ -72,32 +91,112 @@ class LeaderSession:
             is_lost = sequence < update.sequence and number not in update.held_votes
             if is_lost or (number in update.stale_votes and epoch < update.epoch):
                 del self._sent_votes[number]
-        answered = [vote_id for vote_id, sequence in self._withdrawn.items() if sequence <= update.sequence]
-        final = [vote_id for vote_id in answered if vote_id != update.kept_vote]
-        for vote_id in final:
-            del self._withdrawn[vote_id]
-        return final
+        for vote_id, sequence in list(self._withdrawn.items()):
+            if sequence <= update.sequence and vote_id != update.kept_vote:
+                del self._withdrawn[vote_id]
+                if self._header.standing is not Standing.UNREPORTED:  # Or `state_vote` may still name it.
+                    self._context.committed.candidates.remove(vote_id)
+        self._reported_attempts.difference_update(closure.attempt for closure in update.closures)
+        if self._context.revisions.saved.number > max(update.saved.number, update.in_force.number):
+            self.request_catch_up()  # The leader takes it only from a sync with the session's id.
+        for entry in update.entries:
+            if entry.link_updates or entry.exclusions or entry.verified_links or entry.unconfirmed:
+                self._log_ack_at = min(self._log_ack_at, now + self._context.options.log_ack_delay_s)
 
-    def is_sync_due(self, now: float) -> bool:
-        return self.is_connected and (self._is_sync_requested or now >= self._retry_at)
+    def _detect_changes(self, is_available: bool) -> None:
+        """Request a sync if the leader lacks something that it acts on."""
+        context, header = self._context, self._header
+        reports = self._auditor.list_reports() if self._auditor.proofs else ()
+        is_stopped = self._change.state in (ChangeState.BLOCKED, ChangeState.CANCELLED)
+        state = (
+            context.committed.restrictions.plan_version,
+            self._was_outside_band_plan and header.state_epoch,
+            (header.standing, context.revisions.saved, is_available, context.history.unbound_count),
+            header.applied_epoch if self._recovery.is_report_due else None,
+            header.state_epoch if context.committed.link_digests else None,
+            (is_stopped and self._change.state, self._change.waiting_for),
+            reports and (reports, header.refuted, header.state_epoch),
+        )
+        # The leader ignores the exclusions of a sync whose state an epoch has replaced.
+        exclusions = self._auditor.sealer.exclusions
+        if (sealed := (exclusions, exclusions is not None and header.state_epoch)) != self._sealed:
+            self._sealed, self._exclusions_sequence = sealed, self.sequence + 1
+            self.request_sync()
+        initiated = {each.number for each in self._attempts.list_ids() if context.operator in each.initiators}
+        if state != self._reported or initiated != self._reported_attempts:
+            self._reported, self._reported_attempts = state, initiated
+            self.request_sync()
 
-    def take_sequence(self, withdrawn: Iterable[bytes]) -> int:
-        """Return the sequence number of a sync that does not list the votes with the ids `withdrawn`."""
-        self._retry_count = 0 if self._is_sync_requested else self._retry_count + 1
-        self._is_sync_requested, self._retry_at = False, inf
-        self._sent_aborts.clear()
-        self.sequence += 1
-        for vote_id in withdrawn:
+    def send_reports(self, now: float, is_available: bool) -> float:
+        """Send the messages that are due. Return when to call again."""
+        transaction, output = self._context.transaction, self._context.output
+        self._detect_changes(is_available)
+        if now >= self._log_ack_at:
+            self._log_ack_at = inf
+            transaction.require_sync(delays_report=True)
+            self.request_sync()
+        if transaction.delays_report:
+            self._durable_epoch = self._header.applied_epoch
+        if self.is_connected and (self._is_sync_requested or now >= self._retry_at):
+            self._retry_count = 0 if self._is_sync_requested else self._retry_count + 1
+            self._is_sync_requested, self._retry_at = False, inf
+            self._sent_aborts.clear()
+            self.sequence += 1
+            # A sync may be a client's read, which waits for no vote and no row of the search.
+            queue = output.synced_control_messages if transaction.delays_report else output.control_messages
+            queue.append(self._build_sync(is_available))
+        if self._attempts.open and self.is_answered:
+            queue = output.synced_control_messages if transaction.needs_sync else output.control_messages
+            queue += self._collect_reports(self._header.applied_epoch)
+        if transaction.needs_sync:
+            self._durable_epoch = self._header.applied_epoch  # The next step begins after the sync.
+        self._schedule_retry(now)
+        return min(self._log_ack_at, self._retry_at)
+
+    def _build_sync(self, is_available: bool) -> Sync:
+        context, committed, header = self._context, self._context.committed, self._header
+        votes = {each.vote.vote_id: each.vote.number for each in self._attempts.open.values() if each.vote}
+        for vote_id in filterfalse(votes.__contains__, committed.candidates):
             self._withdrawn.setdefault(vote_id, self.sequence)
-        return self.sequence
+        self._was_outside_band_plan = bool(committed.restrictions.find_withdrawn(header.values))
+        stored = {} if self.is_answered else committed.candidates
+        voted_peers = {peer for candidate in stored.values() for peer in candidate.links}
+        is_sealing_answered = self.answered_sequence >= self._exclusions_sequence
+        is_published = is_sealing_answered and header.refuted == context.revisions.saved
+        return Sync(
+            self._boot_id,
+            self.sequence,
+            header.cluster_id,
+            header.applied_epoch,
+            self._durable_epoch,
+            header.state_epoch,
+            context.revisions.saved,
+            self._change.state,
+            self._change.waiting_for,
+            is_available,
+            header.standing,
+            self.is_following,
+            self._attempts.list_ids(),
+            context.vote_count,
+            tuple(votes.values()),
+            self._auditor.list_reports() if self._auditor.proofs else (),
+            None if is_published else self._auditor.sealer.exclusions,
+            committed.restrictions.plan_version,
+            self._was_outside_band_plan,
+            tuple(stored),
+            summary=self._recovery.build_summary(),
+            link_digests=committed.link_digests.copy(),
+            unbound_count=context.history.unbound_count,
+            session_id=self.id,
+            voted_peers=tuple(sorted(voted_peers)) if self.id and not self.is_answered else None,
+            gap_id=header.gap_id if self._recovery.is_report_due else b"",
+        )
 
-    def collect_reports(self, attempts: Iterable[AttemptState], applied_epoch: int) -> list[AgentMessage]:
-        """Return the votes and aborts of `attempts` that the leader may lack."""
-        if not self.is_answered:
-            return []
+    def _collect_reports(self, applied_epoch: int) -> list[AgentMessage]:
+        """Return the votes and aborts that the leader may lack."""
         messages: list[AgentMessage] = []
         sent, self._sent_votes = self._sent_votes, {}
-        for attempt in attempts:
+        for attempt in self._attempts.open.values():
             if (vote := attempt.vote) is not None:
                 self._sent_votes[vote.number] = sent.get(vote.number) or (self.sequence, applied_epoch)
                 if vote.number not in sent:
@@ -107,15 +206,17 @@ class LeaderSession:
                 messages.append(attempt.abort)
         return messages
 
-    def schedule_retry(self, now: float, is_waiting: bool, is_global: bool) -> float:
-        """Return when to sync again: while a sync is unanswered, or the agent `is_waiting` for an outcome."""
+    def _schedule_retry(self, now: float) -> None:
+        """Sync again while a sync is unanswered, or the agent waits for an outcome."""
+        attempts, options = self._attempts.open, self._context.options
+        is_pending = self._change.state is not ChangeState.COMMITTED or self._header.standing
+        is_waiting = is_pending or attempts or self._context.committed.candidates or self._auditor.proofs
         is_unanswered = self.answered_sequence < self.sequence
         if not self.is_connected or not (is_unanswered or is_waiting or self.is_following):
             self._retry_at, self._retry_count = inf, 0
         elif self._retry_at == inf:
-            options = self._options
+            is_global = self._attempts.is_held or [each.id.is_global for each in attempts.values()] == [True]
             poll_interval_s = options.poll_interval_s * options.get_timer_factor(is_global)
             first_delay_s = options.sync_timeout_s if is_unanswered else poll_interval_s
             backoff = Backoff(first_delay_s, options.max_retry_interval_s, 1.5)
             self._retry_at = now + backoff.get_delay_s(self._retry_count + 1)
-        return self._retry_at

@@ -40,37 +40,24 @@ class PeerDirectory:
     def apply_changes(self, senders: Iterable[str], now: float) -> list[str]:
         """Apply `pending`, and retry `senders` and the expired peers. Return the changed peers."""
         expired = [peer for peer, expires_at in self._unresponsive.items() if now >= expires_at]
-        changed = list(filter(self._mark_responsive, (*expired, *senders))) if self._unresponsive else []
-        pending, self.pending = self.pending, {}
-        for peer, presence in pending.items():
-            if presence is None:
-                self._mark_responsive(peer)
-            elif not self._set_presence(peer, presence, now):
-                continue
-            changed.append(peer)
+        retried = dict.fromkeys(filter(self._unresponsive.__contains__, (*expired, *senders)))
+        events, self.pending, changed = [*retried.items(), *self.pending.items()], {}, []
+        for peer, advice in events:
+            previous = self.presence.get(peer, Presence.ONLINE)
+            if advice is not None:
+                self.presence[peer] = advice
+            if advice is not previous:
+                changed.append(peer)
+                self._unresponsive.pop(peer, None)
+                if advice or previous is Presence.ONLINE:
+                    self.unreachable.pop(peer, None)
+                if advice and advice is not Presence.ONLINE:
+                    self.unreachable[peer] = now
         return changed
-
-    def _set_presence(self, peer: str, presence: Presence, now: float) -> bool:
-        """Return whether `presence` differs from the previous advice."""
-        previous, self.presence[peer] = self.presence.get(peer, Presence.ONLINE), presence
-        if presence is not previous:
-            self._unresponsive.pop(peer, None)
-            self.unreachable.pop(peer, None)
-            if presence is not Presence.ONLINE:
-                self.unreachable[peer] = now
-        return presence is not previous
 
     def mark_unresponsive(self, peer: str, now: float) -> None:
         self._unresponsive[peer] = now + UNRESPONSIVE_DURATION_S
         self.unreachable.setdefault(peer, now)
-
-    def _mark_responsive(self, peer: str) -> bool:
-        """Return whether `peer` was marked as unresponsive."""
-        if self._unresponsive.pop(peer, None) is None:
-            return False
-        if self.presence.get(peer, Presence.ONLINE) is Presence.ONLINE:
-            del self.unreachable[peer]
-        return True
 
     @property
     def expires_at(self) -> float:

@@ -22,7 +22,6 @@ from chanmesh.core.agent.link.copies import build_copy
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.agent.recovery import StoreRecovery
-from chanmesh.core.agent.reporter import StateReporter
 from chanmesh.core.agent.status import build_status
 from chanmesh.core.agent.storage.replay import LogReplayer
 from chanmesh.core.agent.storage.rows import HEADER_KEY
@@ -37,7 +36,7 @@ from chanmesh.model.explanation import Explanation
 from chanmesh.model.restrictions import find_held_locks
 from chanmesh.model.result import AgentState, AgentStatus, InForce, Result
 from chanmesh.wire.control import ChangeState, LeaderMessage, Presence, Rechecked, Standing, Update
-from chanmesh.wire.peer import AttemptId, AuditMessage, CopyMessage, CopyRequest, Frame, PeerMessage
+from chanmesh.wire.peer import AuditMessage, CopyMessage, CopyRequest, Frame, PeerMessage
 
 MAX_WAITING_MESSAGE_COUNT = 50_000
 """Peer messages held until this agent can take part in attempts. Their senders retransmit the excess."""
@@ -67,18 +66,17 @@ class Agent:
         self._context = context
         self.metadata = Table(context.transaction, "metadata/", str, bytes)
         """Rows that the core stores for its driver, and never reads."""
-        self.history, self.counters = context.history, context.counters
+        self.history, self.counters, self.load = context.history, context.counters, context.load
         self.links: Mapping[str, Link] = context.committed.links
-        self._revisions = context.revisions
+        self.revisions = context.revisions
         self._committed = context.committed
         self._recovery = recovery = StoreRecovery(context)
         self._replayer = LogReplayer(context, recovery)
-        self._attempts = attempts = AttemptTable(context)
+        self.attempts = attempts = AttemptTable(context)
         self._auditor = Auditor(context, attempts)
         self._change = ChangeScheduler(context, attempts)
-        self._what_ifs = WhatIfTable(context, attempts)
-        self._session = session = LeaderSession(int.from_bytes(random_bytes(7)), options)
-        self._reporter = StateReporter(context, session, attempts, self._auditor, self._change, recovery)
+        self.what_ifs = WhatIfTable(context, attempts)
+        self.session = LeaderSession(context, attempts, self._auditor, self._change, recovery)
         self._read_deadline = -inf
         self._is_writable = not has_failed_write
         self._write_probe_at: float | None = None
@@ -92,12 +90,6 @@ class Agent:
 
     # Events
 
-    def on_control_connected(self) -> None:
-        self._session.set_connected(True)
-
-    def on_control_lost(self) -> None:
-        self._session.set_connected(False)
-
     def receive_control(self, message: LeaderMessage) -> None:
         self._updates.append(message)
 
@@ -106,12 +98,6 @@ class Agent:
             self._copy_messages[sender, type(message)] = message
         elif sender != self.operator and len(self._messages) < MAX_WAITING_MESSAGE_COUNT:
             self._messages.append((sender, message))
-
-    def set_inbox_delay(self, delay_s: float) -> None:
-        self._context.load.inbox_delay_s = delay_s
-
-    def set_cpu_busy(self, is_busy: bool) -> None:
-        self._context.load.is_cpu_busy = is_busy
 
     def set_presence(self, peer: str, presence: Presence) -> None:
         self._context.peers.pending[peer] = presence
@@ -129,16 +115,16 @@ class Agent:
 
     @property
     def saved_revision(self) -> int:
-        return self._revisions.saved.number
+        return self.revisions.saved.number
 
     @property
     def document(self) -> Document:
-        return self._revisions.saved_document
+        return self.revisions.saved_document
 
     @property
     def declarations(self) -> DeclarationIndex:
         """Those of the saved document."""
-        return self._committed.get_index(self._revisions.saved)
+        return self._committed.get_index(self.revisions.saved)
 
     @property
     def document_in_force(self) -> Document:
@@ -146,7 +132,7 @@ class Agent:
         header = self._committed.header
         is_whole = header.refuted.number != header.in_force.number
         revision = header.in_force.whole if is_whole else header.in_force
-        return self._revisions.find_document(revision) or Document(self.operator, {})
+        return self.revisions.find_document(revision) or Document(self.operator, {})
 
     @property
     def has_unconfirmed_lock(self) -> bool:
@@ -165,21 +151,12 @@ class Agent:
         return self._committed.header.applied_epoch
 
     @property
-    def finished_what_if_count(self) -> int:
-        return self._what_ifs.finished_count
-
-    @property
     def is_ready(self) -> bool:
-        return self._session.is_answered and self._is_reported
+        return self.session.is_answered and self._is_reported
 
     @property
     def is_in_attempt(self) -> bool:
-        return bool(self._attempts.open)
-
-    @property
-    def attempt_documents(self) -> dict[AttemptId, Document]:
-        """The document with which this agent takes part in each open attempt."""
-        return {state.id: state.index.document for state in self._attempts.open.values()}
+        return bool(self.attempts.open)
 
     def save_document(
         self,
@@ -195,26 +172,19 @@ class Agent:
         committed = self._committed
         number = self._recovery.prepare_save(document, is_replacement, keeps_consent)
         old_locks = find_held_locks(self.document, committed.header.values)
-        self._revisions.save(document, number, idempotency)
+        self.revisions.save(document, number, idempotency)
         committed.apply_restrictions()
         if find_held_locks(document, committed.header.values).keys() - old_locks.keys():
-            self._attempts.leave_superseded_attempts()
+            self.attempts.leave_superseded_attempts()
         if not self._committed.is_in_force:
             self._context.peers.watch_peers(self.declarations.declarations)
         self._change.update_state(self._auditor.list_owned_notices())
         return number
 
-    def find_idempotent_revision(self, key: str, fingerprint: bytes) -> int | None:
-        return self._revisions.find_idempotent_revision(key, fingerprint)
-
     def request_read(self) -> int:
         """Return a ticket. Once `completed_read` reaches it, every epoch decided before now is applied."""
-        self._session.request_sync()
-        return self._session.sequence + 1
-
-    def set_following(self, is_following: bool) -> None:
-        """Ask the leader to push new epochs, not only those that concern this operator."""
-        self._session.set_following(is_following)
+        self.session.request_sync()
+        return self.session.sequence + 1
 
     def get_result(self, epoch: int | None = None) -> Result:
         if epoch is None:
@@ -255,23 +225,20 @@ class Agent:
         return build_explanation(self.operator, epoch, revision, self._auditor.list_standing_cores())
 
     def start_what_if(self, document: Document) -> WhatIf:
-        """A later step sets its `result`. `cancel_what_if` must release it."""
+        """A later step sets its `result`. `what_ifs.remove_what_if` must release it."""
         if not (self.is_ready and self._is_available and self._committed.is_in_force):
             raise ConflictError("asking the neighbours needs a coordinator and a revision in force")
-        return self._what_ifs.add_what_if(document)
-
-    def cancel_what_if(self, what_if: WhatIf) -> None:
-        self._what_ifs.remove_what_if(what_if)
+        return self.what_ifs.add_what_if(document)
 
     def get_status(self) -> AgentStatus:
-        return build_status(self._context, self._attempts, self._get_state(), self._change.waiting_for)
+        return build_status(self._context, self.attempts, self._get_state(), self._change.waiting_for)
 
     def _get_state(self) -> AgentState:
         if self._committed.header.lost_revision or not self._is_reported:
             return "recovering"
         if not self._is_writable:
             return "unavailable"
-        if not self._session.is_answered:
+        if not self.session.is_answered:
             return "connecting"
         state = self._change.state
         return "idle" if state is ChangeState.COMMITTED else cast(AgentState, state.value)
@@ -294,21 +261,20 @@ class Agent:
         for update in updates:
             self._apply_update(update, now)
         self._apply_reachability(now)
-        copy_at = self._exchange_copies(now) if self._attempts.incarnation else inf
+        copy_at = self._exchange_copies(now) if self.attempts.incarnation else inf
         self._rebase_attempts(now)
         if not self._is_available:
             self._messages = []
-            self._attempts.leave_all_attempts()
-        elif self._attempts.incarnation and self._is_reported and copy_at == inf:
+            self.attempts.leave_all_attempts()
+        elif self.attempts.incarnation and self._is_reported and copy_at == inf:
             wake_at = self._step_attempts(now, has_backlog)
         if now < self._read_deadline and self._committed.is_in_force and self._committed.link_digests:
             wake_at = min(wake_at, self._read_deadline)
         elif self._is_reported:
-            self.completed_read = self._session.answered_sequence
+            self.completed_read = self.session.answered_sequence
         self._delete_unused_rows()
-        self._reporter.detect_changes(self._is_available)
-        wake_at = min(wake_at, self._reporter.send_reports(now, self._is_available))
-        wake_at = min(wake_at, copy_at, context.peers.expires_at)
+        report_at = self.session.send_reports(now, self._is_available)
+        wake_at = min(wake_at, report_at, copy_at, context.peers.expires_at)
         output.wake_at = wake_at if wake_at < inf else None
         output.watched = context.peers.take_new_watched()
         self._committed.save_changed_header()
@@ -330,15 +296,11 @@ class Agent:
         return self._write_probe_at
 
     def _apply_update(self, update: Update, now: float) -> None:
-        attempts, committed = self._attempts, self._committed
-        applied_epoch = self.applied_epoch if update.cluster_id == committed.header.cluster_id else 0
-        if not self._session.check_update(update, applied_epoch):
+        if not self.session.check_update(update):
             return
-        was_reported = self._is_reported
+        attempts, was_reported = self.attempts, self._is_reported
         is_base_lost = self._replayer.apply_update(update)
-        for vote_id in self._session.accept_update(update):
-            if self._is_reported:  # Otherwise a restored registry may still name it in `state_vote`.
-                committed.candidates.remove(vote_id)
+        self.session.accept_update(update, now)
         if not attempts.incarnation:
             attempts.incarnation = update.session_id
             self._resume_at = now + self._context.options.presence_timeout_s
@@ -346,7 +308,6 @@ class Agent:
             self._read_deadline = now + MAX_READ_DELAY_S
             self._change.delay_repair(now)
         attempts.is_held, attempts.announced = update.is_held, update.attempts
-        self._reporter.on_update(update, now)
         if update.nightly_number:
             self._answer_nightly_run(update.nightly_number, now)
         for closure in (*update.closures, *attempts.list_committed()):
@@ -356,7 +317,7 @@ class Agent:
                 self._change.delay_repair(now)
             if (state := attempts.leave_attempt(closure.attempt)) is not None:
                 self._change.on_attempt_closed(state, closure, now)
-                self._what_ifs.on_attempt_closed(state, closure, proof.core if proof else None)
+                self.what_ifs.on_attempt_closed(state, closure, proof.core if proof else None)
         if is_base_lost:
             attempts.leave_all_attempts()
         for attempt in update.attempts:
@@ -374,19 +335,19 @@ class Agent:
             if self._committed.is_in_force and not self._committed.passes_recheck():
                 self.counters["recheck_failure_count"] += 1
                 self._recovery.on_gap(self.applied_epoch + 1, is_state_lost=True)
-                self._attempts.leave_all_attempts()
+                self.attempts.leave_all_attempts()
         self._context.output.control_messages.append(Rechecked(number))
 
     def _apply_reachability(self, now: float) -> None:
         peers, senders = self._context.peers, (each[0] for each in chain(self._messages, self._copy_messages))
         for peer in peers.apply_changes(senders, now):
             if self._committed.is_in_force and peer in self.links and peers.is_absent(peer):
-                self._session.request_catch_up()  # An epoch may have removed it.
+                self.session.request_catch_up()  # An epoch may have removed it.
             self._change.on_reachability_changed(peer, now)
-            for state in self._attempts.open.values():
+            for state in self.attempts.open.values():
                 state.on_reachability_changed(peer, now)
                 if state.id.is_global and peer not in peers.unreachable and state.is_searching_with((peer,)):
-                    self._session.request_sync()  # It may have been detached on its return.
+                    self.session.request_sync()  # It may have been detached on its return.
 
     def _rebase_attempts(self, now: float) -> None:
         peers, is_state_changed = self._committed.take_changes()
@@ -395,11 +356,11 @@ class Agent:
         self._context.peers.watch_peers(peers)
         self._context.searches.on_links_changed(peers)
         self._auditor.sealer.on_links_changed(peers)
-        for state in self._attempts.open.values():
+        for state in self.attempts.open.values():
             state.rebase(peers, is_state_changed, now)
 
     def _step_attempts(self, now: float, has_backlog: bool) -> float:
-        attempts, auditor = self._attempts, self._auditor
+        attempts, auditor = self.attempts, self._auditor
         if now < self._resume_at and not self._context.peers.is_complete:
             return self._resume_at
         self._resume_at = -inf
@@ -408,8 +369,8 @@ class Agent:
         for sender, message in messages:
             self._handle_peer_message(sender, message, now)
         wake_at = inf if attempts.is_held else self._change.schedule_attempts(now)
-        self._what_ifs.reuse_answer()
-        self._what_ifs.start_attempts(now)
+        self.what_ifs.reuse_answer()
+        self.what_ifs.start_attempts(now)
         wake_at = min(wake_at, attempts.step(now, has_backlog))
         return min(wake_at, auditor.step(now))
 
@@ -420,13 +381,13 @@ class Agent:
                 if self._recovery.owes_consent(sender) and sender not in copier.replies:
                     copier.request_copy(sender)  # It retransmits the frame.
                 else:
-                    self._attempts.deliver_frame(sender, message, now)
+                    self.attempts.deliver_frame(sender, message, now)
             elif isinstance(message, AuditMessage):
                 self._auditor.receive_message(sender, message, now)
             elif not isinstance(message, CopyRequest):
                 copier.receive_copy(sender, message)
             elif message.epoch > self.applied_epoch:
-                self._session.request_catch_up()
+                self.session.request_catch_up()
             else:
                 context.output.peer_messages.append((sender, build_copy(context, sender)))
         except PeerProtocolError:
@@ -439,23 +400,23 @@ class Agent:
             self._handle_peer_message(sender, message, now)
         was_reported, wake_at = self._is_reported, self._recovery.step(now)
         if was_reported and not self._is_reported:
-            self._attempts.leave_all_attempts()
+            self.attempts.leave_all_attempts()
             self._auditor.apply_notices(())
         if wake_at == inf and self._is_available and (document := self._recovery.find_restored_document()):
-            self._attempts.leave_all_attempts()  # Their votes would unbind the constraints.
+            self.attempts.leave_all_attempts()  # Their votes would unbind the constraints.
             self.save_document(document, is_replacement=False)
             return now
         return wake_at
 
     def _delete_unused_rows(self) -> None:
-        context, attempts = self._context, self._attempts
+        context, attempts = self._context, self.attempts
         for number in list(context.rows.stored):
             if not (number in attempts.open or number in attempts.dormant or number in self._auditor.proofs):
                 context.rows.delete_rows(number)
-        if self._revisions.has_older_documents:
+        if self.revisions.has_older_documents:
             numbers = {revision.number for revision in attempts.list_revisions()}
             if not (attempts.incarnation and self._is_reported):
-                numbers.update(self._revisions.loaded_numbers)  # On an old disk, any of them may be in force.
+                numbers.update(self.revisions.loaded_numbers)  # On an old disk, any of them may be in force.
             self._committed.prune_revisions(numbers)
         if context.transaction.needs_sync or not attempts.open:
             context.disclosure.save_changes()

@@ -78,7 +78,7 @@ class AgentDriver(Process):
         if self.session is None:
             self._connect(self.generation)
         else:
-            self.agent.on_control_connected()
+            self.agent.session.set_connected(True)
 
     def crash(self, random: Random) -> int:
         """Stop without notice, and return the number of unsynced transactions that were lost."""
@@ -155,7 +155,7 @@ class AgentDriver(Process):
         """Notice that the session to `leader` is broken, and connect to the current leader."""
         if self.session is leader:
             self.session = None
-            self.agent.on_control_lost()
+            self.agent.session.set_connected(False)
             self.request_step()
             self.scheduler.call_later(self.cluster.timing.lookup_s, self._connect, self.generation)
 
@@ -197,7 +197,7 @@ class AgentDriver(Process):
         self.session = leader
         leader.open_session(self)
         self.fetch_band_plan()
-        self.agent.on_control_connected()
+        self.agent.session.set_connected(True)
         self.request_step()
         self.scheduler.call_later(self.cluster.timing.lookup_s, self.refresh_presence, list(self._watched))
 
@@ -231,7 +231,7 @@ class AgentDriver(Process):
                 agent.receive_peer(sender, _decode_peer_message(payload))
         self.received_count += len(inbox)
         del self._inbox[: len(inbox)]
-        agent.set_cpu_busy(bool(self._inbox))
+        agent.load.is_cpu_busy = bool(self._inbox)
         output = agent.step(self.read_clock(), bool(self._inbox))
         cpu_s = perf_counter() - started_at
         self.cpu_s += cpu_s

@@ -108,7 +108,7 @@ class Clients:
                 self._recorder.log(f"what-if of {agent.operator}: {result}")
                 results.append(result)
             if is_open and (results or is_expired):
-                agent.cancel_what_if(what_if)
+                agent.what_ifs.remove_what_if(what_if)
                 driver.request_step()
                 is_open = False
             return not is_open

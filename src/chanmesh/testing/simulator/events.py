@@ -139,7 +139,7 @@ class EventPlan:
         driver = random.choice(list(self._cluster.agents.values()))
         self._clients.read_latest(driver.operator)
         if driver.is_running and random.random() < 0.1:
-            driver.agent.set_following(random.random() < 0.5)
+            driver.agent.session.set_following(random.random() < 0.5)
             driver.request_step()
 
 

@@ -203,7 +203,7 @@ class Recorder(Observer):
 
     def _record_unwritten_derivations(self, driver: AgentDriver) -> None:
         """A short search never stores its rows, which alone may hold the codebook of a sent nogood."""
-        for state in driver.agent._attempts.open.values():
+        for state in driver.agent.attempts.open.values():
             for key, data in state._run._unwritten.items() if state._run else ():
                 if data and key.startswith(LOG_PREFIX):
                     self._record_derivation(state.id.number, data)
@@ -220,7 +220,8 @@ class Recorder(Observer):
 
     def _record_attempts(self, driver: AgentDriver, output: AgentOutput) -> None:
         operator, epoch = driver.operator, driver.agent.applied_epoch
-        for attempt_id, document in driver.agent.attempt_documents.items():
+        for state in driver.agent.attempts.open.values():
+            attempt_id, document = state.id, state.index.document
             if (attempt := self._attempts.get(attempt_id.number)) is None:
                 attempt = self._attempts[attempt_id.number] = Attempt(attempt_id.initiators, epoch, epoch)
                 self.history.attempts[attempt_id.tag] = attempt

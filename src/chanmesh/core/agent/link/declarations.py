@@ -71,14 +71,16 @@ class DeclarationIndex:
         accepted = _group_changes(previous.accepted, document.accepted, is_qualified=True)
         declined = _group_changes(previous.declined, document.declined, is_qualified=True)
         toggled = _group_toggled_cells(previous, document)
-        changes: dict[str, Declaration] = {}
+        linked: dict[str, Declaration | None] = {}
+        refusals: dict[str, Declaration | None] = {}
+        is_shared: dict[str, dict[str, bool]] = {}
         for peer in {**toggled, **declared, **accepted, **declined}:
             old = self.get_declaration(peer)
             cells = set(old.cells).difference(old.restricted).symmetric_difference(toggled.get(peer, ()))
             constraints = _apply_changes(old.constraints, declared.get(peer))
             consents = _apply_changes(old.accepted, accepted.get(peer))
             restricted = {entry.cells[0] for _, entry in constraints + consents} - cells
-            changes[peer] = Declaration(
+            new = Declaration(
                 old.nonce,
                 tuple(sorted(cells | restricted)),
                 constraints,
@@ -86,27 +88,16 @@ class DeclarationIndex:
                 consents,
                 _apply_changes(old.declined, declined.get(peer)),
             )
-        self._replace_declarations(changes)
-
-    def _replace_declarations(self, changes: dict[str, Declaration]) -> None:
-        peers_by_cell: dict[str, dict[str, None]] = {}
-        for peer, new in changes.items():
-            old_cells = self.declarations[peer].cells if peer in self.declarations else ()
-            for name in sorted(set(old_cells).symmetric_difference(new.cells)) if old_cells else new.cells:
-                if (peers := peers_by_cell.get(name)) is None:
-                    peers = peers_by_cell[name] = dict.fromkeys(self.peers_by_cell.pop(name, ()))
-                if peer in peers:
-                    del peers[peer]
-                else:
-                    peers[peer] = None
-        self.peers_by_cell.update((name, list(peers)) for name, peers in peers_by_cell.items() if peers)
-        refusals = {
-            peer: None if new.cells or not new.declined else new
-            for peer, new in changes.items()
-            if new.declined or peer in self._refusals
-        }
+            linked[peer] = new if new.cells else None
+            if new.declined or old.declined:
+                refusals[peer] = new if new.declined and not new.cells else None
+            for cell in sorted(set(old.cells).symmetric_difference(new.cells)) if old.cells else new.cells:
+                is_shared.setdefault(cell, {})[peer] = cell in new.cells
+        for cell, changes in is_shared.items():
+            merged = dict.fromkeys(self.peers_by_cell.pop(cell, ()), True) | changes
+            if peers := [peer for peer in merged if merged[peer]]:
+                self.peers_by_cell[cell] = peers
         self._refusals = derive_dict(self._refusals, refusals)
-        linked = {peer: new if new.cells else None for peer, new in changes.items()}
         self.declarations = derive_dict(self.declarations, linked)
 
     def derive_index(self, document: Document) -> "DeclarationIndex":

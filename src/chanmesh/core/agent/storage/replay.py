@@ -1,7 +1,6 @@
 """Applies the registry's log to the committed state, and detects the gaps in it."""
 
 from collections.abc import Iterator
-from functools import partial
 
 from msgspec.structs import replace
 
@@ -9,7 +8,6 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import iterate_violated
 from chanmesh.core.agent.link.sealing import open_exclusion, open_link_update
 from chanmesh.core.agent.link.state import Link, LinkState, build_end
-from chanmesh.core.agent.link.upgrade import add_implied_consent
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import LinkChange
@@ -50,8 +48,6 @@ class LogReplayer:
         if state != (header.state_epoch, header.refuted):
             # Otherwise a crash and a lost registry would take back a result that the operator acts on.
             self._context.transaction.require_sync()
-        if header.has_implied_consent:
-            self._record_implied_consent()
         self._recovery.on_update_applied(update, applied + 1)
         return is_removed or header.standing is Standing.UNREPORTED or bool(header.lost_revision)
 
@@ -186,10 +182,3 @@ class LogReplayer:
         else:
             entry = Entry(epoch, refuted_revision=header.refuted.number)
         self._history.append(entry)
-
-    def _record_implied_consent(self) -> None:
-        committed, header = self._committed, self._committed.header
-        ends = {peer: link.peer.declaration for peer, link in committed.links.items()}
-        self._context.revisions.rewrite_documents(partial(add_implied_consent, declarations=ends))
-        committed.set_state(header.in_force, header.values)
-        header.has_implied_consent = False

@@ -18,8 +18,8 @@ class RevisionLog:
         self._random_bytes = random_bytes
         self._empty = Document(operator, {})
         self._identifiers = Table(transaction, "revision/", int, bytes)
-        self._rows = DocumentRows(transaction)
-        self.loaded_numbers = tuple(self._rows.documents)
+        self.rows = DocumentRows(transaction)
+        self.loaded_numbers = tuple(self.rows.documents)
         self._reduced: dict[Revision, Document] = {}
         self._requests = Table(transaction, "idempotency/", int, tuple[str, bytes])
         """The key and fingerprint of the request that saved each revision."""
@@ -28,7 +28,7 @@ class RevisionLog:
 
     @property
     def saved_document(self) -> Document:
-        return self._rows.documents.get(self.saved.number, self._empty)
+        return self.rows.documents.get(self.saved.number, self._empty)
 
     def contains(self, revision: Revision) -> bool:
         """Whether this store saved `revision`. Its document may have been pruned since."""
@@ -37,7 +37,7 @@ class RevisionLog:
     def find_document(self, revision: Revision) -> Document | None:
         if revision.number == 0:
             return self._empty
-        document = self._rows.documents.get(revision.number) if self.contains(revision) else None
+        document = self.rows.documents.get(revision.number) if self.contains(revision) else None
         if document is None or not revision.deferred:
             return document
         if revision not in self._reduced:
@@ -47,7 +47,7 @@ class RevisionLog:
     def save(self, document: Document, number: int, idempotency: tuple[str, bytes] | None) -> None:
         self.saved = Revision(number, self._random_bytes(8))
         self._identifiers.put(number, self.saved.identifier)
-        self._rows.add_document(number, document)
+        self.rows.add_document(number, document)
         if idempotency is not None:
             self._requests.put(number, idempotency)
             if len(self._requests) > IDEMPOTENCY_KEY_COUNT:
@@ -60,21 +60,14 @@ class RevisionLog:
             return number
         raise ConflictError(f"Idempotency-Key {key!r} was used for a different request, revision {number}")
 
-    def rewrite_documents(self, convert: Callable[[Document], Document]) -> None:
-        converted = {number: convert(document) for number, document in self._rows.documents.items()}
-        if converted != self._rows.documents:
-            self._rows.retain_documents(set())
-            for number in sorted(converted):
-                self._rows.add_document(number, converted[number])
-
     @property
     def has_older_documents(self) -> bool:
-        return len(self._rows.documents) > 1
+        return len(self.rows.documents) > 1
 
     def prune(self, in_force: int, retained: Iterable[int]) -> None:
         """Delete the documents other than the saved one, revision `in_force` and those in `retained`."""
-        self._rows.retain_documents({in_force, self.saved.number, *retained})
-        documents = self._rows.documents
+        self.rows.retain_documents({in_force, self.saved.number, *retained})
+        documents = self.rows.documents
         self._reduced = {key: row for key, row in self._reduced.items() if key.number in documents}
         pruned = [number for number in self._identifiers if number < in_force and number not in documents]
         self._identifiers.remove(*pruned)

@@ -7,8 +7,10 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from chanmesh.core.agent import Agent
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.terms import mirror_constraint
+from chanmesh.wire.control import Update
 from chanmesh.wire.declaration import Declaration
 
 
@@ -35,3 +37,24 @@ def add_implied_consent(document: Document, declarations: Mapping[str, Declarati
     if (cells, accepted) == (document.cells, document.accepted):
         return document
     return replace(document, cells=cells, accepted=accepted)
+
+
+class ConvertingAgent(Agent):
+    """Finishes the conversion of a store of format 1, once the first update has applied its link updates.
+
+    They can hold constraints that were bound by implication, and only their receiver can open them.
+    """
+
+    def _apply_update(self, update: Update, now: float) -> None:
+        super()._apply_update(update, now)
+        header, rows = self._committed.header, self.revisions.rows
+        if not (header.has_implied_consent and self.session.answered_sequence):
+            return
+        ends = {peer: link.peer.declaration for peer, link in self.links.items()}
+        converted = {number: add_implied_consent(each, ends) for number, each in rows.documents.items()}
+        if converted != rows.documents:
+            rows.retain_documents(set())
+            for number in sorted(converted):
+                rows.add_document(number, converted[number])
+        self._committed.set_state(header.in_force, header.values)
+        header.has_implied_consent = False
