@@ -116,7 +116,7 @@ class Neighbour(Host):
     def on_peer_reconnected(self, operator, peer):
         super().on_peer_reconnected(operator, peer)
         if self.attempt is not None:
-            self.stream.retransmit()
+            self.stream.is_resending = True
             self.send_frame()
 
     def report_progress(self):
@@ -143,7 +143,7 @@ class Neighbour(Host):
         now = time.monotonic()
         taken = stream.take_frame(now)
         paced_until = stream.paced_until
-        if stream.has_queued and paced_until > now and self._pace_timer is None:
+        if stream.queued and paced_until > now and self._pace_timer is None:
             self._pace_timer = asyncio.get_running_loop().call_later(
                 paced_until - now + 0.002, self._end_pause
             )

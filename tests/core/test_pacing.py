@@ -67,7 +67,7 @@ def test_stream_to_an_overdue_peer_only_coalesces_until_it_acknowledges():
     sender, receiver, attempt = ReliableStream(), ReliableStream(), AttemptId(1, 1, AttemptKind.CHANGE)
     assert offer_value(sender, 1, now=10) == 1
     sender.retransmit_count += 1
-    sender.retransmit()
+    sender.is_resending = True
     base, sequence, _ = sender.take_frame(12)
     assert [offer_value(sender, value, now=13) for value in (2, 3)] == [None, None]
     receiver.accept(Frame(attempt, 1, 1, base, sequence, 0, (), None, None, []), 1, 14)
@@ -97,7 +97,7 @@ def test_lost_frame_is_retransmitted_once_for_each_reported_gap_without_a_timeou
     retransmission = deliver_frame(*send_item("d"))
     assert retransmission == (0, 6, dict.fromkeys("abcd", 0))
     assert deliver_frame(*retransmission) is None
-    assert not sender.awaits_ack
+    assert not sender.unacknowledged
 
 
 def test_peer_hears_of_the_pacing_before_an_acknowledgement_is_due():

@@ -21,17 +21,14 @@ class PeerDirectory:
         """The advice for the next step. None stands for a reconnection."""
         self._unresponsive: dict[str, float] = {}
         self._watched: set[str] = set()
-        self._new_watched: list[str] = []
+        self.new_watched: list[str] = []
+        """Until the step's output takes them."""
 
     def watch_peers(self, peers: Iterable[str]) -> None:
         for peer in peers:
             if peer not in self._watched:
                 self._watched.add(peer)
-                self._new_watched.append(peer)
-
-    def take_new_watched(self) -> list[str]:
-        peers, self._new_watched = self._new_watched, []
-        return peers
+                self.new_watched.append(peer)
 
     @property
     def is_complete(self) -> bool:

@@ -276,7 +276,7 @@ class Agent:
         report_at = self.session.send_reports(now, self._is_available)
         wake_at = min(wake_at, report_at, copy_at, context.peers.expires_at)
         output.wake_at = wake_at if wake_at < inf else None
-        output.watched = context.peers.take_new_watched()
+        output.watched, context.peers.new_watched = context.peers.new_watched, []
         self._committed.save_changed_header()
         context.transaction.move_to(output)
         context.output = AgentOutput()
@@ -413,7 +413,7 @@ class Agent:
         for number in list(context.rows.stored):
             if not (number in attempts.open or number in attempts.dormant or number in self._auditor.proofs):
                 context.rows.delete_rows(number)
-        if self.revisions.has_older_documents:
+        if len(self.revisions.rows.documents) > 1:
             numbers = {revision.number for revision in attempts.list_revisions()}
             if not (attempts.incarnation and self._is_reported):
                 numbers.update(self.revisions.loaded_numbers)  # On an old disk, any of them may be in force.

@@ -71,7 +71,7 @@ class Exchange:
     def retransmit_frames(self, peer: str) -> None:
         """Resend what `peer` may have lost. A restarted peer answers with its new incarnation."""
         if (session := self.sessions.get(peer)) is not None:
-            session.retransmit()
+            session.is_resending = True
             self.outgoing[peer] = None
 
     def send_item(self, peer: str, key: Hashable, item: SearchItem) -> None:
@@ -99,7 +99,7 @@ class Exchange:
         if self._is_announcement_deferred and not link.is_full:
             self.announce_changes()
         session.is_frame_due |= bool(frames) and session.is_paced != (load.pace_ms > 0)
-        if session.is_frame_due or session.has_queued:
+        if session.is_frame_due or session.queued:
             self.outgoing[peer] = None
         return has_restarted, frames
 
@@ -113,7 +113,7 @@ class Exchange:
         timeout_s = options.retransmit_timeout_s * self._get_timer_factor(now, 2 * _LONG_TIMER_AGE_S)
         backoff, max_load_s = Backoff(timeout_s, options.max_retry_interval_s), (now - self._started_at) / 8
         for peer, session in self.sessions.items():
-            if session.awaits_ack:
+            if session.unacknowledged:
                 # A loss inflates `ack_delay_s` too, so it is bounded well below the peer timeout.
                 load_s = min(session.ack_delay_s, max_load_s) + self._context.load.inbox_delay_s
                 due_at = session.sent_at + load_s + backoff.get_delay_s(session.retransmit_count + 1)
@@ -142,7 +142,7 @@ class Exchange:
         """
         options, peers, attempt = self._context.options, self._context.peers, self._attempt
         least_s = options.peer_timeout_s * self._overlay.timer_factor * (1 << attempt.retry_count)
-        since = session.silent_since if session.awaits_ack else inf
+        since = session.silent_since if session.unacknowledged else inf
         expires_at = since + max(least_s, since - started_at) + self._context.load.inbox_delay_s
         if peers.is_reachable(peer, attempt):
             return expires_at
@@ -164,19 +164,17 @@ class Exchange:
             session = session or self.open_session(peer)
             self._enqueue_end(peer, link, session)
             taken = session.take_frame(now)
-            if session.paced_until > now and session.has_queued:
+            if session.paced_until > now and session.queued:
                 paced[peer] = session.paced_until
                 self._context.counters["paced_frame_count"] += 1
             if taken is None:
                 continue
             base, sequence, payload = taken
             handshake, values = payload.get(_HANDSHAKE), payload.get(_VALUES)
-            has_items = len(payload) > (handshake is not None) + (values is not None)
-            items = [item for key, item in payload.items() if key not in _LINK_KEYS] if has_items else []
+            items = [item for key, item in payload.items() if key not in _LINK_KEYS]
             numbers = (self._incarnation, session.peer_incarnation, base, sequence, session.received)
-            frame = Frame(self._attempt, *numbers, priority, handshake, values, items, pace_ms)
-            frame.gap_end = session.gap_end
-            frames.append((peer, frame))
+            content = (priority, handshake, values, items)
+            frames.append((peer, Frame(self._attempt, *numbers, *content, pace_ms, session.gap_end)))
             session.is_paced = pace_ms > 0
         self.outgoing = dict.fromkeys(paced)
         self.wake_at = min(paced.values()) if paced else inf

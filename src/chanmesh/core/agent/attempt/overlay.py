@@ -59,12 +59,8 @@ class LinkOverlay:
         self.attempt = attempt
         self.timer_factor = context.options.get_timer_factor(attempt.is_global)
         self.is_initiator = self._verifies_links = attempt.has_initiator(context.operator)
-        self._changed: dict[str, None] = {}
-
-    def take_changed(self) -> dict[str, None]:
-        """Return the peers at which either end of the link may have changed since the last call."""
-        changed, self._changed = self._changed, {}
-        return changed
+        self.changed: dict[str, None] = {}
+        """The peers at which either end of the link may have changed. The attempt empties it."""
 
     def open_changed_links(self) -> None:
         """Add the links that the initiator's document changes, and those that it has to verify."""
@@ -142,7 +138,7 @@ class LinkOverlay:
         if link.end is None and link.declaration is not None and values is not None:
             with suppress(KeyError):  # Only one end has applied an epoch that changed this link.
                 link.end = build_end(link.declaration, values)
-        self._changed[peer] = None
+        self.changed[peer] = None
         is_unknown = link.end is None and (link.is_full or base is not None)
         if is_unknown or (link.needs_reply and not link.has_received_frame):
             self.awaited[peer] = None
@@ -187,12 +183,12 @@ class LinkOverlay:
         links, peers_by_cell = self.links, self.index.peers_by_cell
         if previous is None:
             previous = self._committed.header.values
-            self._changed.update(dict.fromkeys(links))
+            self.changed.update(dict.fromkeys(links))
         for cell, channel in values.items() if values is not previous else ():
             if previous.get(cell) != channel:
                 for peer in peers_by_cell.get(cell, ()):
                     if peer in links:
-                        self._changed[peer] = None
+                        self.changed[peer] = None
                     else:
                         self.update_links((peer,))
 

@@ -66,7 +66,7 @@ class SearchPool(Struct):
     _options: AgentOptions
     _counters: Counter[str]
     _random_bytes: Callable[[int], bytes]
-    _idle: list[SearchAdapter] = []
+    idle: list[SearchAdapter] = []
     _busy_count: int = 0
 
     def acquire_adapter(self, linked_peers: Iterable[str]) -> SearchAdapter | None:
@@ -74,8 +74,8 @@ class SearchPool(Struct):
         if self._busy_count >= self._options.max_search_count:
             return None
         self._busy_count += 1
-        if self._idle:
-            return self._idle.pop()
+        if self.idle:
+            return self.idle.pop()
         seed = int.from_bytes(self._random_bytes(8))
         engine = SearchEngine(self._operator, self._options.search, seed, self._counters)
         return SearchAdapter(engine, linked_peers)
@@ -83,12 +83,9 @@ class SearchPool(Struct):
     def release_adapter(self, adapter: SearchAdapter, changed_peers: Iterable[str]) -> None:
         self._busy_count -= 1
         adapter.outdated = dict.fromkeys(changed_peers)
-        self._idle.append(adapter)
-        del self._idle[: -MAX_IDLE_COUNT * (1 + self._busy_count)]
-
-    def retire_idle_engines(self) -> None:
-        self._idle.clear()
+        self.idle.append(adapter)
+        del self.idle[: -MAX_IDLE_COUNT * (1 + self._busy_count)]
 
     def on_links_changed(self, peers: dict[str, None]) -> None:
-        for adapter in self._idle:
+        for adapter in self.idle:
             adapter.outdated.update(peers)

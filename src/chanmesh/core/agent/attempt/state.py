@@ -174,7 +174,7 @@ class AttemptState:
             self._run.write_rows(self.revision)
         overlay.reset_links(detached)
         self.close()
-        self._context.searches.retire_idle_engines()  # Their seeds number the items that are in flight.
+        self._context.searches.idle.clear()  # Their seeds number the items that are in flight.
         peers = [peer for peer in self._exchange.sessions if peer not in detached]
         self._exchange = Exchange(overlay, incarnation, now)
         self._exchange.resend_ends(peers)
@@ -244,7 +244,8 @@ class AttemptState:
             self.wake_at = min(self.wake_at, self._detach_request_at)
 
     def _propagate_changes(self, is_own_move: bool = False) -> None:
-        if changed := self._overlay.take_changed():
+        if changed := self._overlay.changed:
+            self._overlay.changed = {}
             self._builder.unchecked.update(changed)
             self._exchange.outgoing.update(changed)
             if self._run is not None and not is_own_move:
@@ -350,10 +351,8 @@ class AttemptState:
             # A peer ignores a closed attempt. The leader answers this report with the closure in time.
             overdue = [peer for peer, each in self._exchange.sessions.items() if each.retransmit_count == 1]
             self._blocking_peers = dict.fromkeys(filter(self._is_needed, overdue))
-        for peer in silent:
+        for peer in () if self._is_refuted else filter(self._is_needed, silent):
             link = self._overlay.links[peer]
-            if self._is_refuted or not self._is_needed(peer):
-                continue
             self._context.counters["peer_timeout_count"] += 1
             if not self.id.is_global:
                 self._context.peers.mark_unresponsive(peer, now)
@@ -382,7 +381,7 @@ class AttemptState:
         session = self._exchange.sessions[peer]
         if run.search.is_consistent:
             has_moved = peer in self._departed and self._departed[peer] != self._overlay.build_values(link)
-            return may_have_voted and (has_moved or (session.has_items and session.awaits_ack))
+            return may_have_voted and (has_moved or (session.has_items and bool(session.unacknowledged)))
         if session.has_items or values is None or link.end is None:
             return session.has_items
         return not satisfies_link(build_end(link.own, values), link.end)

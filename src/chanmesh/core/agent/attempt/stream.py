@@ -31,20 +31,21 @@ class ReliableStream(Struct, eq=False, gc=False):
     sent_at: float = 0.0
     """When the retransmission timer last started."""
     silent_since: float = 0.0
-    """While `awaits_ack`: since when the peer has acknowledged nothing."""
+    """While a frame is unacknowledged: since when the peer has acknowledged nothing."""
     ack_delay_s: float = 0.0
     """For how long the last acknowledgement was awaited."""
     retransmit_count: int = 0
     paced_until: float = 0.0
     """Queued entries wait until this time, because the peer is overloaded."""
+    queued: Payload = {}
+    unacknowledged: list[tuple[int, Payload]] = []
+    is_resending: bool = False
+    """Set it to have the next frame repeat everything that is unacknowledged."""
     _pace_s: float = 0.0
     _sequence: int = 0
     _acknowledged: int = 0
     _reported: int = 0
-    _is_resending: bool = False
     _resent_sequence: int = 0
-    _queued: Payload = {}
-    _unacknowledged: list[tuple[int, Payload]] = []
     _early: dict[int, Frame] | None = None
 
     @property
@@ -52,23 +53,12 @@ class ReliableStream(Struct, eq=False, gc=False):
         return self._reported < self.received
 
     @property
-    def awaits_ack(self) -> bool:
-        return bool(self._unacknowledged)
-
-    @property
-    def has_queued(self) -> bool:
-        return bool(self._queued)
-
-    @property
     def gap_end(self) -> int:
         return max(self._early) if self._early else 0
 
     def enqueue(self, key: Hashable, entry: object) -> None:
-        self._queued.pop(key, None)
-        self._queued[key] = entry
-
-    def retransmit(self) -> None:
-        self._is_resending = True
+        self.queued.pop(key, None)
+        self.queued[key] = entry
 
     def observe_incarnation(self, incarnation: int) -> bool:
         """Return True if the peer restarted, so that it lost what it had acknowledged."""
@@ -79,7 +69,7 @@ class ReliableStream(Struct, eq=False, gc=False):
         if has_restarted:
             self.received = self._reported = self._acknowledged = 0
             self._early = None
-            self._is_resending = True
+            self.is_resending = True
         return has_restarted
 
     def accept(self, frame: Frame, own_incarnation: int, now: float) -> list[Frame]:
@@ -92,17 +82,15 @@ class ReliableStream(Struct, eq=False, gc=False):
         if frame.peer_incarnation == own_incarnation:
             if self._acknowledged < frame.ack <= self._sequence:
                 self._acknowledged, self.ack_delay_s = frame.ack, now - self.silent_since
-                while self._unacknowledged and self._unacknowledged[0][0] <= frame.ack:
-                    del self._unacknowledged[0]
+                while self.unacknowledged and self.unacknowledged[0][0] <= frame.ack:
+                    del self.unacknowledged[0]
                 self.sent_at, self.silent_since, self.retransmit_count = now, now, 0
             if frame.gap_end > self._acknowledged and frame.gap_end >= self._resent_sequence:
-                self._is_resending = self.is_frame_due = True
+                self.is_resending = self.is_frame_due = True
         elif frame.peer_incarnation:
             self.is_frame_due = True  # The peer has yet to learn of this end's restart.
-        if frame.base == frame.sequence:
-            return []
-        if frame.sequence <= self.received:
-            self.is_frame_due = True
+        if frame.base == frame.sequence or frame.sequence <= self.received:
+            self.is_frame_due |= frame.base != frame.sequence  # Its sender has missed an acknowledgement.
             return []
         if frame.base > self.received:
             self._early, self.is_frame_due = self._early or {}, True
@@ -125,31 +113,29 @@ class ReliableStream(Struct, eq=False, gc=False):
 
     def take_frame(self, now: float) -> tuple[int, int, Payload] | None:
         """Return (base, sequence, payload) of the frame to send now. It must acknowledge `received`."""
-        base, has_payload = self._sequence, True
-        if not self._unacknowledged:
+        base, is_due, self.is_frame_due = self._sequence, self.is_frame_due, False
+        if not self.unacknowledged:
             self.silent_since = now
         is_window_open = base - self._acknowledged < WINDOW_FRAMES and not self.retransmit_count
-        if self._is_resending:
-            self._is_resending, self._resent_sequence, base = False, base + 1, self._acknowledged
-            unsent, self._queued = self._queued, {}
-            for _, entries in (*self._unacknowledged, (0, unsent)):
+        if self.is_resending:
+            self.is_resending, self._resent_sequence, base = False, base + 1, self._acknowledged
+            unsent, self.queued = self.queued, {}
+            for _, entries in (*self.unacknowledged, (0, unsent)):
                 for key, entry in entries.items():
                     self.enqueue(key, entry)
-            self._unacknowledged = []
-        elif self._queued and is_window_open and now >= self.paced_until:
+            self.unacknowledged = []
+        elif self.queued and is_window_open and now >= self.paced_until:
             if self._pace_s:
                 earliest = now - PACE_BURST_FRAMES * self._pace_s
                 self.paced_until = max(self.paced_until, earliest) + self._pace_s
-        elif self.is_frame_due:
-            has_payload = False
+        elif is_due:
+            self._reported = self.received
+            return base, base, {}
         else:
             return None
-        self.is_frame_due, self._reported = False, self.received
-        if not has_payload:
-            return base, base, {}
-        payload, self._queued = self._queued, {}
-        if not self._unacknowledged:
+        payload, self.queued, self._reported = self.queued, {}, self.received
+        if not self.unacknowledged:
             self.sent_at = now
         self._sequence += 1
-        self._unacknowledged.append((self._sequence, payload))
+        self.unacknowledged.append((self._sequence, payload))
         return base, self._sequence, payload

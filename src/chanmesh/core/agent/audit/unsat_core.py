@@ -64,23 +64,18 @@ class UnsatCore(Struct, array_like=True):
         return self.rules.items() <= document.rules.items()
 
 
-def build_explanation(operator: str, epoch: int, revision: int, cores: Iterable[UnsatCore]) -> Explanation:
-    cells: dict[str, Cell] = {}
-    rules: dict[str, Rule] = {}
-    used: dict[tuple[str, str, bool], UsedConstraint] = {}
-    for core in cores:
-        cells |= core.cells
-        rules |= core.rules
-        for peer, row in core.constraints.items():
-            used |= {(peer, each.name, each.is_own): each for each in row}
+def build_explanation(operator: str, epoch: int, revision: int, cores: list[UnsatCore]) -> Explanation:
+    """Of the entries with one name, it shows that of the last core."""
+    rows = (item for core in cores for item in core.constraints.items())
+    used = {(peer, each.name, each.is_own): each for peer, row in rows for each in row}
     constraints = [(key[0], used[key]) for key in sorted(used)]
     return Explanation(
         operator,
         epoch,
         revision,
         is_complete=True,
-        cells=dict(sorted(cells.items())),
-        rules=dict(sorted(rules.items())),
+        cells=dict(sorted({name: cell for core in cores for name, cell in core.cells.items()}.items())),
+        rules=dict(sorted({name: rule for core in cores for name, rule in core.rules.items()}.items())),
         constraints={each.name: each.bound for _, each in constraints if each.is_own},
         neighbour_constraints=tuple(
             NeighbourConstraint(peer, each.name, each.bound) for peer, each in constraints if not each.is_own

@@ -80,9 +80,7 @@ def bind_constraints(own: Declaration, peer: Declaration) -> list[BoundConstrain
     return bound
 
 
-def find_unbound(declarer: Declaration, other: Declaration | None) -> list[tuple[str, Constraint]]:
-    """Return the constraints of `declarer` whose declared terms do not bind. None means no link."""
-    if other is None:
-        return list(declarer.constraints)
+def find_unbound(declarer: Declaration, other: Declaration) -> list[tuple[str, Constraint]]:
+    """Return the constraints of `declarer` whose declared terms do not bind."""
     resolved = _resolve_terms(declarer, other)
     return [(name, declared) for name, declared, terms in resolved if terms is not declared]

@@ -233,8 +233,8 @@ class CommittedState:
         self._unbound.pop(peer, None)
         self.link_digests.pop(peer, None)
         own, link = self.index.get_declaration(peer), self.links.get(peer)
-        is_suspended = link is not None and link.peer.declaration.is_suspended
-        (self._suspending.add if is_suspended else self._suspending.discard)(peer)
+        other = (link.peer if link else UNKNOWN_END).declaration
+        (self._suspending.add if other.is_suspended else self._suspending.discard)(peer)
         if link is None or not link.state:
             self.contradicting.discard(peer)
         if own.cells if link is None else link.state or link.own.declaration != own:
@@ -246,5 +246,5 @@ class CommittedState:
                 self.link_digests[peer] = compute_link_digest(operator, peer, link.own, link.peer, b"")
             elif not link.is_assumed:
                 return  # The constraints may bind. Those of an assumed link have never bound.
-        if own.constraints and (unbound := find_unbound(own, link.peer.declaration if link else None)):
+        if own.constraints and (unbound := find_unbound(own, other)):
             self._unbound[peer] = [name for name, _ in unbound]

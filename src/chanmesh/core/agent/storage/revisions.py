@@ -60,10 +60,6 @@ class RevisionLog:
             return number
         raise ConflictError(f"Idempotency-Key {key!r} was used for a different request, revision {number}")
 
-    @property
-    def has_older_documents(self) -> bool:
-        return len(self.rows.documents) > 1
-
     def prune(self, in_force: int, retained: Iterable[int]) -> None:
         """Delete the documents other than the saved one, revision `in_force` and those in `retained`."""
         self.rows.retain_documents({in_force, self.saved.number, *retained})
