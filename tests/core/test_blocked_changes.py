@@ -88,3 +88,27 @@ def test_retry_does_not_wait_for_a_long_relaxed_search(monkeypatch):
     cooperative.agents["f"].start()
     assert cooperative.wait_for_commit("a", 1)
     assert not list_relaxed_tags()
+
+
+def test_vote_that_cannot_commit_is_not_stored():
+    cooperative = fix_member("offline")
+    cooperative.hold_messages("a", message_type=Vote)
+    cooperative.set_channels("a", [1])
+    cooperative.run_for(1)
+    vote_ids = {vote.vote_id for vote in cooperative.list_messages(Vote) if vote.waiting_for}
+    assert vote_ids and vote_ids.isdisjoint(cooperative.agents["a"].agent._committed.candidates)
+
+
+def test_retries_of_a_blocked_join_do_not_evict_a_vote_that_a_lost_epoch_may_have_committed():
+    cooperative = fix_member("offline")
+    cooperative.patch_document("b", {"cells": {"x": {"shared_with": ["a", "n"]}}})
+    cooperative.run_for(1)
+    votes = cooperative.hold_messages("n", message_type=Vote)
+    cooperative.add_member(create_document("n", [5], differs_from="b"))
+    cooperative.run_for(2)
+    cooperative.set_channels("n", [3])
+    cooperative.run_for(15)
+    votes.discard()
+    cooperative.run_for(600)
+    states = cooperative.agents["n"].agent._committed.header.unrecorded_states
+    assert [values for _, values in states] == [{"x": 5}, {"x": 3}]

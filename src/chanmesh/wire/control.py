@@ -12,7 +12,7 @@ from msgspec import Meta, Struct
 
 from chanmesh import limits
 from chanmesh.wire.fields import Counter, OperatorName
-from chanmesh.wire.peer import AttemptId, Digest
+from chanmesh.wire.peer import AttemptId, AttemptKind, Digest
 
 Identifier = Annotated[bytes, Meta(max_length=32)]
 MAX_WAITING_FOR_COUNT = limits.MAX_WAITING_FOR_COUNT
@@ -199,7 +199,7 @@ class LinkVote(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Vote(Struct, frozen=True, array_like=True, tag=1, gc=False):
-    """A candidate that the sender has verified and stored durably."""
+    """A candidate that the sender has verified, and has stored durably if it `can_commit`."""
 
     session_id: Counter
     applied_epoch: Counter
@@ -219,6 +219,10 @@ class Vote(Struct, frozen=True, array_like=True, tag=1, gc=False):
     @property
     def is_locking(self) -> bool:
         return self.summary is not None
+
+    @property
+    def can_commit(self) -> bool:
+        return not self.waiting_for and self.attempt.kind is not AttemptKind.WHAT_IF
 
 
 class Progress(Struct, frozen=True, array_like=True, tag=2, gc=False):

@@ -328,9 +328,7 @@ class AttemptState:
             self._request_abort(tuple(peer for peer in blockers if peer in context.peers.unreachable))
         elif builder.is_revised and (overlay.is_initiator or builder.has_joint_link):
             self._vote_count, self.voted_values = self._vote_count + 1, overlay.values
-            self.vote = replace(
-                builder.cast_vote(self.revision), waiting_for=blockers[:MAX_WAITING_FOR_COUNT]
-            )
+            self.vote = builder.cast_vote(self.revision, blockers[:MAX_WAITING_FOR_COUNT])
         return inf
 
     def _get_vote_delay(self) -> float:

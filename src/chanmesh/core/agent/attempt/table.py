@@ -49,7 +49,7 @@ class AttemptTable:
         return [
             Closure(number, Outcome.SOLVED)
             for number, each in self.open.items()
-            if each.vote and each.vote.vote_id not in candidates and each.id.kind is not AttemptKind.WHAT_IF
+            if each.vote and each.vote.can_commit and each.vote.vote_id not in candidates
         ]
 
     def start_attempt(

@@ -133,8 +133,8 @@ class VoteBuilder:
                 sealed = seal_link_update(link.base, change.own, operator, key, self._attempt.tag)
         return LinkVote(digest, sealed, self._skipped.get(peer, SkipReason.NONE))
 
-    def cast_vote(self, revision: Revision) -> Vote:
-        """Store the checked candidate and return its vote, which waits for the write to be durable."""
+    def cast_vote(self, revision: Revision, waiting_for: tuple[str, ...]) -> Vote:
+        """Return the checked candidate's vote. One that can commit is stored, and waits for that write."""
         assert self._checked_values is not None
         context, header, values = self._context, self._context.committed.header, self._checked_values
         self.is_revised = False
@@ -149,12 +149,13 @@ class VoteBuilder:
                 links[peer] = link_vote
         is_in_force = context.committed.is_in_force
         is_locking = not is_in_force or revision != header.in_force or values != header.values
-        vote_id = context.random_bytes(16)
-        if self._attempt.kind is not AttemptKind.WHAT_IF:
-            candidate = Candidate(revision, dict(values) if is_locking else None, dict(self._changes))
-            context.committed.add_candidate(vote_id, candidate)
         arguments = (revision, self._overlay.index, values, not is_in_force)
         summary = context.committed.build_summary(*arguments) if is_locking else None
-        context.counters["vote_count"] = context.vote_count = context.vote_count + 1
+        number = context.counters["vote_count"] = context.vote_count = context.vote_count + 1
         digest = (digest_sum % DIGEST_MODULUS).to_bytes(16) if digest_sum else b""
-        return Vote(0, 0, self._attempt, context.vote_count, vote_id, revision, links, digest, summary)
+        vote_id = context.random_bytes(16)
+        vote = Vote(0, 0, self._attempt, number, vote_id, revision, links, digest, summary, waiting_for)
+        if vote.can_commit:
+            candidate = Candidate(revision, dict(values) if is_locking else None, dict(self._changes))
+            context.committed.add_candidate(vote_id, candidate)
+        return vote

@@ -191,7 +191,8 @@ class CommittedState:
     def add_candidate(self, vote_id: bytes, candidate: Candidate) -> None:
         self.candidates.put(vote_id, candidate)
         if not self.header.state_epoch:
-            states = (*self.header.unrecorded_states, (candidate.revision, candidate.values))
+            state = (candidate.revision, candidate.values)
+            states = (*(each for each in self.header.unrecorded_states if each != state), state)
             self.header.unrecorded_states = states[-MAX_UNRECORDED_STATE_COUNT:]
         self._transaction.require_sync()
 
