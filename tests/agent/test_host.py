@@ -122,6 +122,31 @@ async def test_vote_leaves_only_after_its_candidate_is_committed(tmp_path, monke
 
 
 @run_async
+async def test_new_channels_are_given_only_once_they_are_on_disk(tmp_path, monkeypatch):
+    async with Cooperative(tmp_path) as cooperative:
+        settings = provision_operators(tmp_path / "agents", cooperative.addresses, cooperative.authority)
+        async with Host(settings) as host:
+            commit, service, is_read_started = Store.commit, host.services["a"], threading.Event()
+
+            def commit_unless_in_force(store):
+                if store.path.parent.name == "a" and host.runners["a"].core.in_force:
+                    is_read_started.wait(60)
+                    raise StorageError("the disk is full")
+                commit(store)
+
+            with monkeypatch.context() as patch:
+                patch.setattr(Store, "commit", commit_unless_in_force)
+                await service.replace_document(create_document("a", "b"))
+                await wait_until(lambda: host.runners["a"].core.in_force)
+                assert service.get_status().last_known is None
+                asyncio.get_running_loop().call_soon(is_read_started.set)
+                with pytest.raises(UndecidedError, match="cannot write the channels of epoch"):
+                    await service.read_assignment(epoch=host.runners["a"].core.applied_epoch)
+            await wait_until(lambda: service.is_ready)
+            assert (await service.read_assignment(revision=1)).assignment
+
+
+@run_async
 async def test_full_disk_refuses_the_change_and_the_agent_recovers(tmp_path):
     async with run_solved_pair(tmp_path) as (host, _):
         service, connection = host.services["a"], host.runners["a"]._store._connection

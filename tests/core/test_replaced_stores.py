@@ -4,7 +4,7 @@ import pytest
 from msgspec.msgpack import decode, encode
 
 from chanmesh.core.leader.rows import RESTORED_KEY
-from chanmesh.wire.control import Sync
+from chanmesh.wire.control import Sync, Vote
 from tests.core.cooperative import (
     CONTRADICTION,
     LEADER,
@@ -159,6 +159,31 @@ def test_epoch_that_a_full_disk_reported_outlasts_the_revocation():
     cooperative.agents["a"].disk_full_until = 0
     cooperative.start_agent("a")
     assert cooperative.agents["a"].agent.get_result(result.epoch) == result
+
+
+@pytest.mark.parametrize("is_newcomer", [False, True])
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_full_disk_reports_no_channels_that_a_lost_registry_would_take_back(is_newcomer, is_silent):
+    cooperative = Cooperative(*(create_document(name, [2]) for name in ("b" if is_newcomer else "ab")))
+    snapshot, votes = dict(cooperative.cluster.registry), cooperative.hold_messages("a", LEADER, Vote)
+    if is_newcomer:
+        cooperative.add_member(create_document("a", [1]))
+    else:
+        cooperative.set_channels("a", [1])
+    assert cooperative.run_until(lambda: bool(votes.deliveries), 5)
+    updates = cooperative.hold_messages(LEADER, "a")
+    votes.release()
+    cooperative.run_for(0.1)
+    assert cooperative.history.epochs[-1].committed == {"a": {"x": 1}}
+    fill_disk(cooperative, "a")
+    cooperative.run_for(0.5)
+    updates.discard()
+    assert cooperative.read_latest("a") is None
+    cooperative.stop_agent("a")
+    cooperative.replace_registry(snapshot if is_silent else {})
+    cooperative.agents["a"].disk_full_until = 0
+    cooperative.check_promises()
+    assert cooperative.read_latest("a").assignment == {"x": 1}
 
 
 def test_restarted_agent_replays_the_answer_to_its_report():

@@ -76,6 +76,46 @@ def test_member_that_returns_after_the_recovery_has_no_result_for_the_epochs_bef
     cooperative.check_promises()
 
 
+def test_third_member_reveals_a_rollback_of_the_registry_and_of_both_ends():
+    cooperative = create_cooperative()
+    snapshot = dict(cooperative.cluster.registry)
+    old_disks = {operator: dict(cooperative.agents[operator].store.rows) for operator in "mn"}
+    retune_and_stop(cooperative, "m", 2)
+    lost_epoch = cooperative.read_latest("other").epoch
+    cooperative.stop_agent("other")
+    cooperative.start_agent("m")
+    for operator, rows in old_disks.items():
+        cooperative.stop_agent(operator, rows)
+    cooperative.replace_registry(snapshot)
+    for operator in old_disks:
+        cooperative.start_agent(operator)
+    result, counters = cooperative.read_latest("m"), cooperative.cluster.leader.leader.counters
+    assert result.epoch > lost_epoch
+    assert (result.assignment, counters["new_history_count"]) == ({"x": 1}, 0)
+    cooperative.start_agent("other")
+    assert counters["new_history_count"] == 1
+    assert cooperative.read_statuses() == {"solved"}
+    cooperative.check_promises()
+
+
+def test_member_beside_an_offline_neighbour_stays_protected_until_it_answers_again():
+    """The registry and the disks of m and n lose the epoch in which m took the channel of n."""
+    cooperative = create_cooperative()
+    cooperative.patch_document("m", {"cells": {"x": {"shared_with": ["other"]}}})
+    cooperative.read_statuses()
+    cooperative.stop_agent("other")
+    snapshot = dict(cooperative.cluster.registry)
+    old_disks = {operator: dict(cooperative.agents[operator].store.rows) for operator in "mn"}
+    retune_and_stop(cooperative, "m", 2)
+    cooperative.start_agent("m")
+    for operator, rows in old_disks.items():
+        cooperative.stop_agent(operator, rows)
+    cooperative.replace_registry(snapshot)
+    for operator in old_disks:
+        cooperative.agents[operator].start()
+    cooperative.check_promises()
+
+
 def test_consent_to_a_name_that_joined_in_a_lost_epoch_lists_it():
     cooperative = Cooperative(create_document("n", [1]))
     snapshot, updates = dict(cooperative.cluster.registry), cooperative.hold_messages(LEADER, "n")

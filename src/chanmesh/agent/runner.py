@@ -26,10 +26,11 @@ from chanmesh.coordinator.band_plan_file import VersionedBandPlan
 from chanmesh.core.agent import Agent
 from chanmesh.core.io import AgentOutput, is_batched
 from chanmesh.core.options import AgentOptions
-from chanmesh.errors import ChanmeshError
+from chanmesh.errors import ChanmeshError, UndecidedError
 from chanmesh.limits import MAX_INBOX_BYTES, MAX_INBOX_MESSAGE_COUNT
 from chanmesh.migration.consent import ConvertingAgent
 from chanmesh.migration.store import convert_store
+from chanmesh.model.result import InForce
 from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence, Sync
 from chanmesh.wire.peer import PeerMessage
 
@@ -100,6 +101,7 @@ class AgentRunner:
         self._progress: tuple[object, ...] = ()
         self._progress_waiters: set[asyncio.Future[None]] = set()
         self._follower_count = self._failure_count = self._durable_epoch = 0
+        self._durable_state: InForce | None = None
         self._resume_at = self._lazy_commit_deadline = self._drain_deadline = 0.0
         self.band_plan = VersionedBandPlan()
         self._error = ChanmeshError(f"the agent of {operator!r} is starting")
@@ -184,10 +186,21 @@ class AgentRunner:
         await waiter
 
     async def wait_for_durable_epoch(self, epoch: int) -> None:
-        """Return once the applied `epoch` is on disk. An agent whose disk fails still gives its channels."""
+        """Return once the applied `epoch` is on disk. An agent whose disk fails still gives its channels.
+
+        Raise if its own state is not on disk, because a lost registry would leave nothing that protects it.
+        """
+        state_epoch = self.get_core().state_epoch
         if epoch > self._durable_epoch and not self._failure_count:
             with contextlib.suppress(StorageError, TimeoutError):
                 await asyncio.wait_for(self.wait_until_durable(), COMMIT_TIMEOUT_S)
+        if min(epoch, state_epoch) > self._durable_epoch:
+            raise UndecidedError(f"the store of {self.operator!r} cannot write the channels of epoch {epoch}")
+
+    def get_durable_state(self) -> InForce | None:
+        """Return the last state in force that is on disk."""
+        core = self.get_core()
+        return core.in_force if core.state_epoch <= self._durable_epoch else self._durable_state
 
     async def wait_for_progress(self) -> None:
         """Return when the core's epoch, read index, revision or session changes, or the core is replaced."""
@@ -381,6 +394,7 @@ class AgentRunner:
             _resolve_waiters(waiters)
             if self.core is not None:
                 self._failure_count, self._durable_epoch = 0, self.core.applied_epoch
+                self._durable_state = self.core.in_force
                 self._send_messages([], output.synced_control_messages)
                 self._publish_progress(self.core)
         except Exception as error:
@@ -426,7 +440,7 @@ class AgentRunner:
             has_failed_write=isinstance(self._error, StorageError),
         )
         self.core.set_band_plan(self.band_plan.plan, self.band_plan.version)
-        self._durable_epoch = self.core.applied_epoch
+        self._durable_epoch, self._durable_state = self.core.applied_epoch, self.core.in_force
         if self._follower_count:
             self.core.session.set_following(True)
         if self._is_control_connected:

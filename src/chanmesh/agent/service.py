@@ -124,7 +124,9 @@ class AgentService:
             consent_requests=consent.list_open_requests(core.document, status.consent_requests),
             declined=causes.get("declined", ()),
             unbound_causes=causes,
-            last_known=None if state == "revoked" or status.lost_revisions else core.in_force,
+            last_known=None
+            if state == "revoked" or status.lost_revisions
+            else self._runner.get_durable_state(),
             first_epoch=None if (first := core.history.find_next_result(0)) is None else first.epoch,
             connectivity=connectivity,
             band_plan=plan,

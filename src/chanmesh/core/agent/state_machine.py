@@ -147,6 +147,10 @@ class Agent:
         return InForce(header.in_force.number, header.values) if self._committed.is_in_force else None
 
     @property
+    def state_epoch(self) -> int:
+        return self._committed.header.state_epoch
+
+    @property
     def applied_epoch(self) -> int:
         return self._committed.header.applied_epoch
 

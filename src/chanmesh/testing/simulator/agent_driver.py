@@ -139,7 +139,8 @@ class AgentDriver(Process):
         def check_ticket() -> bool:
             if self.agent.completed_read < ticket:
                 return False
-            if self._durable_epoch < self.agent.applied_epoch and not self._failed_write_count:
+            required_epoch = self.agent.state_epoch if self._failed_write_count else self.agent.applied_epoch
+            if self._durable_epoch < required_epoch:
                 self._needs_sync = True
                 self.request_step()
                 return False

@@ -1,6 +1,7 @@
 """Builds a `History` from the events of a cluster. It is the one module that reads the stores' rows."""
 
 from collections.abc import Callable, Iterable, Mapping
+from itertools import takewhile
 
 from msgspec import msgpack
 
@@ -165,14 +166,16 @@ class Recorder(Observer):
         self.on_start(driver)
 
     def _record_unsynced_results(self, driver: AgentDriver) -> None:
-        """A read waits for the fsync of its epoch, unless a write has failed."""
+        """A read waits for the fsync of its epoch or, once a write has failed, for that of its own state."""
         operator = driver.operator
         if driver.epoch_on_full_disk is not None:
             self._failed_writers.add(operator)
-        if operator in self._failed_writers:
-            return
         read_epochs = [each.result.epoch for each in self.history.reads if each.result.operator == operator]
         last_epoch = max([driver.agent.applied_epoch, *read_epochs])
+        if operator in self._failed_writers:
+            later = (each for each in self.history.epochs if each.number > last_epoch)
+            unchanged = takewhile(lambda each: operator not in each.committed, later)
+            last_epoch = max((each.number for each in unchanged), default=last_epoch)
         self.history.unsynced_results.update(
             key for key in self.history.results if key[0] == operator and key[1] > last_epoch
         )
