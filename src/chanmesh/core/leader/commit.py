@@ -72,7 +72,7 @@ class CommitRule:
         absent = (peer for peer, link in vote.links.items() if link.skip_reason is SkipReason.ABSENT)
         is_kept = vote.revision == record.in_force.include_peers(absent)
         is_kept = is_kept or vote.revision.is_suspension_of(record.in_force)
-        if vote.is_locking and is_outdated and not is_kept:
+        if vote.summary and (vote.summary.in_force != vote.revision or (is_outdated and not is_kept)):
             return False
         return all(
             may_skip_link(registry, peer, link.skip_reason)
