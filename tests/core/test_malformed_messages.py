@@ -67,12 +67,12 @@ def test_new_leader_keeps_the_accepted_proof_of_an_attempt_whose_audit_ends_agai
         saved = Revision(1, b"r")
         report = ProofReport(7, (saved,), True, AuditResult(1, bytes(16), 1, False))
         sync = Sync(1, 1, saved=saved, attempts=(attempt,), proofs=(report,), exclusions={})
-        leader.receive(root, sync)
-        leader.receive(later_member, sync)
-        output = leader.step(0.0)
-        for operator, update in output.messages:
-            leader.receive(operator, replace(sync, sequence=2, session_id=update.session_id))
-        rows.update({key: row for key, row in (output.writes | leader.step(0.0).writes).items() if row})
+        for operator in (root, later_member):
+            leader.receive(operator, sync)
+            output = leader.step(0.0)
+            session_id = dict(output.messages)[operator].session_id
+            leader.receive(operator, replace(sync, sequence=2, session_id=session_id))
+            rows.update({key: row for key, row in (output.writes | leader.step(0.0).writes).items() if row})
         return leader.get_status(0.0).refuted
 
     assert run_term("a", "b") == ("a",)

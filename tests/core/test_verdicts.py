@@ -12,6 +12,7 @@ from chanmesh.core.agent.audit.step_verifier import ProofStepVerifier
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import UNKNOWN_END, LinkState
 from chanmesh.core.leader.joint import find_cycles
+from chanmesh.core.leader.sessions import MemberSession
 from chanmesh.model.parsing import parse_document
 from chanmesh.testing.simulator.recorder import decode_message
 from chanmesh.wire.control import Sync, Vote
@@ -143,7 +144,8 @@ def test_refutation_is_not_extended_with_the_exclusions_of_an_earlier_revision()
     assert cooperative.read_latest("a").excluded == ("b/new",)
 
 
-def test_core_of_a_restarted_participant_does_not_replace_the_audited_one():
+def test_core_of_a_restarted_participant_does_not_replace_the_audited_one(monkeypatch):
+    monkeypatch.setattr(MemberSession, "is_confirmed", True)  # Otherwise a delayed sync ends no audit.
     cooperative = create_pair()
     old_syncs = cooperative.hold_messages("b", LEADER, Sync)
     cooperative.set_channels_together({"a": [2], "b": [1]})
@@ -233,7 +235,10 @@ def test_neighbour_offers_its_nonce_again_after_a_delayed_one_of_its_earlier_sto
 
 
 @pytest.mark.parametrize(("operator", "channels"), [("a", [3]), ("b", [1, 2])])
-def test_delayed_sync_from_before_a_restart_refutes_nothing_that_a_later_save_has_ended(operator, channels):
+@pytest.mark.parametrize("is_last", [False, True])
+def test_delayed_sync_from_before_a_restart_refutes_nothing_that_a_later_save_has_ended(
+    operator, channels, is_last
+):
     cooperative = create_pair()
     old_syncs = cooperative.hold_messages(operator, LEADER, Sync)
     cooperative.set_channels("a", [2])
@@ -248,9 +253,31 @@ def test_delayed_sync_from_before_a_restart_refutes_nothing_that_a_later_save_ha
     cooperative.run_for(0.2)
     deliver, arguments = old_syncs.deliveries[-1]
     deliver(*arguments)
+    if is_last:
+        cooperative.stop_agent(operator)
     cooperative.run_for(5)
-    assert cooperative.sum_counters()["proof_count"]
+    assert decode_message(operator, LEADER, arguments[-1]).proofs[0].audit
     assert not any(epoch.refuted for epoch in cooperative.history.epochs)
+
+
+def test_delayed_last_sync_from_before_a_restart_takes_back_no_relaxation():
+    cooperative = create_pair()
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(1)
+    old_syncs = cooperative.hold_messages("b", LEADER, Sync)
+    assert cooperative.run_until(lambda: bool(old_syncs.deliveries), 10)
+    old_syncs.discard()
+    assert cooperative.list_refuted() == "a"
+    cooperative.hold_messages(message_type=Vote)
+    cooperative.stop_agent("b")
+    cooperative.start_agent("b")
+    cooperative.set_channels("b", [1, 2])
+    assert cooperative.run_until(lambda: not cooperative.list_refuted(), 1)
+    deliver, arguments = old_syncs.deliveries[-1]
+    deliver(*arguments)
+    cooperative.stop_agent("b")
+    cooperative.replace_leader()
+    assert not cooperative.run_until(cooperative.list_refuted, 20)
 
 
 def test_refuted_owner_seals_again_once_a_link_has_the_new_nonce_of_a_replaced_store():

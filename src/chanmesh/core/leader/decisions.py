@@ -85,7 +85,8 @@ class AttemptDecider:
 
     def _handle_audit(self, attempt: OpenAttempt, operator: str, report: ProofReport) -> None:
         audit, proofs, close_attempt = attempt.audit, self._proofs, self._attempts.close_attempt
-        if not audit.add_report(operator, report):
+        is_over, sessions = audit.add_report(operator, report), self._sessions.sessions
+        if not (is_over and all(sessions[name].is_confirmed for name in audit.digests if name in sessions)):
             return
         is_what_if = attempt.id.kind is AttemptKind.WHAT_IF
         if audit.failed_at is not None:

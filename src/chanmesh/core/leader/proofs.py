@@ -16,6 +16,7 @@ from chanmesh.wire.control import NO_REVISION, UNSEALED_WITHOUT_CONSTRAINTS, Pro
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND, AttemptId
 
 _NO_AUDIT = (None, b"")
+_CHANGES_BY_OLD_SYNC = {(ProofRole.PENDING_RELAXATION, ProofRole.NEUTRAL), (ProofRole.OWNER, ProofRole.OWNER)}
 
 
 class ProofTable:
@@ -27,7 +28,6 @@ class ProofTable:
         self._by_member: defaultdict[str, dict[int, None]] = defaultdict(dict)
         self._notified: dict[str, None] = {}
         self.audit: RepeatedAudit | None = None
-        self._unconfirmed: set[str] = set()
         self.is_changed = True
         for proof in self.proofs.values():
             self._index_proof(proof)
@@ -95,16 +95,18 @@ class ProofTable:
         return role, sync.saved if role is ProofRole.OWNER else NO_REVISION
 
     def update_roles(self, operator: str) -> None:
-        """Take the roles from the last sync of `operator`, after it arrived or a revision came into force."""
+        """Take the roles from the last sync of `operator`, after it arrived or a revision came into force.
+
+        An unconfirmed sync may lack a later save, so it takes back no relaxation and no owner's revision.
+        """
+        session = self._sessions.sessions[operator]
         for number in self.list_proofs(operator):
             proof = self.proofs[number]
-            if proof.members[operator] != (role := self._get_role(operator, proof)):
-                proof.members[operator] = role
+            old, new = proof.members[operator], self._get_role(operator, proof)
+            if old != new and (session.is_confirmed or (old[0], new[0]) not in _CHANGES_BY_OLD_SYNC):
+                proof.members[operator] = new
                 self._save_proof(proof)
-        sync = self._sessions.find_sync(operator)
-        if operator in self._unconfirmed or (self.proofs and sync and sync.exclusions is not None):
-            self._unconfirmed.discard(operator)
-            self.is_changed = True
+        self.is_changed |= bool(self.proofs) and session.sync.exclusions is not None
 
     def remove_proof(self, number: int) -> None:
         self.notices.pop(number, None)
@@ -142,7 +144,8 @@ class ProofTable:
 
     def _publish_exclusions(self, owner: str, revision: Revision) -> None:
         """A refuted `owner` can learn further keys, forget some in a restart, or regain its state."""
-        is_new, exclusions = self._registry.refuted.get(owner) != revision, self._find_exclusions(owner)
+        is_new = self._registry.refuted.get(owner) != revision
+        exclusions = self._find_exclusions(owner, revision)
         published = {} if is_new else self._registry.exclusions.get(owner, {})
         merged = {
             peer: published.get(peer, each) if each in (b"", UNSEALED_WITHOUT_CONSTRAINTS) else each
@@ -152,25 +155,15 @@ class ProofTable:
             self._registry.set_refuted(owner, revision, merged)
 
     def find_refuted(self) -> dict[str, Revision]:
-        alone, refuted = verdicts.find_failing_alone(self.proofs.values()), self._registry.refuted
+        """A new refutation waits until the owner's neighbours can be told what it leaves out."""
         failing = {
-            name: each for name, each in alone.items() if refuted.get(name) == each or self._is_ready(name)
+            name: each
+            for name, each in verdicts.find_failing_alone(self.proofs.values()).items()
+            if self._registry.refuted.get(name) == each or self._find_exclusions(name, each) is not None
         }
         return verdicts.find_refuted(self.proofs.values(), failing)
 
-    def _is_ready(self, owner: str) -> bool:
-        """A new refutation waits for its exclusions, and for a current sync of each connected participant.
-
-        One without the session's id may be a delayed one from before a restart, and lack a later save.
-        """
-        members = {name for number in self.list_proofs(owner) for name in self.proofs[number].members}
-        sessions = {name: self._sessions.sessions.get(name) for name in members}
-        unconfirmed = {name for name, each in sessions.items() if each and each.sync.session_id != each.id}
-        self._unconfirmed |= unconfirmed
-        return not unconfirmed and self._find_exclusions(owner) is not None
-
-    def _find_exclusions(self, owner: str) -> dict[str, bytes] | None:
-        """They are a difference from the revision that `owner` believes to be in force."""
-        sync = self._sessions.find_sync(owner)
-        is_current = sync is not None and sync.state_epoch == self._registry.get_record(owner).state_epoch
-        return sync.exclusions if sync is not None and is_current else None
+    def _find_exclusions(self, owner: str, revision: Revision) -> dict[str, bytes] | None:
+        """They are the difference of the saved revision from the one that `owner` believes to be in force."""
+        sync, state_epoch = self._sessions.find_sync(owner), self._registry.get_record(owner).state_epoch
+        return sync.exclusions if sync and (sync.saved, sync.state_epoch) == (revision, state_epoch) else None

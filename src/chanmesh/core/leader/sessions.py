@@ -23,6 +23,11 @@ class MemberSession(Struct):
     closures: list[Closure] = []
     stale_votes: list[int] = []
 
+    @property
+    def is_confirmed(self) -> bool:
+        """Whether `sync` has the session's id, which a delayed one from before a restart cannot have."""
+        return self.sync.session_id == self.id
+
 
 class SessionTable:
     def __init__(self, registry: RegistryState, reconnect_timeout_s: float, now: float) -> None:

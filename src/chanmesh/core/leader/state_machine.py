@@ -241,7 +241,7 @@ class Leader:
         self._recovery.on_sync(operator, sync, is_new_session)
         if sync.cluster_id == registry.header.cluster_id:
             registry.truncate_log(operator, sync.durable_epoch)
-        if sync.session_id == sessions.sessions[operator].id:
+        if sessions.sessions[operator].is_confirmed:
             self._changes.add_revision(operator, sync.saved)
         self._decider.handle_sync(operator, sync, is_new_session, now)
         self._solves.update_member(operator, now)
