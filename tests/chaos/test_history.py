@@ -312,6 +312,12 @@ def test_change_is_blocked_only_if_it_needs_a_lost_member_to_move(lost_history, 
     assert report.counts.get("confirmed_blocked_count", 0) == (not text)
 
 
+def test_contradictory_change_is_not_blocked_by_a_lost_member(lost_history):
+    lost_history["restriction"].body = {"cells": {"x": {"channels": [1]}, "y": {"channels": [1]}}}
+    lost_history |= {"healed": Healed(4, 10), "blocked": Blocked(12, "a", 2, 2, ("b",))}
+    assert_violation(lost_history, "P6", "no solution even if ['b'] move")
+
+
 @pytest.mark.parametrize(
     ("channel", "voted_channel", "outcome"),
     [(1, 1, "confirmed"), (1, 2, "undecided"), (2, 2, "undecided"), (2, 1, None)],

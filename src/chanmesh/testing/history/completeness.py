@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator, Mapping
 from functools import cache, partial
-from itertools import product
+from itertools import chain, combinations, islice, product
 
 from chanmesh.checkers.neighbours import remove_neighbours
 from chanmesh.checkers.problem import JsonObject, merge_patch
@@ -14,6 +14,9 @@ from chanmesh.testing.history.index import HistoryIndex
 from chanmesh.testing.history.protection import get_channels
 from chanmesh.testing.history.refutations import RefutationChecker
 from chanmesh.testing.history.restrictions import list_restricted_documents, remove_withdrawn
+
+MAX_GROUP_COUNT = 128
+"""A blocked change is solved with at most this many subsets of the others. More leave it undecided."""
 
 
 def check_liveness(history: HistoryIndex, refutations: RefutationChecker) -> Iterator[Violation]:
@@ -70,12 +73,21 @@ def _check_blocked_change(
         operator: remove_withdrawn(history, history.logs[operator].versions[-1].document, event.at)
         for operator in blocked
     }
+    others = [operator for operator in blocked if operator != event.operator]
+    subsets = chain.from_iterable(combinations(others, size) for size in range(len(others) + 1))
+    groups = [
+        {name: saved[name] for name in (event.operator, *each)} for each in islice(subsets, MAX_GROUP_COUNT)
+    ]
 
     def solve_beside(fixed: Mapping[str, list[JsonObject]]) -> str:
         statuses = {
-            refutations.solve_revisions(group, lambda name: fixed.get(name) or list_in_force(name))
-            for group in [{event.operator: saved[event.operator]}, saved][: len(saved)]
+            refutations.solve_revisions(
+                group, lambda name: fixed[name] if name in fixed else list_in_force(name)
+            )
+            for group in groups
         }
+        if len(groups) < 2 ** len(others):
+            statuses.add("undecided")
         return next(status for status in ("solved", "undecided", "unsatisfiable") if status in statuses)
 
     votes = {name: _list_lost_votes(history, name, report) for name, report in lost.items()}
@@ -87,10 +99,15 @@ def _check_blocked_change(
     is_exhaustive = all(
         report and (votes[name] or history.is_last_before_loss(name, report)) for name, report in lost.items()
     )
+    # Their next documents can have any channels, rules and consent, so no constraint with them counts.
+    status_without_lost = solve_beside({name: [] for name in lost})
     if statuses == {"solved"} and is_exhaustive:
         yield Violation("P6", f"{prefix}, but it fits the channels of {sorted(lost)}, which are fixed")
+    elif status_without_lost == "unsatisfiable":
+        yield Violation("P6", f"{prefix}, but it has no solution even if {sorted(lost)} move")
     else:
-        history.counts[f"{'confirmed' if statuses == {'unsatisfiable'} else 'undecided'}_blocked_count"] += 1
+        is_confirmed = statuses == {"unsatisfiable"} and status_without_lost == "solved"
+        history.counts[f"{'confirmed' if is_confirmed else 'undecided'}_blocked_count"] += 1
 
 
 def _list_lost_votes(

@@ -21,7 +21,7 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
         name
         for name, state in states.items()
         if recorder.has_lost_revision(cluster.agents[name], state.revision)
-        or (name in erased and not _can_regain_state(history, name, state))
+        or (name in erased and not _can_regain_state(recorder, cluster.agents[name], state))
     ]
     return Snapshot(
         results,
@@ -65,14 +65,16 @@ def _find_state(history: History, operator: str, is_erased: bool) -> OperatorSta
     return next((state for epoch in epochs for state in history.iterate_states(operator, epoch)), None)
 
 
-def _can_regain_state(history: History, operator: str, state: OperatorState) -> bool:
-    """A stored document is of no use if the registry forgot it, or if it needs a withdrawn channel.
+def _can_regain_state(recorder: Recorder, driver: AgentDriver, state: OperatorState) -> bool:
+    """The store must hold the revision that the registry has in force, and `state` no withdrawn channel.
 
-    Nor is it if a neighbour that lost their link too has put a contradicting revision in force.
+    No neighbour that lost their link too may have put a contradicting revision in force.
     """
+    history, operator = recorder.history, driver.operator
     withdrawn, in_force = history.band_plans[-1][1], history.epochs[-1].in_force
     return (
         operator in in_force
+        and not recorder.has_lost_revision(driver, in_force[operator])
         and withdrawn.isdisjoint(state.channels.values())
         and not history.has_contradiction(operator, history.epochs[-1], inf)
     )

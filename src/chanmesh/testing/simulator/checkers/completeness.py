@@ -50,6 +50,8 @@ def check_coverage(snapshot: Snapshot) -> Iterator[str]:
         elif result.status == "pending" and _names_lost_member(snapshot, operator):
             if owners := _find_committable_set(snapshot, operator):
                 yield f"{operator} is blocked, but the revisions of {owners} fit the fixed channels"
+            elif not _is_satisfiable_without_lost_members(snapshot, operator):
+                yield f"{operator} is blocked, but has no solution even if the lost members move"
         elif result.status == "pending" or result.revision != saved.number:
             yield f"no epoch covers revision {saved.number} of {operator}"
     if len(epochs := {result.epoch for result in snapshot.results.values()}) > 1:
@@ -90,6 +92,12 @@ def _fix_lost_members(snapshot: Snapshot) -> dict[str, JsonObject]:
     return documents
 
 
+def _remove_lost_members(snapshot: Snapshot) -> dict[str, JsonObject]:
+    """Their next documents can have any channels, rules and consent, so no constraint with them counts."""
+    documents = _list_documents_in_force(snapshot)
+    return {name: document for name, document in documents.items() if name not in snapshot.lost_documents}
+
+
 def _iterate_views(snapshot: Snapshot) -> Iterator[Snapshot]:
     """Yield `snapshot` with each state that a neighbour may hold of a lost member, the true one first."""
     yield snapshot
@@ -102,18 +110,28 @@ def _find_committable_set(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
     return sets[0] if all(sets) else ()
 
 
-def _solve_pending_sets(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
-    """Return the owners of pending revisions that have a solution together with that of `operator`."""
-    documents = _fix_lost_members(snapshot)
+def _is_satisfiable_without_lost_members(snapshot: Snapshot, operator: str) -> bool:
+    documents = _remove_lost_members(snapshot)
+    return any(
+        is_component_satisfiable(documents | saved, operator)
+        for saved in _iterate_pending_sets(snapshot, operator)
+    )
+
+
+def _iterate_pending_sets(snapshot: Snapshot, operator: str) -> Iterator[dict[str, JsonObject]]:
+    """Yield the saved document of `operator` with each subset of the other pending ones, smallest first."""
     others = [
         name for name, each in snapshot.results.items() if each.status == "pending" and name != operator
     ]
     for size in range(len(others) + 1):
         for subset in combinations(others, size):
-            saved = {name: _restrict_saved(snapshot, name) for name in (operator, *subset)}
-            if is_satisfiable((documents | saved).values()):
-                return tuple(saved)
-    return ()
+            yield {name: _restrict_saved(snapshot, name) for name in (operator, *subset)}
+
+
+def _solve_pending_sets(snapshot: Snapshot, operator: str) -> tuple[str, ...]:
+    """Return the owners of pending revisions that have a solution together with that of `operator`."""
+    documents, sets = _fix_lost_members(snapshot), _iterate_pending_sets(snapshot, operator)
+    return next((tuple(saved) for saved in sets if is_satisfiable((documents | saved).values())), ())
 
 
 def _may_stay_deferred(snapshot: Snapshot, operator: str, peer: str) -> bool:
@@ -121,7 +139,16 @@ def _may_stay_deferred(snapshot: Snapshot, operator: str, peer: str) -> bool:
     if (state := snapshot.states.get(operator)) is None or peer not in state.revision.deferred:
         return False
     return snapshot.results[operator].assignment is None or (
-        _names_lost_member(snapshot, operator) and not _find_committable_set(snapshot, operator)
+        _names_lost_member(snapshot, operator)
+        and not _find_committable_set(snapshot, operator)
+        and _is_satisfiable_without_lost_members(snapshot, operator)
+    )
+
+
+def _is_repair_blocked(snapshot: Snapshot, operator: str) -> bool:
+    """Return whether the revisions in force around `operator` have a solution only if a lost member moves."""
+    return is_component_satisfiable(_remove_lost_members(snapshot), operator) and not all(
+        is_component_satisfiable(_fix_lost_members(view), operator) for view in _iterate_views(snapshot)
     )
 
 
@@ -150,9 +177,5 @@ def check_snapshot(snapshot: Snapshot) -> Iterator[str]:
                 _may_stay_deferred(snapshot, operator, name) or _may_stay_deferred(snapshot, name, operator)
             )
         ]
-        # The repair of a link is blocked too, if the revisions in force need a lost member to move.
-        repairs = (
-            is_component_satisfiable(_fix_lost_members(view), operator) for view in _iterate_views(snapshot)
-        )
-        if online and (not snapshot.lost_documents or all(repairs)):
+        if online and not _is_repair_blocked(snapshot, operator):
             yield f"{operator} has not verified its links to {online}, which are online"
