@@ -112,3 +112,29 @@ def test_retries_of_a_blocked_join_do_not_evict_a_vote_that_a_lost_epoch_may_hav
     cooperative.run_for(600)
     states = cooperative.agents["n"].agent._committed.header.unrecorded_states
     assert [values for _, values in states] == [{"x": 5}, {"x": 3}]
+
+
+def test_an_hour_of_relaxed_attempts_shows_no_more_channels_than_the_first():
+    names = "abcde"
+    documents = [
+        create_document(name, list(range(1, 31)), names[:index], names[index + 1 :] + "f")
+        for index, name in enumerate(names)
+    ]
+    cooperative = Cooperative(create_document("f", [0], names), *documents)
+    cooperative.stop_agent("f")
+
+    def list_shown_counts():
+        rows = [row for name in names for row in cooperative.agents[name].agent.get_disclosure().values()]
+        return [count for row in rows for count in row.values()]
+
+    channel = cooperative.read_latest("b").assignment["x"]
+    constraints = {f"z{name}": create_separation("z", f"{name}/x", 2) for name in names[1:]}
+    constraints["y"] = create_separation("y", "f/x")
+    cells = {"y": {"channels": [0]}, "z": {"channels": [channel]}}
+    cooperative.patch_document("a", {"cells": cells, "constraints": constraints})
+    cooperative.run_for(1)
+    first_counts = list_shown_counts()
+    cooperative.run_for(3600)
+    assert 1 < max(first_counts) <= 4
+    assert list_shown_counts() == first_counts
+    assert 30 <= len({vote.attempt for vote in cooperative.list_messages(Vote) if vote.waiting_for}) <= 65
