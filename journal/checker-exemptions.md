@@ -37,7 +37,7 @@ Also removed, because no promise grants them:
 
 | Exemption | Checker | Grant |
 | --- | --- | --- |
-| A change stays blocked. It must name a member that lost its rules, directly or through other blocked changes, and no set of pending revisions with it may fit that member's fixed channels. | Both | P6 |
+| A change stays blocked. It must name a member that lost its rules, directly or through other blocked changes, and no set of pending revisions with it may fit that member's fixed channels. One such set must have a solution once the lost members and the constraints with them are left out. | Both | P6. A lost member's next document can have any channels, rules and consent. |
 | The deferred links of a revision in force, or the repair of a link, stay blocked. The same oracle must confirm it. | Simulator | P6 |
 | A member with a replaced disk answers without `in_force`, until a later revision is in force. | Both | P6: nobody else holds its private cells. |
 | A constraint is violated, if every end that answers lists the other as `unverified`, or the declarer lists it as `unbound` or `excluded`. That needs a lost registry or a lost disk. | Both | P12: the result says so and is not `solved`. |
@@ -46,12 +46,15 @@ Also removed, because no promise grants them:
 | After any change of leader, a result lists a member as unverified until that member has shown this leader its state. A history takes a read of that member, 2 s earlier, as the proof. Without the leaders' log, it takes any gap in the epochs that were read for a change of leader. | Both | P12: that change may have been a silent rollback. The listing excuses no violated constraint. |
 | A revision is in force without its links to members that it names for the first time. Its result must list them, and no bound constraint may be dropped that way, unless its disk was lost. | Both | P8, P12 |
 | A lock ends with a later save that lacks it, or with its disk. | Both | P12 speaks of acknowledged locks. P4 does not cover a lost disk. |
+| A lock on an old disk's channel does not hold, if another channel is in force. | Simulator | P12 speaks of a lock on a channel in force. |
+| A registry transaction that began before a band plan was published, at most 50 ms earlier, moves a cell onto a withdrawn channel. | Simulator | It is ordered before the publication. |
+| A revoked member's channels are not protected. | Simulator | P12 |
 | A revision that was not in force, and the results of past epochs, vanish with a disk. | Both | P4 covers crashes, power loss and restarts. |
 | A refutation rests on a lock or a band plan that was lifted since. Once all agents are up, it must hold on the present ones. | Both | P3: "does not stay refuted". |
 | An agent saves a revision by itself, to move off a withdrawn channel. | Simulator | The band plan's interface. |
 | Two operators have no link, if one only declines the other's constraints. | Both | Nothing is bound between them. |
 | A what-if that `fits` need not cover a constraint that it lists in `requests`. | Simulator | The what-if's interface. |
-| A commit is not protected if its agent crashed before the fsync and the registry then lost it. The agent's disk must never have been full. | Simulator | P12 covers channels that an operator was told, and a read waits for that fsync. |
+| A commit is not protected if its agent crashed before the fsync and the registry then lost it. The agent's disk must never have been full while it held a state. | Simulator | P12 covers channels that an operator was told, and a read waits for that fsync. Only an agent with a state on its disk answers after a failed write. |
 | An epoch suspends an unverified link of a revision in force. The oracle must find a contradiction, with the locks and band plans up to that epoch. | Simulator | P12: the result says so, and a lock holds at once. |
 
 ## Exemptions that no promise grants
@@ -66,7 +69,7 @@ Each is a limit of the product. In all but the last three, no surviving disk hol
 | A replacement that an old disk acknowledged, or a patch of it, gets a higher number later. | Both | The agent learns of the lost numbers from the registry. The document must stay the same. |
 | After a lost registry or any change of leader, a link stays unverified towards any member without channels. | Simulator | An old disk from before the first commit looks like that of a new member. |
 | An unverified link blocks a change with the earlier state of a lost member that it holds. | Simulator | The updates of that link were lost too. |
-| An old disk counts as lost rules, if the registry forgot its revision or its revocation, if it has only that revision's identifier, if it held a withdrawn channel, or if the revisions in force of its component contradict each other. | Simulator | Nothing shows that its document was in force, or no channels satisfy it. The oracle still has to confirm each blocked change. |
+| An old disk counts as lost rules, if the registry forgot its revision or its revocation, if it lacks the document of the revision that the registry has in force, if it held a withdrawn channel, or if the revisions in force of its component contradict each other. | Simulator | Nothing shows that its document was in force, or no channels satisfy it. The oracle still has to confirm each blocked change. |
 | After a lost registry or any change of leader, the cooperative removes unknown names, after all other checks. Until then a result may list such a name. After a lost registry, a what-if may be undecided on it, so a second one follows. | Simulator | An unknown name cannot be told from an offline member. |
 | `operator/*` stands for nothing beside a declared constraint, while the two ends share no key. Once all are online, that needs an end that has lost its channels. | Both | The terms cannot be sealed. It errs towards `incomplete`. |
 | An agent whose last write failed may forget an epoch that it reported, if the registry then loses it too. | Both | It keeps answering with a full disk. Its channels are still checked. |
@@ -135,7 +138,11 @@ change of 14 operators needs over 300 simulated seconds and 66,000 frames.
 | Neither end of a link answered for an epoch, after a loss. | The link is not checked. `unverified` has no time limit before the final snapshot. |
 | A replaced disk holds the state in force. | It may still lose its channels. Only a scripted test covers this. |
 | The registry is lost. | The simulator keeps the band plan. |
-| A change beside a member that lost its rules has no solution even if that member moves. | It is accepted as blocked, although P6 asks for a refutation. |
+| A change has no solution only because of a lost member's domains or rules, or of constraints with that member that no channel satisfies. | It is accepted as blocked. Nobody can search the first two, and the constraints bind only by the lost consent. |
+| A blocked change names several members. | One of them must have lost its rules. Whether the change needs that one or another lost member to move is not checked. |
+| A silent rollback has happened. | The simulator no longer looks for a new conflict between two intact disks across a link that is listed as `unverified`. P12 asks only for the listing, which is still checked. |
+| A neighbour gave no result for the last epoch, or has no revision in force. | A history does not check the consent listings of its constraints. |
+| A what-if in a history is undecided, or is refuted without its new cell. | It is only counted. Faults are running, and the saved document may be contradictory. |
 
 ## Wrong guesses
 

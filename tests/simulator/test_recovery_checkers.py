@@ -14,8 +14,9 @@ from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.model import restrictions
 from chanmesh.testing.simulator.seeds import run_seed
+from chanmesh.testing.simulator.snapshots import build_snapshot
 from chanmesh.wire.control import ChangeState, Presence
-from tests.core import test_verdicts
+from tests.core import test_blocked_changes, test_verdicts
 from tests.core.cooperative import (
     CONTRADICTION,
     LEADER,
@@ -75,6 +76,10 @@ def block_every_change_beside_a_lost_member(monkeypatch):
     wrap_method(ChangeScheduler, "_schedule_change", block_if_lost)(monkeypatch)
 
 
+def never_refute_a_blocked_change(monkeypatch):
+    monkeypatch.setattr(ChangeScheduler, "_start_relaxed_attempt", lambda *arguments: None)
+
+
 def pin_other_channels(monkeypatch):
     def pin_next_channels(pin, adapter, peer, own, link):
         values = tuple(channel + 1 for channel in link.own.values)
@@ -117,9 +122,24 @@ def claim_a_channel_that_is_locked_behind_a_refuted_revision():
     cooperative.check_promises()
 
 
+def save_a_contradiction_beside_a_lost_member():
+    cooperative = test_blocked_changes.fix_member("lost disk")
+    test_blocked_changes.add_cells(cooperative, "a", "pqr", "f")
+    cooperative.set_channels("a", [1])
+    cooperative.run_for(20)
+    results = {operator: cooperative.read_latest(operator) for operator in cooperative.agents}
+    cooperative.history.settled.append(build_snapshot(cooperative.cluster, cooperative.recorder, results))
+    cooperative.check_promises()
+
+
 @pytest.mark.parametrize(
     ("script", "seed_bug", "expected_violation"),
     [
+        (
+            save_a_contradiction_beside_a_lost_member,
+            never_refute_a_blocked_change,
+            "P6: a is blocked, but has no",
+        ),
         (
             claim_the_channel_of_an_offline_member,
             take_unknown_members_for_absent,
