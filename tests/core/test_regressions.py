@@ -232,3 +232,15 @@ def test_change_is_not_refuted_by_a_saved_revision_that_restores_a_lifted_contra
     syncs.release()
     cooperative.check_promises()
     assert cooperative.list_refuted() == "b"
+
+
+def test_agent_without_a_coordinator_shows_no_stopped_neighbour_as_online():
+    cooperative = create_pair()
+    driver = cooperative.agents["a"]
+    assert driver.agent.get_status().neighbours == {"b": "online"}
+    cooperative.cluster.leader.crash()
+    cooperative.stop_agent("b")
+    assert driver.agent.get_status().neighbours == {"b": "unknown"}
+    cooperative.stop_agent("a")
+    cooperative.start_agent("a")
+    assert driver.agent.get_status().neighbours == {"b": "unknown"}
