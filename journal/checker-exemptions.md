@@ -54,7 +54,7 @@ Also removed, because no promise grants them:
 | An agent saves a revision by itself, to move off a withdrawn channel. | Simulator | The band plan's interface. |
 | Two operators have no link, if one only declines the other's constraints. | Both | Nothing is bound between them. |
 | A what-if that `fits` need not cover a constraint that it lists in `requests`. | Simulator | The what-if's interface. |
-| A commit is not protected if its agent crashed before the fsync and the registry then lost it. The agent's disk must never have been full while it held a state. | Simulator | P12 covers channels that an operator was told, and a read waits for that fsync. Only an agent with a state on its disk answers after a failed write. |
+| A commit is not protected if it never reached its agent's disk and the registry then lost it. No read may have returned it. | Simulator | P12 covers channels that an operator was told. An agent gives new channels only after their fsync, also with a full disk. |
 | An epoch suspends an unverified link of a revision in force. The oracle must find a contradiction, with the locks and band plans up to that epoch. | Simulator | P12: the result says so, and a lock holds at once. |
 
 ## Exemptions that no promise grants
