@@ -68,6 +68,39 @@ def test_change_that_needs_the_fixed_member_to_move_stays_blocked(fault, channel
     cooperative.check_promises()
 
 
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize(("names", "state"), [("pq", "refuted"), ("p", "blocked")])
+def test_change_that_waits_for_a_blocked_change_is_refuted_if_that_cannot_help(fault, names, state):
+    cooperative = fix_member(fault)
+    cooperative.set_channels("b", [3])
+    assert cooperative.wait_for_commit("b", 5)
+    cooperative.set_channels("b", [1])
+    cells = {name: {"channels": [channel]} for name, channel in zip(names, (3, 1), strict=False)}
+    constraints = {name: create_separation(name, "b/x") for name in names}
+    cooperative.patch_document("a", {"cells": cells, "constraints": constraints})
+    cooperative.run_for(20)
+    assert [cooperative.agents[name].agent.get_status().state for name in "ab"] == [state, "blocked"]
+    cooperative.check_promises()
+
+
+def test_contradictory_states_are_suspended_although_their_repair_meets_an_offline_member():
+    cooperative = Cooperative(
+        create_document("a", [1, 3], "b", "f"),
+        create_document("b", [7], (), "a"),
+        create_document("f", [3], "a"),
+    )
+    old_disk = dict(cooperative.agents["a"].store.rows)
+    cooperative.set_channels("a", [5])
+    add_cells(cooperative, "b", "pq", "a")
+    assert cooperative.wait_for_commit("b", 5)
+    cooperative.stop_agent("f")
+    cooperative.stop_agent("a", old_disk)
+    cooperative.replace_registry({})
+    cooperative.start_agent("a")
+    assert cooperative.run_until(lambda: cooperative.list_refuted() == "a", 30)
+    cooperative.check_promises()
+
+
 def test_retry_does_not_wait_for_a_long_relaxed_search(monkeypatch):
     cooperative = Cooperative(create_document("a", [2], differs_from="f"), create_document("f", [1, 2], "a"))
     attempts = cooperative.agents["a"].agent.attempts

@@ -50,6 +50,8 @@ class ChangeScheduler:
         self._verdict: ChangeState | None = None
         self._owned: list[ProofNotice] = []
         self._repair_number, self._repair_count, self._repair_at = -1, 0, -inf
+        self._relaxes_repair = False
+        """A blocked repair alternates with a relaxed one, which finds a contradiction among the others."""
         self._yield_count = 0
         """Since the last commit. A save does not reset it, or continual saves would get only short turns."""
 
@@ -78,18 +80,22 @@ class ChangeScheduler:
 
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
         change, outcome = self._change, closure.outcome
-        if attempt.id.number == self._repair_number and outcome is Outcome.SOLVED:
-            self._repair_count, self._repair_at = 0, -inf
-            self.request_retry(now)  # It may have suspended a link that the saved revision has.
-        elif attempt.id.number == self._repair_number and closure.waiting_for:
-            self._repair_at = max(self._repair_at, self._watch_blockers(attempt, closure, now))
-        if self._is_own(attempt) and attempt.id.is_joint and self._verdict:
+        if attempt.id.number == self._repair_number:
+            self._relaxes_repair = bool(closure.waiting_for) and attempt.id.kind is AttemptKind.CHANGE
+            if outcome is Outcome.SOLVED:
+                self._repair_count, self._repair_at = 0, -inf
+                self.request_retry(now)  # It may have suspended a link that the saved revision has.
+            elif closure.waiting_for:
+                self._repair_at = max(self._repair_at, self._watch_blockers(attempt, closure, now))
+        if not self._is_own(attempt):
+            return
+        if attempt.id.is_joint and self._verdict:
             change.joint_blockers = closure.waiting_for
-        if self._is_own(attempt) and outcome is Outcome.SOLVED:
+        if outcome is Outcome.SOLVED:
             self._yield_count = 0
-        elif self._is_own(attempt) and outcome is Outcome.YIELDED and not attempt.id.is_joint:
+        elif outcome is Outcome.YIELDED and not attempt.id.is_joint:
             self._yield_count = max(self._yield_count, attempt.id.yield_count + 1)
-        if not self._is_own(attempt) or attempt.id.is_joint or not self._is_latest(attempt):
+        if attempt.id.is_joint or not self._is_latest(attempt):
             return
         if outcome is Outcome.CANCELLED:
             change.state, change.retry_at = _CANCELLED, inf
@@ -130,7 +136,7 @@ class ChangeScheduler:
         self._change.retry_at = min(self._change.retry_at, retry_at)
 
     def delay_repair(self, now: float) -> None:
-        self._repair_at = now + _REPAIR_DELAY_S
+        self._repair_at, self._relaxes_repair = now + _REPAIR_DELAY_S, False
 
     def _is_own(self, attempt: AttemptState) -> bool:
         is_change = attempt.id.kind is not AttemptKind.WHAT_IF and attempt.id.number != self._repair_number
@@ -215,8 +221,8 @@ class ChangeScheduler:
             return inf
         if now < self._repair_at:
             return self._repair_at
-        retry_count = min(self._repair_count, MAX_RETRY_COUNT)
-        repair = self._attempts.start_attempt(AttemptKind.CHANGE, revision, retry_count, now)
+        kind = AttemptKind.RELAXED if self._relaxes_repair else AttemptKind.CHANGE
+        repair = self._attempts.start_attempt(kind, revision, min(self._repair_count, MAX_RETRY_COUNT), now)
         self._repair_number, self._repair_count = repair.id.number, self._repair_count + 1
         self._repair_at = now + _BLOCKED_BACKOFF.get_delay_s(self._repair_count)
         return inf

@@ -51,44 +51,61 @@ class JointScheduler:
         self._registry, self._sessions, self._attempts, self._proofs, self._changes, *_ = tables
         self._options, self._counters = tables.options, tables.counters
         self._is_contradictory = self._proofs.is_contradictory
-        self._retries: dict[tuple[str, ...], tuple[int, float]] = {}
+        self._retries: dict[tuple[AttemptKind, tuple[str, ...]], tuple[int, float]] = {}
         """For initiators whose attempts had no verdict: the next one's retry count and earliest start."""
         self._blockers: dict[tuple[str, ...], tuple[str, ...]] = {}
         """For the initiators of each blocked joint attempt: whom it needed."""
-        self.has_cycles = False
+        self.has_groups = False
 
     def on_attempt_closed(self, attempt: OpenAttempt, closure: Closure, now: float) -> None:
         if not attempt.id.is_joint:
             return
+        key = (attempt.id.kind, attempt.id.initiators)
         if closure.outcome in (Outcome.SOLVED, Outcome.REFUTED):
-            self._retries.pop(attempt.id.initiators, None)
+            self._retries.pop(key, None)
         if closure.outcome is Outcome.CANCELLED:
-            self._retries[attempt.id.initiators] = (MAX_RETRY_COUNT, now + MAX_RETRY_DELAY_S)
+            self._retries[key] = (MAX_RETRY_COUNT, now + MAX_RETRY_DELAY_S)
         elif closure.waiting_for:
             self._blockers[attempt.id.initiators] = closure.waiting_for
         elif closure.outcome in (Outcome.ABORTED, Outcome.REFUTED):
             self._merge_changes([attempt], now)  # Or all that have yielded return to the overloaded agent.
 
-    def _open_attempt(self, initiators: tuple[str, ...], min_retry_count: int, now: float) -> bool:
+    def _open_attempt(
+        self, kind: AttemptKind, initiators: tuple[str, ...], min_retry_count: int, now: float
+    ) -> bool:
         """Return False if an attempt of `initiators` has started too recently."""
-        retry_count, due_at = self._retries.get(initiators, (0, now))
+        retry_count, due_at = self._retries.get((kind, initiators), (0, now))
         if now >= due_at:
             next_at = now + _RETRY_BACKOFF.get_delay_s(retry_count + 1)
-            self._retries[initiators] = (min(retry_count + 1, MAX_RETRY_COUNT), next_at)
+            self._retries[kind, initiators] = (min(retry_count + 1, MAX_RETRY_COUNT), next_at)
             retry_count = max(retry_count, min_retry_count)
-            self._attempts.start_attempt(AttemptKind.CHANGE, initiators, retry_count, now)
+            self._attempts.start_attempt(kind, initiators, retry_count, now)
         return now >= due_at
 
     def open_joint_attempts(self, now: float) -> None:
-        cycles = [each for each in find_cycles(self._list_dependencies()) if not self._is_contradictory(each)]
-        self.has_cycles = bool(cycles)
+        groups = [
+            each for each in dict.fromkeys(self._iterate_groups()) if not self._is_contradictory(each[1])
+        ]
+        self.has_groups = bool(groups)
         self._retries = {
             key: each for key, each in self._retries.items() if now < each[1] + 4 * MAX_RETRY_DELAY_S
         }
-        for cycle in cycles:
-            running = [each.id for name in cycle for each in self._attempts.list_initiated(name)]
-            if not any(each.is_joint and set(each.initiators) <= set(cycle) for each in running):
-                self._counters["joint_attempt_count"] += self._open_attempt(cycle, 0, now)
+        for kind, group in groups:
+            running = [each.id for name in group for each in self._attempts.list_initiated(name)]
+            if not any(
+                each.is_joint and each.kind is kind and {*each.initiators} <= {*group} for each in running
+            ):
+                self._counters["joint_attempt_count"] += self._open_attempt(kind, group, 0, now)
+
+    def _iterate_groups(self) -> Iterator[tuple[AttemptKind, tuple[str, ...]]]:
+        """Yield the cycles, and each owner with the changes that it awaits, if fixed members block those."""
+        dependencies = self._list_dependencies()
+        yield from ((AttemptKind.CHANGE, cycle) for cycle in find_cycles(dependencies))
+        for owner in self._proofs.list_dependencies():
+            group = tuple(sorted(_iterate_postorder(dependencies, owner, set(dependencies))))
+            blockers = {name for each in group for name in dependencies[each]}.difference(group)
+            if len(group) > 1 and set(map(self._sessions.get_presence, blockers)) - {Presence.ONLINE}:
+                yield AttemptKind.RELAXED, group
 
     def _list_dependencies(self) -> dict[str, list[str]]:
         dependencies = self._proofs.list_dependencies()
@@ -135,7 +152,7 @@ class JointScheduler:
         initiators = sorted({name for each in group for name in filter(self._is_searching, each.confirmed)})
         if len(initiators) < self._options.min_merged_count or not self._may_merge(initiators):
             return False
-        is_open = self._open_attempt(tuple(initiators), MAX_RETRY_COUNT - 1, now)
+        is_open = self._open_attempt(AttemptKind.CHANGE, tuple(initiators), MAX_RETRY_COUNT - 1, now)
         self._counters["merge_count"] += is_open
         return is_open
 

@@ -200,7 +200,7 @@ class Leader:
         if now >= self._followers_due_at:
             sessions.add_recipients(sessions.followers, is_broadcast=True)
             self._followers_pushed_at, self._followers_due_at = now, inf
-        if self._attempts.open or self._joint.has_cycles or self._changes.has_unstored:
+        if self._attempts.open or self._joint.has_groups or self._changes.has_unstored:
             self._maintenance_at = min(self._maintenance_at, now + MAINTENANCE_INTERVAL_S)
         messages = list(iterate_updates(self._tables, self._nightly)) if sessions.has_recipients else []
         timers = (self._maintenance_at, self._followers_due_at, sessions.reconnect_deadline or inf)

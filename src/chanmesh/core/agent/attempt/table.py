@@ -89,7 +89,7 @@ class AttemptTable:
             return saved
         if context.operator not in attempt.initiators:
             return in_force if committed.is_in_force else None
-        if attempt.kind is not AttemptKind.CHANGE:
+        if attempt.kind not in (AttemptKind.CHANGE, AttemptKind.RELAXED):
             return None
         if attempt.number in self.dormant:
             revision = self.dormant[attempt.number][1]
