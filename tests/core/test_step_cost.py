@@ -1,5 +1,7 @@
 """Steps, frames and durable writes that an agent must not spend."""
 
+from unittest.mock import Mock
+
 from chanmesh.wire.control import Sync, Vote
 from chanmesh.wire.peer import Frame
 from tests.core.cooperative import LEADER, create_pair, create_star
@@ -71,3 +73,17 @@ def test_backlog_postpones_an_old_search_until_it_ends(monkeypatch):
     assert agent.step(now, has_backlog=True).wake_at == now
     agent.step(now + 1)
     assert search_times == [now + 1]
+
+
+def test_frames_and_timers_of_an_open_attempt_run_no_other_part(monkeypatch):
+    cooperative = create_pair()
+    cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.run_for(2)
+    driver = cooperative.agents["b"]
+    step_count, send_reports = driver.step_count, Mock(wraps=driver.agent.session.send_reports)
+    monkeypatch.setattr(driver.agent.session, "send_reports", send_reports)
+    cooperative.run_for(9.5)
+    assert driver.step_count > step_count and not send_reports.called
+    driver.agent.request_read()
+    assert [type(each) for each in driver.agent.step(driver.read_clock()).control_messages] == [Sync]

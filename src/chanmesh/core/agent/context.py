@@ -30,6 +30,8 @@ class AgentContext:
         operator, random_bytes, options = self.operator, self.random_bytes, self.options
         self.counters: Counter[str] = Counter()
         self.vote_count = 0
+        self.has_event = True
+        """The next step must run all parts, and not only the open attempts."""
         self.output = AgentOutput()
         """That of the running step, or of the next one."""
         self.transaction = transaction = Transaction(self.store)

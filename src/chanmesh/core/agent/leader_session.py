@@ -31,7 +31,7 @@ class LeaderSession:
         """The leader has answered since the connection was made."""
         self.sequence = 0
         self.answered_sequence = 0
-        self.is_following = self._is_sync_requested = self._was_outside_band_plan = False
+        self.is_following = self.is_sync_requested = self._was_outside_band_plan = False
         self.id = 0
         self._version = (0, 0)
         self._retry_at = inf
@@ -50,19 +50,19 @@ class LeaderSession:
         """The first sync that has the present exclusions."""
 
     def set_connected(self, is_connected: bool) -> None:
-        self.is_connected, self._is_sync_requested = is_connected, True
+        self.is_connected, self.is_sync_requested = is_connected, True
         self.is_answered &= is_connected
 
     def request_sync(self) -> None:
-        self._is_sync_requested = True
+        self.is_sync_requested = True
 
     def request_catch_up(self) -> None:
         """Request a sync, unless one is unanswered, whose answer brings every missing epoch."""
-        self._is_sync_requested = self._is_sync_requested or self.answered_sequence == self.sequence
+        self.is_sync_requested = self.is_sync_requested or self.answered_sequence == self.sequence
 
     def set_following(self, is_following: bool) -> None:
         """Ask the leader to push new epochs, not only those that concern this operator."""
-        self._is_sync_requested = self._is_sync_requested or is_following != self.is_following
+        self.is_sync_requested = self.is_sync_requested or is_following != self.is_following
         self.is_following = is_following
 
     def check_update(self, update: Update) -> bool:
@@ -137,9 +137,9 @@ class LeaderSession:
             self.request_sync()
         if transaction.delays_report:
             self._durable_epoch = self._header.applied_epoch
-        if self.is_connected and (self._is_sync_requested or now >= self._retry_at):
-            self._retry_count = 0 if self._is_sync_requested else self._retry_count + 1
-            self._is_sync_requested, self._retry_at = False, inf
+        if self.is_connected and (self.is_sync_requested or now >= self._retry_at):
+            self._retry_count = 0 if self.is_sync_requested else self._retry_count + 1
+            self.is_sync_requested, self._retry_at = False, inf
             self._sent_aborts.clear()
             self.sequence += 1
             # A sync may be a client's read, which waits for no vote and no row of the search.

@@ -82,6 +82,7 @@ class Agent:
         self._write_probe_at: float | None = None
         self._resume_at = inf
         self._nightly_number = 0
+        self._event_at = self._report_at = -inf
         self._updates: list[Update] = []
         self._messages: list[tuple[str, Frame | AuditMessage]] = []
         self._copy_messages: dict[tuple[str, type], CopyMessage] = {}
@@ -94,6 +95,8 @@ class Agent:
         self._updates.append(message)
 
     def receive_peer(self, sender: str, message: PeerMessage) -> None:
+        if not isinstance(message, Frame) or message.attempt.number not in self.attempts.open:
+            self._context.has_event = True
         if isinstance(message, CopyMessage):
             self._copy_messages[sender, type(message)] = message
         elif sender != self.operator and len(self._messages) < MAX_WAITING_MESSAGE_COUNT:
@@ -110,6 +113,7 @@ class Agent:
         if version > (restrictions := self._committed.restrictions).plan_version:
             restrictions.plan, restrictions.plan_version = plan, version
             self._committed.apply_restrictions(has_new_plan=True)
+            self._context.has_event = True
 
     # The operator's requests
 
@@ -173,7 +177,7 @@ class Agent:
 
         With `keeps_consent`, a replacement of a lost revision in force regains that revision's `accepted`.
         """
-        committed = self._committed
+        committed, self._context.has_event = self._committed, True
         number = self._recovery.prepare_save(document, is_replacement, keeps_consent)
         old_locks = find_held_locks(self.document, committed.header.values)
         self.revisions.save(document, number, idempotency)
@@ -258,33 +262,71 @@ class Agent:
         return self._committed.header.standing is not Standing.UNREPORTED
 
     def step(self, now: float, has_backlog: bool = False) -> AgentOutput:
-        """With `has_backlog`, old searches only receive, and stay due until a step without it."""
-        context, output = self._context, self._context.output
-        wake_at = inf if self._is_writable else self._probe_store(now)
+        """With `has_backlog`, old searches only receive, and stay due until a step without it.
+
+        Most steps have only frames and timers of open attempts, and run no other part (journal/frames.md).
+        """
+        context, output, vote_count = self._context, self._context.output, self._context.vote_count
+        is_due = now >= min(self._event_at, self._report_at) or self.session.is_sync_requested
+        has_event = is_due or context.has_event or self._updates or context.peers.pending
+        may_search, wake_at = not has_event or self._handle_events(now), inf
+        if may_search:
+            messages, self._messages = self._messages, []
+            for sender, message in messages:
+                self._handle_peer_message(sender, message, now)
+            if has_event:
+                self._start_attempts(now)
+            wake_at = self.attempts.step(now, has_backlog)
+        has_ended = any(each.abort or each.empty_nogood_id for each in self.attempts.open.values())
+        has_written = vote_count != context.vote_count or context.transaction.needs_sync
+        if has_event or has_ended or has_written or context.peers.expires_at < inf:
+            self._send_reports(now, may_search)
+        wake_at = min(wake_at, self._event_at, self._report_at)
+        output.wake_at = wake_at if wake_at < inf else None
+        output.watched, context.peers.new_watched = context.peers.new_watched, []
+        context.transaction.move_to(output)
+        context.output = AgentOutput()
+        return output
+
+    def _handle_events(self, now: float) -> bool:
+        """Return whether attempts may run."""
+        attempts, self._context.has_event = self.attempts, False
+        probe_at = inf if self._is_writable else self._probe_store(now)
         updates, self._updates = self._updates, []
         for update in updates:
             self._apply_update(update, now)
         self._apply_reachability(now)
-        copy_at = self._exchange_copies(now) if self.attempts.incarnation else inf
+        copy_at = self._exchange_copies(now) if attempts.incarnation else inf
+        self._event_at = min(probe_at, copy_at)
         self._rebase_attempts(now)
         if not self._is_available:
             self._messages = []
-            self.attempts.leave_all_attempts()
-        elif self.attempts.incarnation and self._is_reported and copy_at == inf:
-            wake_at = self._step_attempts(now, has_backlog)
+            attempts.leave_all_attempts()
+        elif attempts.incarnation and self._is_reported and copy_at == inf:
+            if now >= self._resume_at or self._context.peers.is_complete:
+                self._resume_at = -inf
+                attempts.join_known_attempts(now)
+                return True
+            self._event_at = self._resume_at
+        return False
+
+    def _start_attempts(self, now: float) -> None:
+        self._event_at = inf if self.attempts.is_held else self._change.schedule_attempts(now)
+        self.what_ifs.reuse_answer()
+        self.what_ifs.start_attempts(now)
+
+    def _send_reports(self, now: float, may_search: bool) -> None:
+        context, wake_at = self._context, self._auditor.step(now) if may_search else inf
         if now < self._read_deadline and self._committed.is_in_force and self._committed.link_digests:
             wake_at = min(wake_at, self._read_deadline)
         elif self._is_reported:
             self.completed_read = self.session.answered_sequence
         self._delete_unused_rows()
-        report_at = self.session.send_reports(now, self._is_available)
-        wake_at = min(wake_at, report_at, copy_at, context.peers.expires_at)
-        output.wake_at = wake_at if wake_at < inf else None
-        output.watched, context.peers.new_watched = context.peers.new_watched, []
+        expires_at = context.peers.expires_at
+        self._report_at = min(wake_at, self.session.send_reports(now, self._is_available), expires_at)
         self._committed.save_changed_header()
-        context.transaction.move_to(output)
-        context.output = AgentOutput()
-        return output
+        # A frame ends its sender's time as an unresponsive peer, and an audit reports progress in any step.
+        context.has_event |= not may_search or expires_at < inf or bool(self._auditor.proofs)
 
     def _probe_store(self, now: float) -> float:
         """Return when to step again. A step after the probe's means that its write has succeeded."""
@@ -362,21 +404,6 @@ class Agent:
         self._auditor.sealer.on_links_changed(peers)
         for state in self.attempts.open.values():
             state.rebase(peers, is_state_changed, now)
-
-    def _step_attempts(self, now: float, has_backlog: bool) -> float:
-        attempts, auditor = self.attempts, self._auditor
-        if now < self._resume_at and not self._context.peers.is_complete:
-            return self._resume_at
-        self._resume_at = -inf
-        attempts.join_known_attempts(now)
-        messages, self._messages = self._messages, []
-        for sender, message in messages:
-            self._handle_peer_message(sender, message, now)
-        wake_at = inf if attempts.is_held else self._change.schedule_attempts(now)
-        self.what_ifs.reuse_answer()
-        self.what_ifs.start_attempts(now)
-        wake_at = min(wake_at, attempts.step(now, has_backlog))
-        return min(wake_at, auditor.step(now))
 
     def _handle_peer_message(self, sender: str, message: PeerMessage, now: float) -> None:
         context, copier = self._context, self._recovery.copier

@@ -38,10 +38,12 @@ class WhatIfTable:
         if len(self._what_ifs) >= MAX_OPEN_COUNT:
             raise ConflictError(f"{MAX_OPEN_COUNT} what-ifs are asking the neighbours already")
         self._what_ifs.append(WhatIf(document))
+        self._context.has_event = True
         return self._what_ifs[-1]
 
     def remove_what_if(self, what_if: WhatIf) -> None:
         self._what_ifs.remove(what_if)
+        self._context.has_event = True
         if what_if.attempt is not None:
             self._attempts.leave_attempt(what_if.attempt.id.number)
 
