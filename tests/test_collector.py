@@ -49,3 +49,18 @@ async def test_frozen_cycle_is_collected_after_the_heap_grows(monkeypatch):
         allocations = [[] for _ in range(sys.getallocatedblocks() // 10)]
         await wait_until(lambda: frozen() is None)
         del allocations
+
+
+@run_async
+async def test_young_scans_stop_without_garbage_and_resume_with_it():
+    def is_young_cycle_collected():
+        reference = weakref.ref(Cycle())
+        gc.collect(0)
+        return reference() is None
+
+    with GarbageCollector():
+        assert is_young_cycle_collected()
+        assert not is_young_cycle_collected()
+        for _ in range(collector.YOUNG_OBJECT_COUNT * (collector.SKIPPED_SCAN_COUNT + 1)):
+            Cycle()
+        assert is_young_cycle_collected()

@@ -3,7 +3,8 @@
 Most objects that survive one collection are long-lived link state. Python would scan them twice more, and
 one such scan pauses a hub for over 100 ms. So each survivor is frozen, which leaves only the collections of
 young objects. Frozen cycles that have become garbage wait for a full collection, which runs when the heap
-has grown: early if its pause is short or the process is idle, and otherwise late.
+has grown: early if its pause is short or the process is idle, and otherwise late. While the young
+objects hold almost no garbage, as when a cold solve builds its links, most are frozen without a scan.
 """
 
 import asyncio
@@ -13,6 +14,9 @@ import time
 
 YOUNG_OBJECT_COUNT = 20_000
 """More than the messages of a time slice allocate, so that those are freed without a scan."""
+MIN_GARBAGE_FRACTION = 0.05
+SKIPPED_SCAN_COUNT = 7
+"""After a scan that frees under `MIN_GARBAGE_FRACTION` of the young objects."""
 CHECK_INTERVAL_S = 10.0
 IDLE_CPU_FRACTION = 0.01
 SMALL_HEAP_BLOCK_COUNT = 400_000
@@ -38,12 +42,13 @@ class GarbageCollector:
         self._baseline_block_count = sys.getallocatedblocks()
         gc.freeze()
         gc.set_threshold(YOUNG_OBJECT_COUNT)
-        gc.callbacks.append(_freeze_survivors)
+        self._skip_count = 0
+        gc.callbacks.append(self._freeze_objects)
         self._schedule_check()
 
     def __exit__(self, *exception: object) -> None:
         self._timer.cancel()
-        gc.callbacks.remove(_freeze_survivors)
+        gc.callbacks.remove(self._freeze_objects)
         gc.set_threshold(*self._previous_thresholds)
 
     def _schedule_check(self) -> None:
@@ -61,7 +66,11 @@ class GarbageCollector:
             self._baseline_block_count = min(self._baseline_block_count, block_count)
         self._schedule_check()
 
-
-def _freeze_survivors(phase: str, info: dict[str, int]) -> None:
-    if phase == "stop":
-        gc.freeze()
+    def _freeze_objects(self, phase: str, info: dict[str, int]) -> None:
+        is_skipped = self._skip_count > 0 and info["generation"] == 0
+        if is_skipped or phase == "stop":
+            gc.freeze()
+        if phase == "stop" and is_skipped:
+            self._skip_count -= 1
+        elif phase == "stop" and info["collected"] < MIN_GARBAGE_FRACTION * YOUNG_OBJECT_COUNT:
+            self._skip_count = SKIPPED_SCAN_COUNT
