@@ -31,6 +31,8 @@ Item = TypeVar("Item")
 
 RETRY_INTERVAL_S = 0.2
 STATUS_INTERVAL_S = 0.5
+CHANGE_DELAY_S = 0.000_1
+"""Each change that a status lists adds this to the interval. Before the first epoch, every member has one."""
 PROBE_TIMEOUT_S = 10.0
 MAX_CONCURRENT_REQUESTS = 1000
 BARRIER_PROCESS_COUNT = 100
@@ -215,9 +217,10 @@ class ClusterDriver:
             receipt = await client.request_solve(kind)
             if on_start is not None:
                 on_start()
-            if self._on_progress is ignore_progress:
-                await is_decided.wait()  # Before the first epoch, a status lists every member's change.
+            delay_s = None if self._on_progress is ignore_progress else CHANGE_DELAY_S * len(initial.changes)
             while True:
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(is_decided.wait(), delay_s)
                 status = await self.get_leader_status()
                 if summaries := [item for item in status.history if receipt.is_answered_by(item, kind)]:
                     return summaries[0]
