@@ -81,7 +81,7 @@ class SqliteRegistry:
         # sqlite3 releases the GIL around each statement, and taking it back from a busy event loop costs
         # up to 5 ms. Rows are therefore written many per statement, within SQLite's 999 parameters.
         deleted = [key for key, value in writes.items() if value is None]
-        inserted = [field for row in sorted(writes.items()) if row[1] is not None for field in row]
+        inserted = [each for key in sorted(writes) if (row := writes[key]) is not None for each in (key, row)]
         with self._database:
             for start in range(0, len(deleted), 998):
                 keys = deleted[start : start + 998]
