@@ -89,7 +89,7 @@ class Frame(Struct, array_like=True, tag=0, gc=False):
     pace_ms: Annotated[int, Meta(ge=0, le=10_000)] = 0
     """The least interval between the receiver's frames that the overloaded sender asks for."""
     gap_end: Counter = 0
-    """The highest `base` of the receiver's frames that wait for a missing one after `ack`, or 0."""
+    """The highest `sequence` that the sender has discarded. Above `ack`, it asks for a retransmission."""
 
 
 class UsedConstraint(Struct, frozen=True, array_like=True, gc=False):

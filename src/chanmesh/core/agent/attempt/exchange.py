@@ -80,8 +80,8 @@ class Exchange:
         session.has_items = True
         self.outgoing[peer] = None
 
-    def receive_frame(self, peer: str, frame: Frame, now: float) -> tuple[bool, list[Frame]]:
-        """Apply `frame`. Return whether the peer restarted, and the frames that it made deliverable."""
+    def receive_frame(self, peer: str, frame: Frame, now: float) -> tuple[bool, bool]:
+        """Apply `frame`. Return whether the peer restarted, and whether `frame` has the next payload."""
         overlay, load = self._overlay, self._context.load
         link, session = overlay.open_link(peer), self.open_session(peer)
         load.record_frame(peer, now)
@@ -90,18 +90,17 @@ class Exchange:
             self._context.counters["peer_restart_count"] += 1
             overlay.receive_end(peer, NO_HANDSHAKE, None)
             self.resend_ends((peer,))
-        frames = session.accept(frame, self._incarnation, now)
-        for delivered in frames:
-            overlay.receive_end(peer, delivered.handshake, delivered.values)
-            if delivered.handshake and delivered.handshake.needs_reply and not session.has_replied:
+        if is_next := session.accept(frame, self._incarnation, now):
+            overlay.receive_end(peer, frame.handshake, frame.values)
+            if frame.handshake and frame.handshake.needs_reply and not session.has_replied:
                 session.has_replied = True
                 self.resend_ends((peer,))
         if self._is_announcement_deferred and not link.is_full:
             self.announce_changes()
-        session.is_frame_due |= bool(frames) and session.is_paced != (load.pace_ms > 0)
+        session.is_frame_due |= is_next and session.is_paced != (load.pace_ms > 0)
         if session.is_frame_due or session.queued:
             self.outgoing[peer] = None
-        return has_restarted, frames
+        return has_restarted, is_next
 
     def check_timers(self, started_at: float, now: float) -> tuple[list[str], float]:
         """Queue overdue acknowledgements and retransmissions of the attempt that began at `started_at`.

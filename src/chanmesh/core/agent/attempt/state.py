@@ -96,25 +96,25 @@ class AttemptState:
             if frame.base != frame.sequence:
                 self._give_up_on_peer(peer)  # Only a new attempt can include it.
             return
-        has_restarted, frames = self._exchange.receive_frame(peer, frame, now)
-        if frames and (detached := self._context.peers.get_detached(self.id)):
-            frames = [_remove_nogoods_about(detached, each) for each in frames]
+        has_restarted, is_next = self._exchange.receive_frame(peer, frame, now)
+        if is_next and (detached := self._context.peers.get_detached(self.id)):
+            frame = _remove_nogoods_about(detached, frame)
         self._start_timer(now)
         if run is None:
-            self._postponed += [(peer, each) for each in frames if each.items or each.priority]
-            self._needs_search = self._needs_search or any(each.items for each in frames)
+            self._postponed += [(peer, frame)] if is_next and (frame.items or frame.priority) else []
+            self._needs_search |= is_next and bool(frame.items)
             if not self._needs_search and len(self._postponed) > 2 * len(self._exchange.sessions):
                 self._postponed = list(dict(self._postponed).items())
             return
         self._propagate_changes()
         if has_restarted:
             run.search.reset_peer(peer)
-        if has_restarted or frames:
+        if has_restarted or is_next:
             run.wake_at = now
-        for delivered in frames:
-            if delivered.values is not None:
+        if is_next:
+            if frame.values is not None:
                 self._disturbed_at = now
-            run.search.receive(peer, delivered.priority, delivered.items)
+            run.search.receive(peer, frame.priority, frame.items)
 
     def on_reachability_changed(self, peer: str, now: float) -> None:
         if peer not in self._overlay.links:

@@ -2,8 +2,8 @@
 
 A stream carries state, not a log: a queued entry is replaced by a newer one with the same key, and a
 retransmission merges everything unacknowledged into one frame. A frame covers the sequence numbers
-(base, sequence], so the receiver can use any frame whose base it has reached. It reports a gap at once, and
-the sender retransmits without a timeout, because a lost frame blocks all later ones.
+(base, sequence], so the receiver can use any frame whose base it has reached. It discards a frame after a gap
+and reports that at once, and the sender retransmits without a timeout (go-back-N).
 """
 
 from collections.abc import Hashable
@@ -25,6 +25,7 @@ Payload = dict[Hashable, Any]
 class ReliableStream(Struct, eq=False, gc=False):
     peer_incarnation: int = 0
     received: int = 0
+    gap_end: int = 0
     is_frame_due: bool = False
     received_at: float = 0.0
     """When the oldest frame that this end has not acknowledged arrived."""
@@ -46,15 +47,10 @@ class ReliableStream(Struct, eq=False, gc=False):
     _acknowledged: int = 0
     _reported: int = 0
     _resent_sequence: int = 0
-    _early: dict[int, Frame] | None = None
 
     @property
     def owes_ack(self) -> bool:
         return self._reported < self.received
-
-    @property
-    def gap_end(self) -> int:
-        return max(self._early) if self._early else 0
 
     def enqueue(self, key: Hashable, entry: object) -> None:
         self.queued.pop(key, None)
@@ -67,15 +63,14 @@ class ReliableStream(Struct, eq=False, gc=False):
         has_restarted = self.peer_incarnation != 0
         self.peer_incarnation = incarnation
         if has_restarted:
-            self.received = self._reported = self._acknowledged = 0
-            self._early = None
+            self.received = self.gap_end = self._reported = self._acknowledged = 0
             self.is_resending = True
         return has_restarted
 
-    def accept(self, frame: Frame, own_incarnation: int, now: float) -> list[Frame]:
-        """Return the frames that `frame` makes deliverable, in order."""
+    def accept(self, frame: Frame, own_incarnation: int, now: float) -> bool:
+        """Return whether `frame` has the next payload."""
         if frame.incarnation < self.peer_incarnation:
-            return []
+            return False
         self._pace_s = frame.pace_ms / 1000
         if not frame.pace_ms:
             self.paced_until = 0.0
@@ -85,31 +80,22 @@ class ReliableStream(Struct, eq=False, gc=False):
                 while self.unacknowledged and self.unacknowledged[0][0] <= frame.ack:
                     del self.unacknowledged[0]
                 self.sent_at, self.silent_since, self.retransmit_count = now, now, 0
-            if frame.gap_end > self._acknowledged and frame.gap_end >= self._resent_sequence:
+            if frame.gap_end > max(self._acknowledged, self._resent_sequence):
                 self.is_resending = self.is_frame_due = True
         elif frame.peer_incarnation:
             self.is_frame_due = True  # The peer has yet to learn of this end's restart.
-        if frame.base == frame.sequence or frame.sequence <= self.received:
-            self.is_frame_due |= frame.base != frame.sequence  # Its sender has missed an acknowledgement.
-            return []
-        if frame.base > self.received:
-            self._early, self.is_frame_due = self._early or {}, True
-            if len(self._early) < WINDOW_FRAMES:
-                self._early[frame.base] = frame
-            return []
+        if frame.base == frame.sequence:
+            return False
+        if not frame.base <= self.received < frame.sequence:
+            self.gap_end, self.is_frame_due = max(self.gap_end, frame.sequence), True
+            return False
         if not self.owes_ack:
             self.received_at = now
-        delivered = [frame]
         self.received = frame.sequence
-        while self._early and (base := min(self._early)) <= self.received:
-            early = self._early.pop(base)
-            if early.sequence > self.received:
-                delivered.append(early)
-                self.received = early.sequence
         is_retransmission = frame.sequence > frame.base + 1
         if is_retransmission or self.received - self._reported >= ACK_AFTER_FRAMES:
             self.is_frame_due = True
-        return delivered
+        return True
 
     def take_frame(self, now: float) -> tuple[int, int, Payload] | None:
         """Return (base, sequence, payload) of the frame to send now. It must acknowledge `received`."""
