@@ -122,15 +122,15 @@ class AttemptDecider:
             votes = attempt.find_closed_set()
             if not votes or not self._rule.is_balanced(votes):
                 continue
-            if waiting_for := max(vote.waiting_for for vote in votes.values()):
+            is_relaxed = attempt.id.kind is AttemptKind.RELAXED
+            if is_relaxed and (waiting_for := max(vote.waiting_for for vote in votes.values())):
                 self._attempts.close_attempt(attempt, Outcome.ABORTED, waiting_for)
-            if waiting_for or not self._is_current(attempt, votes, now):
+                continue
+            if not self._is_current(attempt, votes, now):
                 continue
             if attempt.id.kind is AttemptKind.WHAT_IF:
-                others = [vote for name, vote in votes.items() if name not in attempt.id.initiators]
-                self._attempts.close_attempt(
-                    attempt, Outcome.SOLVED, (), sum(vote.is_locking for vote in others)
-                )
+                moved = [name for name in votes.keys() - attempt.id.initiators if votes[name].is_locking]
+                self._attempts.close_attempt(attempt, Outcome.SOLVED, (), len(moved))
                 continue
             conflicting = list_conflicting(self._attempts, attempt, votes)
             if (delayed_until := find_delay(attempt, conflicting, now)) is not None:
@@ -144,33 +144,24 @@ class AttemptDecider:
 
     def _is_current(self, attempt: OpenAttempt, votes: Mapping[str, Vote], now: float) -> bool:
         sessions, plan_version = self._sessions.sessions, self._sessions.band_plan_version
-        syncs = {
-            name: attempt.vote_syncs[name] if vote.number == KEPT_VOTE_NUMBER else sessions[name].sync
-            for name, vote in votes.items()
-        }
-        stale = [
-            name
-            for name, vote in votes.items()
-            if self._rule.is_stale(name, vote)
-            or (vote.number == KEPT_VOTE_NUMBER and syncs[name].band_plan_version < plan_version)
-        ]
-        for operator in stale:
-            self._counters["stale_vote_count"] += 1
-            self._sessions.add_recipients((operator,))
-            if votes[operator].number == KEPT_VOTE_NUMBER:
-                self._attempts.withdraw_vote(attempt, operator)
-            else:
-                sessions[operator].stale_votes.append(votes[operator].number)
+        is_admissible, stale = True, []
+        for operator, vote in list(votes.items()):
+            is_kept = vote.number == KEPT_VOTE_NUMBER
+            sync = attempt.vote_syncs[operator] if is_kept else sessions[operator].sync
+            if self._rule.is_stale(operator, vote) or (is_kept and sync.band_plan_version < plan_version):
+                stale.append(operator)
+                if is_kept:
+                    self._attempts.withdraw_vote(attempt, operator)
+                else:
+                    sessions[operator].stale_votes.append(vote.number)
+            # The sync that names a revision also reports which proofs that revision invalidates.
+            is_reported = vote.revision.number <= sync.saved.number and sync.band_plan_version >= plan_version
+            is_admissible = is_admissible and is_reported and self._rule.is_admissible(operator, vote)
         if stale:
+            self._sessions.add_recipients(stale)
+            self._counters["stale_vote_count"] += len(stale)
             self._counters["reservation_count"] += record_conflict(attempt, self._options, now)
-            return False
-        # The sync that names a revision also reports which proofs that revision invalidates.
-        return all(
-            vote.revision.number <= syncs[operator].saved.number
-            and syncs[operator].band_plan_version >= plan_version
-            and self._rule.is_admissible(operator, vote)
-            for operator, vote in votes.items()
-        )
+        return is_admissible and not stale
 
     def _commit_attempt(self, attempt: OpenAttempt, votes: Mapping[str, Vote], now: float) -> None:
         locking = [operator for operator, vote in votes.items() if vote.is_locking]

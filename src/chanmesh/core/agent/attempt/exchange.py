@@ -87,7 +87,6 @@ class Exchange:
         load.record_frame(peer, now)
         has_restarted = session.observe_incarnation(frame.incarnation)
         if has_restarted:
-            self._context.counters["peer_restart_count"] += 1
             overlay.receive_end(peer, NO_HANDSHAKE, None)
             self.resend_ends((peer,))
         if is_next := session.accept(frame, self._incarnation, now):
@@ -165,7 +164,6 @@ class Exchange:
             taken = session.take_frame(now)
             if session.paced_until > now and session.queued:
                 paced[peer] = session.paced_until
-                self._context.counters["paced_frame_count"] += 1
             if taken is None:
                 continue
             base, sequence, payload = taken

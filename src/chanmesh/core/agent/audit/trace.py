@@ -181,7 +181,6 @@ class Trace:
             self._is_checking = is_valid is None
             if is_valid is None:
                 return
-            self._context.counters["audited_step_count"] += 1
             self._is_failed = not is_valid
             self._ready.popleft()
 

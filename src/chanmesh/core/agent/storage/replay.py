@@ -69,7 +69,6 @@ class LogReplayer:
                 self._recovery.on_gap(epoch)
             dropped = [peer for peer in operators if peer in committed.links]
             for peer in dropped:
-                self._counters["link_reset_count"] += 1
                 committed.set_link(peer, None)
             if dropped or epoch in entries:
                 self._apply_entry(entry)
