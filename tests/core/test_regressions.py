@@ -244,3 +244,18 @@ def test_agent_without_a_coordinator_shows_no_stopped_neighbour_as_online():
     cooperative.stop_agent("a")
     cooperative.start_agent("a")
     assert driver.agent.get_status().neighbours == {"b": "unknown"}
+
+
+def test_stale_vote_is_repeated_if_its_second_copy_is_lost():
+    cooperative = Cooperative(create_document("a", [1]), create_document("b", [2]))
+    first_votes = cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(0.1)
+    cooperative.cluster.remove_agent("b")
+    cooperative.run_for(0.1)
+    first_votes.release()
+    second_votes = cooperative.hold_messages("a", LEADER, Vote)
+    assert cooperative.run_until(lambda: bool(second_votes.deliveries), 1)
+    second_votes.discard()
+    assert cooperative.wait_for_commit("a", 5)
+    cooperative.check_promises()

@@ -88,8 +88,9 @@ class LeaderSession:
         if update.session_id != self.id:
             self.id, self._sent_votes, self._sent_aborts = update.session_id, {}, set()
         for number, (sequence, epoch) in list(self._sent_votes.items()):
-            is_lost = sequence < update.sequence and number not in update.held_votes
-            if is_lost or (number in update.stale_votes and epoch < update.epoch):
+            is_stale = number in update.stale_votes
+            is_lost = sequence < update.sequence and (is_stale or number not in update.held_votes)
+            if is_lost or (is_stale and epoch < update.epoch):
                 del self._sent_votes[number]
         for vote_id, sequence in list(self._withdrawn.items()):
             if sequence <= update.sequence and vote_id != update.kept_vote:
