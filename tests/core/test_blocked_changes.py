@@ -101,6 +101,31 @@ def test_contradictory_states_are_suspended_although_their_repair_meets_an_offli
     cooperative.check_promises()
 
 
+def test_blocked_repair_is_retried_when_a_blocker_returns_that_is_no_neighbour():
+    cooperative = Cooperative(
+        create_document("a", [1], (), "b"),
+        create_document("b", [2], "a", "c"),
+        create_document("c", [3], "b", "d"),
+        create_document("d", [4], "c", "f"),
+        create_document("f", [5], "d"),
+    )
+    old_disk = dict(cooperative.agents["a"].store.rows)
+    for operator, channel in zip("abcdf", (9, 1, 2, 3, 4), strict=True):
+        for channels in ([channel], [channel, channel + 1]):
+            cooperative.set_channels(operator, channels)
+            assert cooperative.wait_for_commit(operator, 5)
+    cooperative.read_statuses()
+    cooperative.stop_agent("f")
+    cooperative.stop_agent("a", old_disk)
+    cooperative.replace_registry({})
+    cooperative.start_agent("a")
+    cooperative.run_for(130)
+    assert cooperative.read_latest("a").unverified == ("b",)
+    cooperative.start_agent("f")
+    assert cooperative.run_until(lambda: not cooperative.agents["a"].agent.get_status().unverified, 1)
+    cooperative.check_promises()
+
+
 def test_retry_does_not_wait_for_a_long_relaxed_search(monkeypatch):
     cooperative = Cooperative(create_document("a", [2], differs_from="f"), create_document("f", [1, 2], "a"))
     attempts = cooperative.agents["a"].agent.attempts

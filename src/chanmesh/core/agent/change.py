@@ -50,6 +50,7 @@ class ChangeScheduler:
         self._verdict: ChangeState | None = None
         self._owned: list[ProofNotice] = []
         self._repair_number, self._repair_count, self._repair_at = -1, 0, -inf
+        self._repair_blockers: tuple[str, ...] = ()
         self._relaxes_repair = False
         """A blocked repair alternates with a relaxed one, which finds a contradiction among the others."""
         self._yield_count = 0
@@ -81,6 +82,7 @@ class ChangeScheduler:
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
         change, outcome = self._change, closure.outcome
         if attempt.id.number == self._repair_number:
+            self._repair_blockers = closure.waiting_for
             self._relaxes_repair = bool(closure.waiting_for) and attempt.id.kind is AttemptKind.CHANGE
             if outcome is Outcome.SOLVED:
                 self._repair_count, self._repair_at = 0, -inf
@@ -129,7 +131,7 @@ class ChangeScheduler:
         if peer not in peers.unreachable or peers.is_absent(peer) or peers.is_stateless(peer):
             if peer in self.waiting_for:
                 self.request_retry(now + _PRESENCE_DELAY_S)
-            if peer in committed.unverified or not committed.is_in_force:
+            if peer in committed.unverified or peer in self._repair_blockers or not committed.is_in_force:
                 self.delay_repair(now)
 
     def request_retry(self, retry_at: float) -> None:
