@@ -126,3 +126,27 @@ reads the copies that the agent keeps anyway. These were rejected on reading:
 | One variable for a replaced document | Each of the four tells apart two cases that a seed found. A flag that is never cleared would let an old disk overwrite later revisions. |
 | One stored field for lost consent | A replacement before the first contact cannot know yet whether the document in force is lost. |
 | Assumed links in place of the listing after a rollback, or the reverse | It saves about 20 lines, but an assumed link also starts a repair and is stored by 0.4.0. |
+
+## Channels that are not on disk
+
+In `--faults` 3000082067 at 50d8710 and 4000001562 at 8f05d89, the write of a first commit failed, the agent could give its channels from memory, and the registry was
+then lost. The first guess was that the check is too strict, because the simulated client cannot read before a write has failed. The real runner did answer the read whose own fsync fails.
+
+| Option | Outcome |
+| --- | --- |
+| Answer nothing from memory | Rejected. An operator with a full disk would lose its channels at every unrelated epoch. |
+| Withhold only a first state | Built and replaced. It leaves a later state open to a silent rollback. |
+| Withhold any own state until it is on disk, also in `last_known` | Chosen. The operator learns of a retuning only when its disk works again, as after a crash that follows its vote. |
+
+The two seeds pass by this change together with the recorder's, which no longer counts such a state as told. An agent can still forget an epoch that did not change its own state.
+
+## Links that stay unverified
+
+Chaos run 2000000099 had a link that was unverified 6.5 s after both ends had channels. That run was not repeated. In 2,100 loss seeds without message loss, a link between two
+connected members with channels stayed unverified for 2 s in 73, for 5 s in 5, and at most for 190 s. The three longest were traced: the repair needed an offline third member to move,
+and was retried with a backoff. Two avoidable delays were found, and either could explain that run.
+
+| Delay | Cause | Rule |
+| --- | --- | --- |
+| 10 s, in `--losses` 5100030850 before 6663be2 | A stale vote was sent again only once. If that copy was lost, the leader's stale one counted as delivered. | It is repeated while the leader calls it stale. |
+| Up to 60 s | A blocked repair noticed the return only of the other ends of unverified links. | It is retried when any of its blockers returns. |

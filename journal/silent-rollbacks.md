@@ -64,3 +64,9 @@ Two of about 5,000 seeds of the harsher mix still fail the check. The registry a
 surviving disk held a lost epoch. Both members are online and are given that state, but one is released a batch or two after the other, and has no result
 for the epochs in between. Confirming a member only at its release would close that. It was rejected by estimate: after a restart of everything, every
 member would wait for the last, and the channel on the air still changes only when its operator reads it.
+
+`tests/core/test_silent_rollback.py` has that case as an expected failure: n is `solved` 3.5 s before m answers, because m waits for an offline neighbour. Releasing all restarted
+members in one batch was rejected on reading. It has the same cost, and a running neighbour or one that returns later still has a result for the epochs that m lacks. A third member that knows a lost
+epoch does start a recovery, which another test shows. It holds neither end's lost channels, so both keep the earlier ones.
+
+A full disk no longer hides a lost epoch's channels, because an agent [gives only those that it has stored](recovery-by-copying.md#channels-that-are-not-on-disk).

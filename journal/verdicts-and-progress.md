@@ -19,8 +19,9 @@ as removed only if the seed turns at one commit, the two traces agree up to the 
 | losses 2023002212, from a later sweep | a deferred link stays unverified | It was rightly blocked by a lost member, but each search took 100 s and the next began at most 16 s later, so no status showed it. | While the blockers are offline, a retry waits for twice the search's duration. |
 | faults 3300201144, from a later sweep | P3 | A delayed `Sync` from before a restart replaced the owner's session and ended an audit. The leader refuted revision 2, which does fail, for 0.1 s, although it had been told of revision 3. A participant's relaxation could be missed in the same way. | A new refutation waits until each connected participant has echoed its session's id. Comparing with the known saved revision was rejected: the leader does not take that from a session's first `Sync`. |
 
-`tests/simulator/test_pinned_seeds.py` runs them all. The last fix leaves one case: a participant whose delayed `Sync` is its last one before it disconnects. The
-refutation then stands until it returns, as it would if the leader had never heard of the later save.
+`tests/simulator/test_pinned_seeds.py` runs them all. The last fix left one case: a participant whose delayed `Sync` is its last one before it disconnects. The
+refutation then stood until it returned. Remembering such participants was rejected, because a new leader forgets them. The wait is now earlier: such a `Sync` ends no audit, and
+takes back no relaxation and no owner's revision, so the stored roles can be trusted. Ignoring it altogether was rejected, since it may void a proof and answer a read.
 
 **Open: losses 2011005113.** A revision has two independent contradictions: one cell conflicts with the fixed channel of a lost member, and another has only a withdrawn
 channel. The search reaches the first, so the change is `blocked` although it fails alone, and every retry repeats that. Not tried: after an empty nogood that
