@@ -1,7 +1,9 @@
 """P6: a change is blocked only if a fixed member could give it a solution by moving."""
 
 import pytest
+from msgspec.structs import replace
 
+from chanmesh.core.agent.attempt.vote_builder import VoteBuilder
 from chanmesh.search.engine import SearchEngine
 from chanmesh.search.interface import SearchOutput
 from chanmesh.wire.control import Vote
@@ -196,3 +198,15 @@ def test_an_hour_of_relaxed_attempts_shows_no_more_channels_than_the_first():
     assert 1 < max(first_counts) <= 4
     assert list_shown_counts() == first_counts
     assert 30 <= len({vote.attempt for vote in cooperative.list_messages(Vote) if vote.waiting_for}) <= 65
+
+
+def test_only_a_relaxed_attempt_is_aborted_by_a_vote_that_waits(monkeypatch):
+    cooperative = Cooperative(create_document("a", [1], differs_from="b"), create_document("b", [2], "a"))
+
+    def add_waiting_for(cast_vote, *arguments):
+        return replace(cast_vote(*arguments), waiting_for=("f",))
+
+    wrap_method(VoteBuilder, "cast_vote", add_waiting_for)(monkeypatch)
+    cooperative.cluster.leader.request_solve(is_cold=True)
+    cooperative.run_for(5)
+    assert [each.kind for each in cooperative.get_leader_status().history] == ["cold", "cold"]
