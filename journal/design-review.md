@@ -401,3 +401,84 @@ The leader's figures are CPU times of single runs on a busy core. The leader ran
 - A local what-if lists the requests to a name without a link again, although the saved document already makes them.
 - From reading only: a joint attempt is closed within 0.5 s if it has fewer than four initiators and one has no pending revision, which a member with a lost
   state might be. A peer that wrongly yields 33 times takes `yield_count` past its bound on the wire, until the next save. No run has shown either.
+
+## Eighth review: the size of `core`, by ablation
+
+The goal was a `core` below 7,836 lines, now from 8,345. **It was missed.** A model that had written none of it read all of `core`, deleted 235 lines and moved 55 to
+`migration`. Fixes that landed beside it added 90, which left 8,145. Without docstrings, `core` had 5,336 statements in 0.3.0, 5,809 before this review and 5,685 after it.
+
+Seeds 1 to 250, with `--faults` and with `--losses`, ran 5,925 of the 6,096 statements that coverage.py counts. None of the rest was found dead.
+
+### Changed
+
+| Finding | Change | Lines |
+| --- | --- | ---: |
+| The leader's schedulers needed the decider to open or close an attempt, and an update queue beside the sessions | The attempt table opens and closes attempts, and the session table knows who is owed an update | 78 |
+| The agent's reporter and session each held half of one decision. `Agent` had nine methods that only passed a call on or served a test. Three methods changed a peer's reachability | One `LeaderSession`, public parts, and one loop | 91 |
+| The running protocol converted the implied consent of format 1 | **Moved** to `migration/consent.py`. A fixture of `tests/compatibility` fails without its subclass of `Agent` | 55 |
+| Accessors only exposed a field, and a few special cases gave what the general case gives | Deleted. This is the least valuable row | 38 |
+| A stream buffered the frames after a gap, although it reports the gap and the sender then repeats them all | Go-back-N | 15 |
+| The leader went through a set of votes four times to check it. Four counters had no reader | One pass; deleted | 13 |
+
+Every step's output, the counters and the status were hashed before and after: 181 runs for the first three rows and 563 for the fourth, in all four modes. All were equal.
+After the last two rows, 1,000 new seeds passed, half with `--faults` and half with `--losses`. CPU time and the latency of additions were not measured.
+
+Go-back-N costs something only where frames are lost or reordered, so not on a TCP connection. These are the 162 plain seeds below 9,000 with a colouring, at least 11 operators and at least 5% loss:
+
+| | Longest wait for quiescence, simulated s: mean, median, worst | Events |
+| --- | --- | --- |
+| With the buffer | 81, 65, 268 | 3.39 million |
+| Go-back-N | 80, 66, 248 | 3.75 million |
+
+### Faults
+
+Each has a test that failed before its fix.
+
+| Fault | Fix |
+| --- | --- |
+| A member without a state keeps its last eight votes, because a lost epoch may have committed one. The retries of a blocked join filled that list with copies of one vote | A repeated vote replaces its copy |
+| A relaxed attempt's vote that cannot commit was stored, and entered that list too | It is not stored |
+| A buggy member's `Vote.waiting_for` aborted a cold solve | Only a relaxed attempt reads it |
+
+### What is needed
+
+Each mechanism was disabled alone, for `tests/core` and for seeds 5000 to 5299, half with `--faults` and half with `--losses`. **All 300 seeds passed in every row**,
+so a sweep of that length says nothing about whether a mechanism can go.
+
+| Disabled | Tests that failed | Other evidence |
+| --- | ---: | --- |
+| Merged attempts | 15 | |
+| Yields | 9 | |
+| Votes that outlive their session | 7 | |
+| The leader's comparison of link digests | 1 | 5% more commits, because every unverified link needs a repair |
+| Offers of nonces | 1 | |
+| Dormant attempts | 0 | See below |
+| `needs_reply` | 0 | None: 7 failed audits with and without it. A script that delays the initiator's frames by up to 3 s gave no failed audit in any order of three names |
+
+`needs_reply` stayed, although nothing showed a need for it. By reading, a participant without it can derive a nogood from a constraint that an initiator has deleted, in every retry. That
+risk to P6 is not worth about 15 lines.
+
+Dormant attempts were measured on a refutation of a clique without counting, with one member down for 1 s, in 12 combinations of member and time:
+
+| Operators | No restart, s | Mean with dormant attempts, s | Without | Failed audits with, without |
+| --- | ---: | ---: | ---: | --- |
+| 6 | 9 | 15.4 | 15.0 | 7, 6 |
+| 7 | 13 | 20.8 | 25.5 | 5, 8 |
+
+The first row suggested that they gain nothing, and the second shows that they do, so they stayed. Both show a cost that remains: **about every second restart
+of a participant repeats the whole refutation**, because its audit fails, presumably on a row of the last second. A search that lasts longer than the interval between its participants' restarts can be repeated many times.
+
+### Not tried
+
+The sizes are estimates.
+
+| Option | Lines | Why not |
+| --- | --- | --- |
+| Drop the fingerprint | 100 | A member that lost its disk would wait for every offline neighbour, and a hub always has one |
+| Drop document deltas | 65 | The largest hub saves 45 times a second under load, and the sixth review measured 11 ms for each whole document |
+| Pace only by the delay of the inbox | 35 | It acts only once a hub is a second behind |
+| Report a nightly recheck in a `Sync` | 8 | The leader bounds a nightly run, and a sync costs it more than a `Rechecked` |
+| One resend mechanism for audits, nonces and copies; one retry state for changes, repairs and what-ifs | 0 | Each has five to seven lines and its own condition for stopping. A shared class is as long as they are together |
+| Find cycles with `graphlib` | 13 | It finds one cycle in each pass, which is quadratic again |
+| Build a test cluster's first solve from joins | 13 | As in the fifth review |
+| Move `audit/step_verifier.py` and `leader/status.py`; merge small files; inline local aliases | 315; 190; 100 | Each lowers the count and simplifies nothing |
