@@ -72,6 +72,87 @@ move or dead end, which then waits for the withheld frame. Votes also rose by up
 
 Not built: writing each store's log in advance, which only moves the cost into the start-up, and a short path through `Agent.step`, for at most 7%.
 
+## A second attempt
+
+### The floor of `medium`
+
+Seed 1 at 8f05d89, quiet and at full size, with a sampling profiler:
+
+| Seconds | Limit |
+| --- | --- |
+| 0 to 2.4 | CPU: all 30 event loops build their links and choose. |
+| 2.4 to 4.1 | The disk: 20,000 votes at 15,000 a second, and the last lost segment. |
+| 4.1 to 5.3 | The leader: 0.7 s for its step, at 33 µs a member, and the registry's 60,000 rows. |
+| 5.3 to 7.2 | The disk: 20,000 epochs at 13,500 a second. |
+
+The stores alone, with no agent, reach 15,000 to 18,000 such commits a second. So the disk and the leader take 4.8 s in series, which is all of 0.2.0's time, and the limit would
+leave 0.8 s for the search. Operators with a disk each would not wait for the two queues.
+
+**The load is balanced.** The 30 event loops used 3.5 to 3.8 CPU seconds each in `medium`, and 16.3 to 17.4 in `duplex`, where nearly all were saturated until 15.6 s. The guess that the
+largest hub's process decides the time was wrong.
+
+### Commits
+
+9,000 stores on 30 processes of a quiet machine, with rows of the usual sizes, two runs each. The second group is from another machine. A commit adds 6 KiB to the log, for 2.2 KiB of rows,
+and the disk writes 14 KiB, with the inode.
+
+| Variant | Thousands of votes a second | Of epochs | Write requests |
+| --- | --- | --- | --- |
+| **Four threads** | 16.8, 16.0 | 15.8, 15.2 | 3.9 |
+| Twelve threads | 11.3, 10.9 | 10.7, 9.8 | 3.9 |
+| `posix_fallocate` on the log | 16.0, 17.7 | 15.1, 15.7 | 3.0 |
+| 22 KB of log written in advance | 20.3, 21.5 | 17.4, 20.2 | 3.0 |
+| **Four threads** | 17.9, 17.4 | 16.1, 16.0 | 3.9 |
+| Three; two; one | 17.0, 16.7; 15.3, 13.7; 11.6, 12.4 | 14.6, 15.5; 13.2, 12.5; 11.8, 11.7 | 4.0 |
+| Three, with pages of 512 bytes (one run) | 16.2 | 15.4 | 3.9 |
+
+Writing the log in advance would save about 0.5 s. It was not kept, because it only moves work of a new store into the untimed start-up.
+
+### Kept
+
+The cheaper step and the skipped collections are in [frames.md](frames.md#where-the-300-µs-of-a-real-frame-go).
+
+| Change | Gain by itself |
+| --- | --- |
+| The SQLite registry sorts keys, not (key, row) pairs | 26 ms instead of 106 ms for the decision's 60,000 rows, in one run. |
+| `chanmesh run` waits 0.1 ms longer between two statuses for each listed change, so 2.5 s in a first solve at full size | Not measured alone. The trial above suggests 0.3 s. It changes the measuring command, and 0.2.0 still polls twice a second. |
+
+### Value ordering in `duplex`
+
+None was kept. These runs have real engines, hops of 65 ms and no CPU time. A figure is thousands of frames, and seconds in brackets.
+
+- *History:* a conflict with a lower neighbour costs double, or five times, unless that neighbour has held a value that fits. Under an offset it also costs one conflict for each of the cell's constraints.
+- *Model:* repair goes on after a failure, the SAT solver keeps the cells whose best alternative costs most, and whole ejection chains improve its model.
+- *Mirror:* after an offset's unary nogood, the refuted channel's duplex partner comes last.
+- *Deferral:* a value that violates an offset goes to that neighbour first, and to the others once it fits, or after 0.45 s.
+
+| 10,000 operators | Seed 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Unchanged | 440 (8.3) | 409 (11.0) | 468 (10.1) |
+| History | 472 (6.5) | 307 (6.3) | 433 (10.5) |
+| History, model | 471 (11.4) | 310 (5.5) | 457 (12.5) |
+| History, model, mirror | 408 (7.7) | 309 (5.1) | 339 (8.1) |
+| Deferral | 277 (11.4) | 260 (7.0) | 314 (17.3) |
+| History, deferral | 295 (7.8) | 312 (16.3) | 308 (11.6) |
+
+At 20,000 operators, history sent 1,570 (9.2), like a real unchanged run, and with deferral 1,235 (9.7). Twice the operators send over three times the frames, because a hub has 50 cells at any size, so
+each has twice the constraints. 3,500 operators with at most 12 cells have nearly that density, and there the gains vanished:
+
+| 3,500 dense operators | Seed 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Unchanged | 389 (6.9) | 294 (3.6) | 474 (6.6) | 334 (4.2) |
+| Fivefold history | 262 (4.8) | 292 (3.3) | 501 (7.3) | 408 (5.4) |
+| The same, without the offset's cost | 231 (3.1) | | 505 (5.8) | 333 (4.7) |
+| Fivefold history, model | 380 (6.9) | | 480 (6.2) | 308 (4.8) |
+| Fivefold history, mirror | 408 (11.2) | | 425 (6.1) | |
+| History, model, mirror | 419 (8.8) | 417 (5.2) | 441 (7.7) | 298 (3.8) |
+| History, and a lasting cost for each nogood that named the channel | 441 (8.7) | 370 (6.9) | | |
+
+On two more seeds, "history, model, mirror" sent 425 and 458 against 364 and 459.
+
+Two thirds of the nogoods involve an offset. A hub learns that a neighbour lacks a channel's partner only by holding that channel, and each try disturbs the cell's other neighbours, whose dead ends start the same at other
+hubs. That cascade nearly sustains itself, so any change to the order moves one run by 20% either way. With no CPU time, 9 s of search and 3 s for the decision are already at the limit of about 13 s.
+
 ## The tail of additions
 
 One of three streams of 154 additions had a p99 of 0.67 s, against a limit of 0.45 s. The p99 of so few is the second slowest.
