@@ -79,3 +79,21 @@ async def test_change_that_fits_is_solved_while_the_neighbours_disk_fails(tmp_pa
         with fail_fsync(tmp_path / "agents/b/store.sqlite"):
             revision = await host.services["a"].patch_document({"cells": {"north": {"channels": [9]}}})
             assert (await host.services["a"].read_assignment(revision=revision)).assignment == {"north": 9}
+
+
+@run_async
+async def test_epoch_is_given_from_memory_only_after_the_leader_knows_of_the_failed_write(tmp_path):
+    """Otherwise a new leader takes the restarted agent for an old disk, and withdraws that epoch."""
+    async with run_solved_pair(tmp_path) as (host, _):
+        runner = host.runners["b"]
+        await runner.wait_until_durable()
+        revision = await host.services["a"].patch_document(create_patch("south"))
+        epoch = (await host.services["a"].read_assignment(revision=revision)).epoch
+        with fail_fsync(tmp_path / "agents/b/store.sqlite"):
+            assert (await host.services["b"].read_assignment()).epoch == epoch
+            core = runner.get_core()
+            assert (core.get_status().state, core.is_ready, core.applied_epoch) == (
+                "unavailable",
+                True,
+                epoch,
+            )

@@ -47,8 +47,13 @@ async def read_result(
     With only `after`, wait for the next result of the feed. At `timeout_s`, a wait returns the latest result.
     """
     result = await _find_result(runner, epoch, after, revision, timeout_s)
+    core = runner.core
     await runner.wait_for_durable_epoch(result.epoch)
-    return result
+    if runner.core is core:
+        return result
+    # The write failed. The leader keeps an unstored epoch readable only once the new core has reported that.
+    await establish_read(runner)
+    return await read_result(runner, epoch, after, revision, timeout_s)
 
 
 async def _find_result(
