@@ -196,7 +196,7 @@ def test_long_search_shows_its_progress_and_its_cancellation(browser, live, monk
     alder = live.add_operator("alder", cells={"north": {"channels": [1]}})
     send_control, attempt_ids = Host.send_control, []
     monkeypatch.setattr(Host, "send_control", replace_votes)
-    monkeypatch.setattr("chanmesh.core.leader.attempts.AttemptTable.get_deadline", lambda *_: float("inf"))
+    monkeypatch.setattr("chanmesh.core.leader.attempts.OpenAttempt.get_deadline", lambda *_: float("inf"))
     open_page(browser, live)
     alder.run_command("add cell south --channels 2")
     poll_until(lambda: attempt_ids)
