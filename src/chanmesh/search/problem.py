@@ -9,6 +9,7 @@ bit `cell.offset + index` is one channel of one cell.
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from copy import copy
+from dataclasses import dataclass, field
 from operator import attrgetter
 
 from chanmesh.model.channel_sets import ChannelSet, has_channel
@@ -31,38 +32,24 @@ def iterate_bits(mask: int) -> Iterator[int]:
         mask ^= lowest
 
 
+@dataclass(slots=True, eq=False, repr=False)
 class Cell:
-    __slots__ = (
-        "arcs",
-        "channels",
-        "full_mask",
-        "initial_channel",
-        "initial_value",
-        "name",
-        "offset",
-        "preferred_indices",
-        "retune_cost",
-        "rule_masks",
-        "rules",
-    )
-
-    def __init__(self, name: str) -> None:
-        self.name = name
-        self.channels: list[int] = []
-        self.full_mask = 0
-        self.offset = 0
-        self.initial_channel: int | None = None
-        """The channel that the cell has unless an attempt retunes it."""
-        self.initial_value = 0
-        """The mask of `initial_channel`, or 0 without one."""
-        self.retune_cost = 1
-        self.preferred_indices: dict[int, int] = {}
-        """The order in which to try channels of equal cost, by mask. The others come last."""
-        self.arcs: dict[Arc, None] = {}
-        self.rules: list[tuple[BaseRule, int, tuple[Cell, ...]]] = []
-        """(rule, index of this cell in it, its cells) for each split rule."""
-        self.rule_masks: dict[int, int] = {}
-        """The cache of `get_rule_mask`."""
+    name: str
+    channels: list[int] = field(default_factory=list)
+    full_mask: int = 0
+    offset: int = 0
+    initial_channel: int | None = None
+    """The channel that the cell has unless an attempt retunes it."""
+    initial_value: int = 0
+    """The mask of `initial_channel`, or 0 without one."""
+    retune_cost: int = 1
+    preferred_indices: dict[int, int] = field(default_factory=dict)
+    """The order in which to try channels of equal cost, by mask. The others come last."""
+    arcs: dict["Arc", None] = field(default_factory=dict)
+    rules: list[tuple[BaseRule, int, tuple["Cell", ...]]] = field(default_factory=list)
+    """(rule, index of this cell in it, its cells) for each split rule."""
+    rule_masks: dict[int, int] = field(default_factory=dict)
+    """The cache of `get_rule_mask`."""
 
     def compute_mask(self, channels: ChannelSet) -> int:
         return compute_mask(self.channels, channels)

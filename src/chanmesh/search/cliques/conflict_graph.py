@@ -7,7 +7,7 @@ channels. So a clique stays visible when an operator shows each neighbour anothe
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property, partial
-from itertools import pairwise
+from itertools import islice, pairwise
 
 from chanmesh.limits import MAX_CHANNEL
 from chanmesh.model.channel_sets import (
@@ -156,6 +156,26 @@ class Edge:
                 if index % 2 == 0 or others[start + 1] > conflicts[index]:
                     return False
         return True
+
+
+def partition_channels(
+    channels: Iterable[int], edges: Sequence[Edge], min_edge_count: int
+) -> list[list[int]]:
+    """Group `channels`, greedily, so that `min_edge_count` of `edges` forbid each ordered pair in a group."""
+
+    def is_conflict(own: int, other: int) -> bool:
+        allowing = (edge for edge in edges if not has_channel(edge.get_conflicts(own), other))
+        return not any(islice(allowing, len(edges) - min_edge_count, None))
+
+    groups: list[list[int]] = []
+    for channel in sorted(channels):
+        for group in groups:
+            if all(is_conflict(channel, other) and is_conflict(other, channel) for other in group):
+                group.append(channel)
+                break
+        else:
+            groups.append([channel])
+    return groups
 
 
 def build_vertices(problem: LocalProblem) -> dict[Cell, Vertex]:

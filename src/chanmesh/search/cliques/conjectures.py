@@ -7,8 +7,8 @@ from collections.abc import Iterator, Sequence
 from itertools import product
 
 from chanmesh.limits import MAX_CHANNEL, MAX_CHANNEL_COUNT
-from chanmesh.model.channel_sets import ALL_CHANNELS, ChannelSet, build_set, has_channel, intersect_sets
-from chanmesh.search.cliques.conflict_graph import Edge
+from chanmesh.model.channel_sets import ALL_CHANNELS, ChannelSet, build_set, intersect_sets
+from chanmesh.search.cliques.conflict_graph import Edge, partition_channels
 from chanmesh.search.derivation import Footprint
 
 NO_FOOTPRINT = Footprint()
@@ -45,14 +45,7 @@ def _guess_slots(channels: Sequence[int], edges: Sequence[Edge]) -> Iterator[lis
     universe = sorted(set(channels).union(*(edge.table_channels for edge in tables)))
     if not tables or len(universe) > MAX_CHANNEL_COUNT:
         return
-    conflicting: list[list[int]] = []
-    for channel in universe:
-        for block in conflicting:
-            if all(_is_usual_conflict(tables, channel, other) for other in block):
-                block.append(channel)
-                break
-        else:
-            conflicting.append([channel])
+    conflicting = partition_channels(universe, tables, len(tables) // 2 + 1)
     interchangeable = _group_channels(universe, tables)
     guesses = list(product((conflicting, interchangeable), (True, False)))
     # Where widths are no multiples of the own, disjoint blocks undercount: let a window slide instead.
@@ -88,11 +81,3 @@ def _build_slots(blocks: Sequence[Sequence[int]], edges: Sequence[Edge], is_insi
         ]
         footprints.append(Footprint(slots=tuple(slots)))
     return footprints
-
-
-def _is_usual_conflict(tables: Sequence[Edge], first: int, second: int) -> bool:
-    """Return whether most of `tables` forbid the channels `first` and `second` together, in both orders."""
-    return all(
-        2 * sum([has_channel(edge.get_conflicts(own), other) for edge in tables]) > len(tables)
-        for own, other in ((first, second), (second, first))
-    )

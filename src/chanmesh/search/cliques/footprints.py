@@ -5,12 +5,13 @@ from functools import lru_cache
 
 from chanmesh.model.channel_sets import ChannelSet, build_interval, build_set, has_channel, unite_sets
 from chanmesh.search.derivation import Footprint
+from chanmesh.search.options import MAX_CACHE_SIZE
 
 Units = tuple[int, ...]
 """A set of units, as the increasing boundaries of its intervals."""
 
 
-@lru_cache(maxsize=4_096)
+@lru_cache(maxsize=MAX_CACHE_SIZE)
 def _list_slots(footprint: Footprint, channel: int) -> tuple[int, ...]:
     return tuple([index for index, slot in enumerate(footprint.slots) if has_channel(slot, channel)])
 

@@ -131,4 +131,3 @@ def iterate_full_cliques(
         ):
             yield FullClique(members.copy(), weights)
         stack.append(iterate_extensions(demand, reached, free))
-    return None

@@ -2,8 +2,8 @@
 
 from collections.abc import Iterable, Sequence
 
-from chanmesh.model.channel_sets import ChannelSet, build_interval, build_set, has_channel
-from chanmesh.search.cliques.conflict_graph import Edge
+from chanmesh.model.channel_sets import ChannelSet, build_interval, build_set
+from chanmesh.search.cliques.conflict_graph import Edge, partition_channels
 from chanmesh.wire.fields import Slots
 
 
@@ -20,20 +20,7 @@ def build_interval_blocks(values: Iterable[int], distance: int) -> tuple[Channel
 
 def build_conflict_blocks(values: Iterable[int], edges: Sequence[Edge]) -> tuple[ChannelSet, ...]:
     """Partition `values` into sets whose pairs all `edges` forbid."""
-    blocks: list[list[int]] = []
-    for value in sorted(values):
-        for block in blocks:
-            if all(
-                has_channel(edge.get_conflicts(value), other)
-                and has_channel(edge.get_conflicts(other), value)
-                for other in block
-                for edge in edges
-            ):
-                block.append(value)
-                break
-        else:
-            blocks.append([value])
-    return tuple(map(build_set, blocks))
+    return tuple(map(build_set, partition_channels(values, edges, len(edges))))
 
 
 def pad_blocks(blocks: Slots) -> Slots:

@@ -5,6 +5,8 @@ cell has had. Only the cell's neighbours are sent those channels. As with sealed
 infer some of them by correlation: see "Disclosure" in docs/search.md.
 """
 
+from dataclasses import dataclass, field
+
 from chanmesh.search.problem import iterate_bits
 from chanmesh.wire.fields import Codebook, SealedTerm, encode_coded_token
 
@@ -23,45 +25,29 @@ class Literal:
         """The spaces in which it is true."""
 
 
+@dataclass(slots=True, eq=False)
 class Variable:
-    __slots__ = (
-        "activity",
-        "assigned",
-        "bit",
-        "code_count",
-        "codebook",
-        "dead_ends",
-        "followed_codes",
-        "handle",
-        "literals",
-        "nogood_count",
-        "owner",
-        "rank",
-        "score",
-        "values",
-    )
-
-    def __init__(self, owner: str, handle: bytes, index: int) -> None:
-        self.owner = owner
-        self.handle = handle
-        self.bit = 1 << index
-        self.rank = 0
-        """Its position in the order, the highest first. 0 is unknown."""
-        self.score = 0.0
-        """Its activity at the last round, relative to the size of its domain."""
-        self.codebook: Codebook | None = None
-        self.values: list[int] = []
-        """For each code, the spaces in which it has that value."""
-        self.assigned = 0
-        self.dead_ends = 0
-        self.activity = 0.0
-        """For an own cell the decayed total, and for another the share that its owner was not yet sent."""
-        self.nogood_count = 0
-        """The nogoods that name it and that its owner was not yet told of."""
-        self.followed_codes = 0
-        self.literals: dict[int, Literal] = {}
-        self.code_count = 0
-        """An upper bound of the codes in `literals`."""
+    owner: str
+    handle: bytes
+    bit: int
+    """Its bit in a set of this agent's variables."""
+    rank: int = 0
+    """Its position in the order, the highest first. 0 is unknown."""
+    score: float = 0.0
+    """Its activity at the last round, relative to the size of its domain."""
+    codebook: Codebook | None = None
+    values: list[int] = field(default_factory=list)
+    """For each code, the spaces in which it has that value."""
+    assigned: int = 0
+    dead_ends: int = 0
+    activity: float = 0.0
+    """For an own cell the decayed total, and for another the share that its owner was not yet sent."""
+    nogood_count: int = 0
+    """The nogoods that name it and that its owner was not yet told of."""
+    followed_codes: int = 0
+    literals: dict[int, Literal] = field(default_factory=dict)
+    code_count: int = 0
+    """An upper bound of the codes in `literals`."""
 
     def get_or_create_literal(self, codes: int) -> Literal:
         literal = self.literals.get(codes)

@@ -49,7 +49,7 @@ class VariableTable:
         if variable is None:
             if len(self._variables) >= limits.MAX_NOGOOD_TERM_COUNT:
                 raise PeerProtocolError(f"more than {limits.MAX_NOGOOD_TERM_COUNT} handles in one attempt")
-            variable = self._variables[owner, handle] = Variable(owner, handle, len(self._variables))
+            variable = self._variables[owner, handle] = Variable(owner, handle, 1 << len(self._variables))
             if owner == self._scope.operator:
                 self.removed.add(variable)  # Until `add_member`: it may be from before a restart.
         return variable
