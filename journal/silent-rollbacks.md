@@ -70,4 +70,8 @@ member would wait for the last, and the channel on the air still changes only wh
 members in one batch was rejected on reading. It has the same cost, and a running neighbour or one that returns later still has a result for the epochs that m lacks. A third member that knows a lost
 epoch does start a recovery, which another test shows. It holds neither end's lost channels, so both keep the earlier ones.
 
+Waiting only for neighbours that have not connected, but listing also those that are not released, was built (12 lines) and rejected. It passes that test, and fails its mirror image, which passes
+today: if n waits and m does not, m lists n and so lacks the first epoch, for which n later has a `solved` result. It also costs every staggered restart. In a star whose members all return within 3 s,
+two of three leaves answered 404 and then `incomplete`, where all epochs are `solved` today. 5 of 500 fault seeds failed P1's check of `unverified`, as did two tests of cold solves.
+
 A full disk no longer hides a lost epoch's channels, because an agent [gives only those that it has stored](recovery-by-copying.md#channels-that-are-not-on-disk).
