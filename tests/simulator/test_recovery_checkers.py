@@ -15,10 +15,11 @@ from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.model import restrictions
 from chanmesh.testing.simulator.seeds import run_seed
 from chanmesh.testing.simulator.snapshots import build_snapshot
-from chanmesh.wire.control import ChangeState, Presence
+from chanmesh.wire.control import ChangeState, Presence, Vote
 from tests.core import test_blocked_changes, test_verdicts
 from tests.core.cooperative import (
     CONTRADICTION,
+    DELAY_S,
     LEADER,
     Cooperative,
     create_document,
@@ -195,3 +196,20 @@ def test_client_does_not_hide_a_forgotten_replacement(monkeypatch):
     cooperative.clients.supply_lost_document("a")
     cooperative.run_for(10)
     assert cooperative.read_latest("a") is None
+
+
+def test_revocation_ends_the_protection_of_a_commit_whose_transaction_had_begun():
+    cooperative = create_pair()
+    cluster, history = cooperative.cluster, cooperative.history
+    votes = cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.set_channels("a", [3])
+    assert cooperative.run_until(lambda: bool(votes.deliveries), 5)
+    votes.release()
+    cooperative.run_for(DELAY_S + cluster.timing.registry_s / 2)
+    cooperative.agents["a"].crash(cluster.random)
+    cluster.revoke_member("a")
+    assert cooperative.run_until(lambda: history.epochs[-1].committed == {"a": {"x": 3}}, 1)
+    committed_at = history.epochs[-1].time
+    cooperative.start_agent("a")
+    removal = next(epoch for epoch in history.epochs if "a" not in epoch.in_force)
+    assert history.was_revoked("a", committed_at, removal.time)

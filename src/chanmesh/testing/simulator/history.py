@@ -241,7 +241,7 @@ class History:
     """When the leader received a sync in which each member's store held its state in force."""
     rollbacks: list[Rollback] = field(default_factory=list)
     revocations: dict[str, list[float]] = field(default_factory=dict)
-    """When each operator was revoked, and when an epoch then took it out of force."""
+    """When each operator was revoked, and each later epoch until it is out of force or starts again."""
 
     @property
     def has_lost_disk(self) -> bool:

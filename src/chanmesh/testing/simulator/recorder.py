@@ -322,7 +322,7 @@ class Recorder(Observer):
             for vote_id in msgpack.decode(data, type=LogEntry).votes
             if vote_id in self._vote_channels
         }
-        for operator in self._revoked - in_force.keys():
+        for operator in self._revoked:
             self.history.revocations[operator].append(self._scheduler.now)
         self._revoked &= in_force.keys()
         self.history.epochs.append(
