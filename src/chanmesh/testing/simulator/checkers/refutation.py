@@ -5,7 +5,7 @@ completeness checker requires that no such refutation stays.
 """
 
 from collections.abc import Iterator
-from itertools import islice, product
+from itertools import chain, islice, product
 
 from chanmesh.checkers.problem import JsonObject
 from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
@@ -63,10 +63,12 @@ def _restrict_in_force(history: History, epoch: Epoch, operator: str, withdrawn:
 def _are_saves_satisfiable(history: History, epoch: Epoch, withdrawn: set[int]) -> bool:
     """Return whether each combination of saves that the leader may take for the latest is satisfiable."""
     covered = {name: each.whole or each for name, each in (epoch.in_force | epoch.refuted).items()}
-    options = [sorted(_list_latest(history, epoch, name), key=covered[name].__ne__) for name in covered]
+    saves = {name: _list_latest(history, epoch, name) for name in covered}
+    options = [sorted(saves[name], key=covered[name].__ne__) for name in covered]
+    newest = product(*(each[-1:] for each in saves.values()))
     return all(
         is_satisfiable(restrict_document(each.document, withdrawn) for each in revisions)
-        for revisions in islice(product(*options), _MAX_COMBINATION_COUNT)
+        for revisions in chain(newest, islice(product(*options), _MAX_COMBINATION_COUNT))
     )
 
 
