@@ -66,6 +66,22 @@ def test_lock_ends_the_attempt_at_an_earlier_revision_that_moves_the_cell(monkey
     assert get_channel(cooperative) == 1
 
 
+def test_lock_that_an_unapplied_epoch_fulfils_ends_the_attempt_at_an_earlier_revision(monkeypatch):
+    monkeypatch.setattr(search_pool, "SearchEngine", SlowSearch)
+    cooperative = create_pair()
+    updates = cooperative.hold_messages(LEADER, "a")
+    cooperative.set_channels("a", [5])
+    cooperative.run_for(1)
+    cooperative.patch_document("a", {"cells": {"x": {"channels": [9]}, "hard": {"channels": [3]}}})
+    cooperative.run_for(1)
+    cooperative.patch_document(
+        "a", {"cells": {"x": {"channels": [5, 9], "locked": 5}, "hard": {"channels": [1_000]}}}
+    )
+    updates.release()
+    cooperative.run_for(20)
+    assert get_channel(cooperative) == 5
+
+
 def test_vote_from_before_a_band_plan_does_not_commit_after_it():
     cooperative = create_pair()
     hold = hold_move(cooperative, "b")

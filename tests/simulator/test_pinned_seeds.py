@@ -21,7 +21,7 @@ from tests.core.cooperative import wrap_method
 
 SCENARIOS = [json.loads(line) for line in Path(__file__).with_name("pinned_seeds.jsonl").open()]
 SEEDS = {
-    "plain": [2008000170],
+    "plain": [2008000170, 4000083760],
     "faults": [
         *(900011737, 900055893, 900079547, 900086145, 900096497, 2010000361, 2015001861, 3300201144),
         *(3000082067, 4000001562),

@@ -182,8 +182,7 @@ class Agent:
         old_locks = find_held_locks(self.document, committed.header.values)
         self.revisions.save(document, number, idempotency)
         committed.apply_restrictions()
-        if find_held_locks(document, committed.header.values).keys() - old_locks.keys():
-            self.attempts.leave_superseded_attempts()
+        self._enforce_new_locks(old_locks)
         if not self._committed.is_in_force:
             self._context.peers.watch_peers(self.declarations.declarations)
         self._change.update_state(self._auditor.list_owned_notices())
@@ -344,7 +343,7 @@ class Agent:
     def _apply_update(self, update: Update, now: float) -> None:
         if not self.session.check_update(update):
             return
-        attempts, was_reported = self.attempts, self._is_reported
+        attempts, was_reported, old_values = self.attempts, self._is_reported, self._committed.header.values
         is_base_lost = self._replayer.apply_update(update)
         self.session.accept_update(update, now)
         if not attempts.incarnation:
@@ -366,6 +365,8 @@ class Agent:
                 self.what_ifs.on_attempt_closed(state, closure, proof.core if proof else None)
         if is_base_lost:
             attempts.leave_all_attempts()
+        elif old_values is not self._committed.header.values:
+            self._enforce_new_locks(find_held_locks(self.document, old_values))
         for attempt in update.attempts:
             if attempt.is_global:
                 attempts.follow_global_attempt(attempt, update, now)
@@ -373,6 +374,11 @@ class Agent:
             self.save_document(self.document, is_replacement=False)
         self._auditor.apply_notices(() if is_base_lost else update.proofs)
         self._change.update_state(self._auditor.list_owned_notices())
+
+    def _enforce_new_locks(self, old_locks: dict[str, int]) -> None:
+        """A save or an epoch can put a lock on a channel in force, which earlier revisions may move."""
+        if not find_held_locks(self.document, self._committed.header.values).items() <= old_locks.items():
+            self.attempts.leave_superseded_attempts()
 
     def _answer_nightly_run(self, number: int, now: float) -> None:
         if number != self._nightly_number:
