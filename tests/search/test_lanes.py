@@ -94,7 +94,7 @@ def test_both_ends_of_a_rule_learn_about_the_same_tuple_weights():
     members = [population.add_cell(cell, 1) for cell in scope.problem.cells.values()]
     population.enter_wave(1, bytes(4 * 256), {})
     for _ in range(200):
-        population.run_tick(1.0)
+        population.run_tick(1.0, is_restoring=True)
     for first, second in combinations(members, 2):
         for channel, other_channel in product(first.cell.channels, second.cell.channels):
             expected = get_tuple_weight(second, other_channel, first, channel)

@@ -81,7 +81,7 @@ class Lanes:
         self._is_waiting = np.zeros(1, np.bool_)
         """By lane: whether the cell has just moved, and leaves its conflict to the neighbour for one tick."""
         self.costs: Costs = np.zeros(1, np.float32)
-        """By lane: the decayed sum over the steps. It is positive if any step began with a conflict."""
+        """By lane: the sum over the steps. It is positive if any had a conflict or a channel to restore."""
         self.violation_rates = np.zeros(edge_count)
         """By edge: over all steps, the fraction of the lanes that had no free channel and violated it."""
         self.has_work = True
@@ -120,10 +120,10 @@ class Lanes:
         self.has_work = True
 
     def restart(self, indices: Indices) -> None:
-        """Give each lane a random one of the channel `indices`. Keep only the edges' shared weights."""
+        """Give each lane a random one of the channel `indices`. Reset all weights."""
         self.values = self._random.choice(indices, len(self.values))
         np.sign(self._table, out=self._table)
-        self._weights[:] = 1
+        self._weights[:] = self._edge_weights[:] = 1
 
     def decay_shared_weights(self) -> None:
         for weights in (self._table, self._edge_weights):
@@ -161,11 +161,22 @@ class Lanes:
         self._is_waiting[:] = False
         violated_tuples = self._get_tuples(lanes)
         if rules.initial is not None:
-            self.values[~is_blocked[:, rules.initial]] = rules.initial
-        lanes = lanes[self._random.random(len(lanes)) < self._options.move_probability]
-        if len(lanes):
+            self._restore_value(rules.initial, is_blocked)
+        if len(lanes := self._draw_moving_lanes(lanes)):
             violated_tuples = np.concatenate((violated_tuples, self._move_lanes(lanes, rules, partner)))
         self._raise_shared_weights(violated_tuples)
+
+    def _restore_value(self, initial: int, is_blocked: Flags) -> None:
+        """Move to the channel at index `initial` where it is free. A neighbour's move may collide with it."""
+        lanes = ((self.values != initial) > is_blocked[:, initial]).nonzero()[0]
+        self.has_work |= len(lanes) > 0
+        self.costs[lanes] += 1
+        lanes = self._draw_moving_lanes(lanes)
+        self.values[lanes] = initial
+        self._is_waiting[lanes] = True
+
+    def _draw_moving_lanes(self, lanes: Indices) -> Indices:
+        return lanes[self._random.random(len(lanes)) < self._options.move_probability]
 
     def _compute_costs(self, lanes: Indices, ignored_edge_index: int | None) -> tuple[Indices, Costs]:
         """Return the rows of `lanes`, and the weight of the violations by lane and channel index."""

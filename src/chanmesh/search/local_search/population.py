@@ -118,7 +118,7 @@ class Population:
                 )
             self._publish_values(member, self.receivers.get(cell, ()))
 
-    def run_tick(self, min_violation_rate: float) -> list[CellId]:
+    def run_tick(self, min_violation_rate: float, is_restoring: bool) -> list[CellId]:
         """Move each member in the lanes in which it has a conflict. Return the frozen cells that block."""
         blocking_cells = []
         for member in self.cells.values():
@@ -126,7 +126,7 @@ class Population:
             if member.idle_tick_count:
                 member.idle_tick_count -= 1
             elif member.lanes.has_work and not (self._has_imported and self._has_late_neighbour(member)):
-                self._move_cell(member)
+                self._move_cell(member, is_restoring)
                 if member.frozen_edges:
                     blocking_cells += member.take_blocking_cells(min_violation_rate)
         return blocking_cells
@@ -137,13 +137,13 @@ class Population:
             self._values[each].wave < self._wave for each in member.edge_indices if each in self._values
         )
 
-    def _move_cell(self, member: CellLanes) -> None:
+    def _move_cell(self, member: CellLanes, is_restoring: bool) -> None:
         movers, partner = [member], None
         if member.pair is not None and (other := self.cells.get(member.pair.partner)) is not None:
             other.refresh_edges(self._values, self._wave, self._sources)
             movers, partner = [member, other], member.build_partner(other)
         previous = [each.lanes.values.tobytes() for each in movers]
-        member.lanes.step(member.rules, partner)
+        member.lanes.step(member.rules if is_restoring else member.rules._replace(initial=None), partner)
         for each, values in zip(movers, previous, strict=True):
             if each.lanes.values.tobytes() != values:
                 self._publish_values(each, self.receivers.get(each.cell, ()))

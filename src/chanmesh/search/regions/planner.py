@@ -11,8 +11,10 @@ from chanmesh.search.scope import AttemptScope
 from chanmesh.search.ticker import INTERVAL_STEP_S, round_interval
 from chanmesh.wire.search.regions import MAX_DURATION_S, Echo, Phase, Plan
 
-_MIN_LATE_FRACTION, _MAX_LATE_FRACTION = 0.07, 0.18
-"""Of the frames, which miss their receiver's next tick. At 0.2 a town takes 1.6 times the ticks."""
+_LATE_FRACTION = 0.25
+"""Of the frames, which miss their receiver's next tick. At 0.4 a town takes 1.6 times the ticks."""
+_REPAIR_FRACTION = 1 / 3
+"""Of `restart_wave_count`: the search near the initial channels. By then the weights outweigh retunings."""
 _MIN_PROBE_COUNT = 200
 """Fewer probes measure the delay only if no cell joined, because the two ends of a new link differ."""
 _HANDOVER_FACTOR = 4
@@ -27,9 +29,8 @@ class Planner:
         """It grows with each failure."""
         self._started_at = self._contested_at = self._had_room_at = self._import_at = now
         self._round_number = 0
-        self._restart_wave = options.lanes.restart_wave_count
-        self._timely_wave_count = 0
-        """The last waves whose frames were on time, or -1 in the first wave with a new tick."""
+        self._restart_wave = 0
+        """The wave of the last restart, or of a later solution."""
         self._round_at = now
         self._period_index = 0
         """If they have periods, the spaces run in the odd periods."""
@@ -64,8 +65,12 @@ class Planner:
         options, cell_count = self._options.regions, max(total.cell_count, 1)
         best_lane, best_cost = find_best_lane(total.costs, total.retunings)
         phase = self._choose_phase(plan, total, best_cost, now)
-        sources = best_lane
-        if phase is not Phase.ADOPT:
+        sources, is_restoring = best_lane, plan.is_restoring
+        if phase is Phase.ADOPT and best_cost == 0 and not is_restoring and any(total.retunings):
+            # Copies of the solution undo its needless retunings, each in another order.
+            phase, sources, is_restoring = Phase.SEARCH, best_lane * total.max_lane_count, True
+            self._restart_wave = plan.wave
+        elif phase is not Phase.ADOPT:
             sources = select_lanes(total.costs, total.retunings, total.max_lane_count, self._options.lanes)
         is_growing = phase is Phase.SEARCH and best_cost > 0 and total.is_contested
         is_dense = plan.is_dense or (
@@ -76,7 +81,7 @@ class Planner:
         round_number = self._advance_round(cell_count, best_cost, is_dense, now)
         # Nogoods do not coalesce, so the spaces would fill the queues of a region whose waves timed out.
         is_overloaded = tick_s > 2 * options.max_tick_s
-        is_restart = is_growing and is_dense and self._take_restart(plan.wave + 1, cell_count)
+        is_restart = is_growing and is_dense and self._take_restart(plan.wave + 1, total)
         return Plan(
             plan.region,
             plan.wave + 1,
@@ -90,33 +95,30 @@ class Planner:
             min(max(duration_s, plan.duration_s / 2), MAX_DURATION_S),
             tick_s,
             plan.restart_count + is_restart,
+            is_restoring and not is_restart,
         )
 
-    def _take_restart(self, wave: int, cell_count: int) -> bool:
+    def _take_restart(self, wave: int, total: Echo) -> bool:
         """Return whether the lanes restart in `wave`. Those of a city need longer to converge."""
-        if wave < self._restart_wave or 2 * cell_count >= self._options.regions.size_limit:
+        options = self._options
+        is_repair = not self._restart_wave and any(total.retunings)
+        wave_count = options.lanes.restart_wave_count * (_REPAIR_FRACTION if is_repair else 1)
+        if wave < self._restart_wave + wave_count or 2 * total.cell_count >= options.regions.size_limit:
             return False
-        self._restart_wave = wave + self._options.lanes.restart_wave_count
+        self._restart_wave = wave
         self._previous_cost = 0.0  # The costs start again from their minimum.
         return True
 
     def _adapt_tick(self, tick_s: float, total: Echo) -> float:
-        """Return the shortest tick within which nearly all frames arrive. The lanes fail on late values."""
+        """Return the tick at which about `_LATE_FRACTION` of the frames are late.
+
+        A frame is read at a tick, so the measured delay is the tick times 1 plus the late fraction.
+        """
         if total.probe_count < (_MIN_PROBE_COUNT if total.is_changing else 1):
             return tick_s
-        late_fraction, count = total.delay_s / tick_s - 1, self._timely_wave_count
-        self._timely_wave_count = count + 1 if count < 0 or late_fraction < _MIN_LATE_FRACTION else 0
-        if count >= 0 and late_fraction > _MAX_LATE_FRACTION:
-            timely_tick_s = max(tick_s + INTERVAL_STEP_S, 0.85 * total.delay_s)
-            new_tick_s = round_interval(min(timely_tick_s, max(tick_s, self._options.regions.max_tick_s)))
-        elif self._timely_wave_count >= 3 or (self._timely_wave_count and tick_s > 0.3):
-            new_tick_s = round_interval(
-                max(self._options.scheduler.tick_s, min(0.85 * tick_s, tick_s / 2 + 0.15))
-            )
-        else:
-            return tick_s
-        self._timely_wave_count = -1 if abs(new_tick_s - tick_s) > INTERVAL_STEP_S / 2 else 0
-        return new_tick_s
+        max_tick_s = max(tick_s, self._options.regions.max_tick_s)
+        timely_tick_s = min(total.delay_s / (1 + _LATE_FRACTION), max_tick_s)
+        return round_interval(max(timely_tick_s, self._options.scheduler.tick_s))
 
     def _choose_phase(self, plan: Plan, total: Echo, best_cost: int, now: float) -> Phase:
         options, phase = self._options.regions, plan.phase

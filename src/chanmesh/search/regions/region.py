@@ -163,7 +163,7 @@ class Region:
         """Invite the blocking cells that the size limit allows, and return the own ones."""
         scope, options, own_cells = self._scope, self._scope.options.regions, []
         min_rate = options.invitation_violation_rate if self._invitation_count > 0 else inf
-        for operator, name in dict.fromkeys(self.lanes.run_tick(min_rate)):
+        for operator, name in dict.fromkeys(self.lanes.run_tick(min_rate, self.plan.is_restoring)):
             is_allowed = self._random.random() < self._invitation_count
             self._invitation_count -= 1
             if is_allowed and operator == scope.operator:

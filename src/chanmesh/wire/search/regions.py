@@ -50,6 +50,8 @@ class Plan(Struct, frozen=True, array_like=True, gc=False):
     """The length of a tick, from the delays in the previous wave."""
     restart_count: Total = 0
     """When it rises, every member restarts its lanes."""
+    is_restoring: bool = True
+    """Whether a retuned member returns to its initial channel in each lane where that is free."""
 
     def __post_init__(self) -> None:
         if len(self.sources) % 4:
