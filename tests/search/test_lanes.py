@@ -77,6 +77,14 @@ def test_a_cell_without_a_conflict_moves_only_to_its_free_initial_channel():
     assert run_lanes([0b010], initial=2) == {2}
 
 
+def test_a_lane_that_restores_a_channel_is_not_reported_as_solved():
+    lanes = Lanes(3, 1, 0, OPTIONS, np.random.default_rng(0))
+    lanes.resample(np.zeros(100, np.intp))
+    lanes.step(MoveRules(np.zeros(3, np.float32), 2, lambda _: True), None)
+    assert set(lanes.values.tolist()) == {0, 2}
+    assert lanes.has_work and lanes.costs.all()
+
+
 def get_tuple_weight(member, channel, other, other_channel):
     (edge_index,) = member.edge_indices["owner", other.cell.name]
     row = member._rows.get_row(edge_index, (other_channel,))
@@ -110,10 +118,10 @@ def start_receiver(seed=0, **cell_fields):
     return network
 
 
-def answer_lane_value(network, channel):
+def answer_lane_value(network, channel, **plan_fields):
     """Return the receiver's lane value 3 s after the sender has invited it with the lane value `channel`."""
     engine, channels = network.engines["receiver"], ()
-    probe = Probe(Plan(7, 1, bytes(4)), ("c1",), ("c0",))
+    probe = Probe(Plan(7, 1, bytes(4), **plan_fields), ("c1",), ("c0",))
     engine.receive("sender", (), [probe, LaneValues(7, "c1", (channel,))])
     for _ in range(30):
         network.now += 0.1
@@ -128,6 +136,13 @@ def test_a_member_moves_only_for_a_conflict_and_returns_to_its_committed_channel
     assert answer_lane_value(network, 3) not in ((), (3,))
     assert answer_lane_value(network, 8) == (3,)
     assert network.get_values()["receiver"] == {"c0": 3}
+
+
+def test_a_member_keeps_its_retuning_while_the_plan_is_not_restoring():
+    network = start_receiver()
+    retuned = answer_lane_value(network, 3, is_restoring=False)
+    assert retuned not in ((), (3,))
+    assert answer_lane_value(network, 8, is_restoring=False) in ((), retuned)
 
 
 def test_a_cell_that_must_move_favours_its_preferred_channel():

@@ -164,6 +164,30 @@ def test_every_member_restarts_its_lanes_periodically_on_channels_that_it_has_he
     assert all(plan.restart_count == plan.wave // 8 for plan in list_plans(records))
     assert len(restart_counts) == 10
     assert min(restart_counts.values()) >= 2
+    lane_counts = {plan.restart_count: len(plan.sources) // 4 for plan in list_plans(records)}
+    assert lane_counts == {count: min(1_024 << count, 4_096) for count in lane_counts}
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_solution_after_a_restart_is_adopted_without_needless_retunings(seed):
+    owners, domains, edges = build_queen_graph()
+    leaves = range(SQUARE_COUNT, 2 * SQUARE_COUNT)
+    edges += [(index - SQUARE_COUNT, index, DIFFERENT) for index in leaves]
+    documents = build_documents(owners * 2, domains * 2, edges)
+    committed = {document.operator: dict.fromkeys(document.cells, 0) for document in documents}
+    options = replace(
+        create_options(dense_cell_count=2, dense_degree=0),
+        lanes=LaneOptions(count=16, max_count=256, restart_wave_count=12),
+    )
+    network = SearchNetwork(documents, options, seed, committed)
+    records = record_items(network)
+    assert network.start().run(3 * TIMEOUT_S) == "solved"
+    assert_solution(documents, network.get_values())
+    plans = list_plans(records)
+    assert not all(plan.is_restoring for plan in plans)
+    assert {plan.is_restoring for plan in plans if plan.phase is Phase.ADOPT and plan.restart_count} == {True}
+    channels = {cell: channel for values in network.get_values().values() for cell, channel in values.items()}
+    assert all(0 in (channels[f"c{index}"], channels[f"c{index - SQUARE_COUNT}"]) for index in leaves)
 
 
 def test_a_solved_region_goes_quiet_while_a_connected_one_is_undecided():

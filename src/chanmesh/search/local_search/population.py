@@ -40,7 +40,7 @@ class Population:
     def compute_max_lane_count(self) -> int:
         """Return the lanes that keep a tick within `MAX_STEP_WORK`, as a power of two."""
         affordable_count = MAX_STEP_WORK // (1 + sum(each.lane_work for each in self.cells.values()))
-        return min(self._scope.options.lanes.count, 1 << max(affordable_count, 1).bit_length() - 1)
+        return min(self._scope.options.lanes.max_count, 1 << max(affordable_count, 1).bit_length() - 1)
 
     def add_cell(self, cell: Cell, value: int) -> CellLanes:
         member = self.cells[cell] = CellLanes(self._scope, cell, value, self._random)

@@ -65,13 +65,6 @@ class Planner:
         options, cell_count = self._options.regions, max(total.cell_count, 1)
         best_lane, best_cost = find_best_lane(total.costs, total.retunings)
         phase = self._choose_phase(plan, total, best_cost, now)
-        sources, is_restoring = best_lane, plan.is_restoring
-        if phase is Phase.ADOPT and best_cost == 0 and not is_restoring and any(total.retunings):
-            # Copies of the solution undo its needless retunings, each in another order.
-            phase, sources, is_restoring = Phase.SEARCH, best_lane * total.max_lane_count, True
-            self._restart_wave = plan.wave
-        elif phase is not Phase.ADOPT:
-            sources = select_lanes(total.costs, total.retunings, total.max_lane_count, self._options.lanes)
         is_growing = phase is Phase.SEARCH and best_cost > 0 and total.is_contested
         is_dense = plan.is_dense or (
             cell_count >= options.dense_cell_count
@@ -82,6 +75,15 @@ class Planner:
         # Nogoods do not coalesce, so the spaces would fill the queues of a region whose waves timed out.
         is_overloaded = tick_s > 2 * options.max_tick_s
         is_restart = is_growing and is_dense and self._take_restart(plan.wave + 1, total)
+        restart_count, is_restoring = plan.restart_count + is_restart, plan.is_restoring and not is_restart
+        lane_count = min(self._options.lanes.count << restart_count, total.max_lane_count)
+        sources = best_lane
+        if phase is not Phase.ADOPT:
+            sources = select_lanes(total.costs, total.retunings, lane_count, self._options.lanes)
+        elif best_cost == 0 and not is_restoring and any(total.retunings):
+            # Copies of the solution undo its needless retunings, each in another order.
+            phase, sources, is_restoring = Phase.SEARCH, best_lane * lane_count, True
+            self._restart_wave = plan.wave
         return Plan(
             plan.region,
             plan.wave + 1,
@@ -94,8 +96,8 @@ class Planner:
             self._select_space(total, now) if is_growing else None,
             min(max(duration_s, plan.duration_s / 2), MAX_DURATION_S),
             tick_s,
-            plan.restart_count + is_restart,
-            is_restoring and not is_restart,
+            restart_count,
+            is_restoring,
         )
 
     def _take_restart(self, wave: int, total: Echo) -> bool:
