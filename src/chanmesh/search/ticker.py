@@ -8,12 +8,12 @@ from math import inf
 
 from chanmesh.search.options import WAVE_TIMEOUT_S
 
-INTERVAL_STEP_S = 0.025
+_INTERVAL_STEP_S = 0.025
 
 
 def round_interval(interval_s: float) -> float:
     """Return the nearest tick length. They are few, so that many regions have the same."""
-    return max(1, round(min(interval_s, WAVE_TIMEOUT_S) / INTERVAL_STEP_S)) * INTERVAL_STEP_S
+    return max(1, round(min(interval_s, WAVE_TIMEOUT_S) / _INTERVAL_STEP_S)) * _INTERVAL_STEP_S
 
 
 class Ticker:

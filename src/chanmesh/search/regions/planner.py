@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from chanmesh.search.local_search.selection import find_best_lane, select_lanes
 from chanmesh.search.problem import iterate_bits
 from chanmesh.search.scope import AttemptScope
-from chanmesh.search.ticker import INTERVAL_STEP_S, round_interval
+from chanmesh.search.ticker import round_interval
 from chanmesh.wire.search.regions import MAX_DURATION_S, Echo, Phase, Plan
 
 _LATE_FRACTION = 0.25
