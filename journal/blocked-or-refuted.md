@@ -27,6 +27,7 @@ The Spin models are unchanged, because the commit rule only gains a reason to ab
 | --- | --- | --- |
 | An owner waits for a pending relaxation, which a lost member blocks, and fails with either revision. | Reading, then `--losses` 4000018779 at 6abb063 and pinned seed 420005527 | The leader opens a relaxed attempt for both. |
 | The nogood of a repair names a fixed member, so two contradictory states were never suspended. | Reading | A blocked repair alternates with a relaxed one. |
+| A clock jumped by 100,000 s during a relaxed attempt, so the next was due after twice that. Ordinary retries had the same pause. | `--faults` 4000066367 at 30417fd | The pause is at most 300 s. |
 | Votes that cannot commit displaced those that a lost epoch may have committed. | Review | They are not stored. |
 
 By reading, one case remains: if the changes that an owner waits for contradict each other without it, their proof does not refute the owner.

@@ -210,3 +210,17 @@ def test_only_a_relaxed_attempt_is_aborted_by_a_vote_that_waits(monkeypatch):
     cooperative.cluster.leader.request_solve(is_cold=True)
     cooperative.run_for(5)
     assert [each.kind for each in cooperative.get_leader_status().history] == ["cold", "cold"]
+
+
+def test_clock_jump_during_a_relaxed_attempt_delays_the_next_by_at_most_five_minutes():
+    cooperative = fix_member("lost disk")
+    driver = cooperative.agents["a"]
+    add_cells(cooperative, "a", "pq", "bf")
+    list_ids = driver.agent.attempts.list_ids
+    assert cooperative.run_until(lambda: any(each.kind is AttemptKind.RELAXED for each in list_ids()), 5)
+    frames = cooperative.hold_messages("b", "a")
+    driver.skew_clock(1.0, 1e5)
+    cooperative.run_for(5)
+    frames.discard()
+    assert cooperative.list_refuted() == "f"
+    assert cooperative.run_until(lambda: cooperative.list_refuted() == "af", 360)

@@ -17,6 +17,8 @@ from chanmesh.wire.peer import AttemptKind
 
 _RETRY_BACKOFF = Backoff(0.1, 10.0)
 _BLOCKED_BACKOFF = Backoff(2.0, 60.0)
+_MAX_PAUSE_S = 300.0
+"""A suspended machine can make an attempt seem to have lasted for days."""
 _REPAIR_DELAY_S = 1.0
 """Lets the leader compare the link's digests first, which needs no attempt."""
 _JOINT_ONLY_S = 30.0
@@ -40,6 +42,10 @@ class _Change:
     abort_count: int = 0
     block_count: int = 0
     retry_count: int = 0
+
+
+def _get_pause_end(attempt: AttemptState, now: float) -> float:
+    return now + min(2 * (now - attempt.started_at), _MAX_PAUSE_S)
 
 
 class ChangeScheduler:
@@ -102,7 +108,7 @@ class ChangeScheduler:
         if outcome is Outcome.CANCELLED:
             change.state, change.retry_at = _CANCELLED, inf
         elif attempt.id.kind is AttemptKind.RELAXED:
-            change.relax_at = max(change.relax_at, now + 2 * (now - attempt.started_at))
+            change.relax_at = max(change.relax_at, _get_pause_end(attempt, now))
         elif outcome is Outcome.YIELDED:
             change.yielded_at = now
         elif outcome is not Outcome.SOLVED:
@@ -124,7 +130,7 @@ class ChangeScheduler:
         peers.watch_peers(closure.waiting_for)
         presences = map(peers.presence.get, closure.waiting_for)
         is_offline = all(each and not each.is_connected for each in presences)
-        return now + 2 * (now - attempt.started_at) if is_offline else now
+        return _get_pause_end(attempt, now) if is_offline else now
 
     def on_reachability_changed(self, peer: str, now: float) -> None:
         peers, committed = self._context.peers, self._context.committed
