@@ -51,3 +51,8 @@ move, and waiting for it would block the acceptor's later changes, so the accept
 ## Wrong guesses
 
 - `lock` was expected to work once the agent enforced it. The command refused it, because the saved document already contradicted itself.
+
+## A lock that an epoch fulfils
+
+In plain seed 4000083760 at 9f1c137, a lock was saved just before the agent applied the epoch that gave the cell that channel. Only a save ended the attempts at earlier revisions, so one of them
+moved the cell again. An epoch that changes the own channels now does the same check.
