@@ -5,7 +5,7 @@ A violation becomes a reason over member cells alone, so a private cell never ha
 
 from collections.abc import Mapping
 
-from chanmesh.search.options import MAX_CACHE_SIZE, STEP_CALL_COUNT
+from chanmesh.search.options import MAX_CACHE_SIZE
 from chanmesh.search.problem import Cell
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.spaces.reasons import Reason
@@ -40,7 +40,7 @@ class OwnRules:
     def check_spaces(self, clock: int) -> bool:
         """Check some of the `unchecked` spaces, in turn. Return whether that added a reason."""
         has_reason = False
-        call_count = STEP_CALL_COUNT
+        call_count = self._scope.options.spaces.max_solver_call_count
         while self.unchecked and call_count > 0:
             spaces = self.unchecked & -self._last_space or self.unchecked
             space = spaces & -spaces
