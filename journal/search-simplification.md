@@ -1,7 +1,7 @@
 # A read-only problem, and what the search could lose
 
 The design review asked for an immutable `LocalProblem`, 7,000 lines and 53 constants. **The first is done, and the other two are missed.** This work took
-the package from 8,088 to 8,153 lines, and from 91 to 90 constants by the method in [sparse-changes.md](sparse-changes.md#constants).
+the package from 8,088 to 8,157 lines, and left its 91 constants, counted by the method in [sparse-changes.md](sparse-changes.md#constants).
 
 ## An assignment for each attempt
 
@@ -49,7 +49,7 @@ withdrawals of a channel in use, in `tight` (2,000) and `duplex` (600). Each cou
 
 | Without | Cold time | Cold frames | Frames of changes | Retuned | Decision |
 | --- | --- | --- | --- | --- | --- |
-| Pairwise clauses for a small at-most-one | 0.99 ± 0.02 | 1.00 | | | **Deleted** |
+| Pairwise clauses for a small at-most-one | 0.99 ± 0.02 | 1.00 | | | Deleted and restored, see below |
 | The farthest channel after a nogood | 1.53, 3 undecided | 1.70 | 0.99 | 1.00 | Kept |
 | The nearest model | 0.98 ± 0.03 | 1.03 ± 0.02 | 1.17 ± 0.07 | 1.04 | Kept |
 | Core minimization | 1.04 ± 0.03 | 1.05 ± 0.03 | 1.01 | 1.00 | Kept |
@@ -90,7 +90,7 @@ The spaces ran from the start, beside 16 lanes and without counting. *Small* is 
 
 | Variant | Small: time | Small: frames | Town | Decision |
 | --- | --- | --- | --- | --- |
-| 20 solver calls a tick, as for a core, instead of 8 | 0.98 ± 0.03 | 0.97 ± 0.04 | 2 | **`max_solver_call_count` deleted** |
+| 20 solver calls a tick, as for a core, instead of 8 | 0.98 ± 0.03 | 0.97 ± 0.04 | 2 | Deleted and restored, see below |
 | No decay of activity | 1.02 ± 0.03 | 1.00 ± 0.04 | 4 | Kept: DSJC125.1 needs 1.8 and over 1.5 times the nogoods |
 | Equal activity for all nogoods | 1.00 ± 0.02 | 1.01 ± 0.03 | 1 | Kept on weak evidence: one run of 2-FullIns_4 sent 1.4 times the frames, and showed 89% against 73% |
 | No eviction by age | 1.00 | 1.00 | 2 | Kept: it bounds memory over minutes, and no run was that long |
@@ -103,14 +103,24 @@ The spaces ran from the start, beside 16 lanes and without counting. *Small* is 
 The last two would each delete a constant or two and speed up small refutations. They need more CPU in each tick, which satisfiable towns would pay
 for nothing. That was not measured, and is the next thing to try.
 
-### The two deletions together
+### Two deletions, and why they were undone
 
 The full simulator ran 72 refutations before and after: the shared `overfull` and `rings` cases, both rings of 15, two `overfull` kinds, the `private`
 kinds and `excess-disk`. All were decided, and 39 were identical. The 66 cold ones took 1.00 ± 0.01 of the time and showed 1.000 ± 0.001 as much. The worst rows are `private-tables` of 12, with
 1.12 ± 0.08 times the frames on 12 seeds, and `private-sites` of 20 as a change, with 1.23 on three. `excess-sectors` and `excess-buildings` were not run to a verdict there.
 
-In `benchmarks.disclosure`, the default's shares on four workloads were equal or a point lower. Textbook ABT's rose from 86% to 89% on `private-tables`, since the
-solver returns other models. The single run of `private-graph` decoded 125 values against 122, both 19%.
+Seven rows of `benchmarks.disclosure` hardly changed, so both deletions went in (08ebf3e). That check was too narrow. A run of 17 rows then gave:
+
+| Row | Documented | With both deletions |
+| --- | --- | --- |
+| Decoded values, `private-graph` of 12 | 122 (19%) | 125 (19%) |
+| `private-graph` of 20 | 693 (23%) | 771 (24%) |
+| mug88_1 | 378 (20%) | 354 (25%) |
+| 2-Insertions_3 | 219 (41%) | 208 (42%) |
+| Shown, `small-operators`, up to a CPU limit | 94% | 95% |
+| Shown by textbook ABT, `private-tables` | 86% | 89% |
+
+The decoded values are single runs, so this may be noise. No further seeds were run to show that, and disclosure must not rise, so 651823c undid both.
 
 ## Duplicates, names and the review's other rules
 
