@@ -8,11 +8,17 @@ MAX_RETRY_COUNT = 4
 """An attempt's timeouts double with each retry, this many times."""
 FIRST_TURN_S = 8.0
 """A change's own attempt never yields to a joint attempt sooner. That time doubles after each yield."""
+MAX_SCALED_TIMEOUT_S = 300.0
+
+
+def scale_timeout(least_s: float, scaled_s: float) -> float:
+    """Bound a timeout that grows with an attempt's age, which a suspended machine can make days long."""
+    return max(least_s, min(scaled_s, MAX_SCALED_TIMEOUT_S))
 
 
 def scale_offline_timeout(timeout_s: float, age_s: float) -> float:
     """Return how long a global attempt waits for an offline member. An old one has more to lose."""
-    return max(timeout_s, age_s / 8)
+    return scale_timeout(timeout_s, age_s / 8)
 
 
 @dataclass(frozen=True, slots=True)

@@ -11,14 +11,12 @@ from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT
+from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT, scale_timeout
 from chanmesh.wire.control import MAX_WAITING_FOR_COUNT, ChangeState, Closure, Outcome, ProofNotice, Revision
 from chanmesh.wire.peer import AttemptKind
 
 _RETRY_BACKOFF = Backoff(0.1, 10.0)
 _BLOCKED_BACKOFF = Backoff(2.0, 60.0)
-_MAX_PAUSE_S = 300.0
-"""A suspended machine can make an attempt seem to have lasted for days."""
 _REPAIR_DELAY_S = 1.0
 """Lets the leader compare the link's digests first, which needs no attempt."""
 _JOINT_ONLY_S = 30.0
@@ -45,7 +43,7 @@ class _Change:
 
 
 def _get_pause_end(attempt: AttemptState, now: float) -> float:
-    return now + min(2 * (now - attempt.started_at), _MAX_PAUSE_S)
+    return now + scale_timeout(0.0, 2 * (now - attempt.started_at))
 
 
 class ChangeScheduler:

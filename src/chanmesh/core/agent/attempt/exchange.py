@@ -9,7 +9,7 @@ from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.overlay import NO_HANDSHAKE, LinkOverlay, TentativeLink
 from chanmesh.core.agent.attempt.stream import ReliableStream
 from chanmesh.core.agent.link.state import map_values
-from chanmesh.core.options import scale_offline_timeout
+from chanmesh.core.options import scale_offline_timeout, scale_timeout
 from chanmesh.search.interface import Priority
 from chanmesh.wire.peer import Frame, LinkHandshake, PeerMessage
 from chanmesh.wire.search import SearchItem
@@ -109,7 +109,8 @@ class Exchange:
         silent, deadline, options, ack_delay_s = [], inf, self._context.options, self.get_ack_delay_s(now)
         # A peer may have joined later, and may still delay its acknowledgements.
         timeout_s = options.retransmit_timeout_s * self._get_timer_factor(now, 2 * _LONG_TIMER_AGE_S)
-        backoff, max_load_s = Backoff(timeout_s, options.max_retry_interval_s), (now - self._started_at) / 8
+        backoff = Backoff(timeout_s, options.max_retry_interval_s)
+        max_load_s = scale_timeout(0.0, now - self._started_at) / 8
         for peer, session in self.sessions.items():
             if session.unacknowledged:
                 # A loss inflates `ack_delay_s` too, so it is bounded well below the peer timeout.
@@ -141,14 +142,14 @@ class Exchange:
         options, peers, attempt = self._context.options, self._context.peers, self._attempt
         least_s = options.peer_timeout_s * self._overlay.timer_factor * (1 << attempt.retry_count)
         since = session.silent_since if session.unacknowledged else inf
-        expires_at = since + max(least_s, since - started_at) + self._context.load.inbox_delay_s
+        expires_at = since + scale_timeout(least_s, since - started_at) + self._context.load.inbox_delay_s
         if peers.is_reachable(peer, attempt):
             return expires_at
         offline_at = max(peers.unreachable.get(peer, started_at), session.received_at, started_at)
         age_s = offline_at - started_at
         if attempt.is_global:
             return min(expires_at, offline_at + scale_offline_timeout(options.peer_timeout_s, age_s))
-        return min(expires_at, offline_at + max(least_s, age_s))
+        return min(expires_at, offline_at + scale_timeout(least_s, age_s))
 
     def take_frames(self, now: float, priority: Priority) -> list[tuple[str, PeerMessage]]:
         """Return the frames that are due."""
