@@ -74,6 +74,18 @@ Not built: writing each store's log in advance, which only moves the cost into t
 
 ## A second attempt
 
+**The limit is still missed on all three workloads.** 31ad460 against a9e4e19, alternating on one quiet 32-core machine, on the unseen seeds 9101 to 9103, with all 16 results verified.
+The series reached its time limit before the third seed of `duplex`.
+
+| Workload | Now, s | 0.2.0, s | Ratio |
+| --- | --- | --- | --- |
+| `medium` | 6.3, 6.0, 6.6 | 5.6, 4.8, 5.1 | 1.13, 1.26, 1.29 |
+| `tight` | 10.0, 11.0, 12.7 | 8.1, 7.5, 8.0 | 1.23, 1.48, 1.59 |
+| `duplex`, two seeds | 21.8, 23.4 | 10.8, 10.9 | 2.02, 2.14 |
+
+The first series had other seeds and another machine, and the search and the core changed too, so the difference between the two is not the gain of the changes below. `duplex` is no faster, although
+it sent 1.37 and 1.39 million frames, and seed 1 had sent 1.6 million. Why was not examined. The untimed start-up took 34 to 37 s against 28 to 31 s.
+
 ### The floor of `medium`
 
 Seed 1 at 8f05d89, quiet and at full size, with a sampling profiler:
