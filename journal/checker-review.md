@@ -149,3 +149,30 @@ Later changes, each read by a model that did not write it:
 | 3180fec | Stricter. More feeds are followed, and each is read once more at the end. |
 | Not made: a wider `_can_regain_state` | The oracle does not take a member for lost if a rolled-back registry has a revision in force that its store lacks. Correcting that lets loss seed 2011005113 pass, but its blocked change is contradictory by itself and should be refuted. The seed keeps failing. |
 | 9cc29be, 238dcc6, 3b9d1ab, a267e2a, 975a387, d389ed7 | They follow renamed code. |
+
+## Fourth review
+
+Each change was read by a language model that did not write it.
+
+| Commit | Verdict |
+| --- | --- |
+| 2c2d346 | Stricter: a blocked change, deferred link or repair must have a solution without the lost members. That failed 5 of 270 loss seeds on the earlier product. Wider in one point, which the third review had left: a replaced disk without channels has lost its rules if it lacks the document of the registry's revision in force. Loss seed 3000063655 passes by that alone. Its change has no solution only because of the lost domain, which no product can know. |
+| 359eef9 | Follows the product. The check behind `--faults` 3000082067 was right, and the note that it is stricter than P12 was wrong: the real agent answered the read whose own fsync failed. It now gives new channels only from its disk, so the recorder no longer takes them as told. A result that a read returned always counts. |
+| bf1e7db | As strict. Three tests reach their races differently, with the same final assertions. |
+| 8ab4bff | Stricter. A script now runs long enough to show the open case of a silent rollback, and is a strict expected failure. |
+| The date of a revocation | The check was wrong. A transaction in flight committed a member 20 ms after its revocation, and P12 demanded that those channels stay protected (5400002294 of a harsher mix). Each epoch counts as revoked while that member is still stopped. |
+| 27c7ffa | The oracle was wrong. It gave up after 2,000 of 7,200 combinations of saves without having solved the newest, which had no solution (loss seed 4000071718). The unbounded search agrees. |
+| Not made: a wait for removed names | The check that no result lists a removed name judges the first quiet snapshot, and does not wait 600 s. That found a real stall (5100030850, fixed in 6663be2), so it stays. |
+
+### The regression tests on the faulty releases
+
+Each test was run as first committed, on the source of the release that had the fault. An error in an import or in the set-up does not count.
+
+| Findings | Result |
+| --- | --- |
+| R1 to R14 | Each has a test that fails at 12c98d1. |
+| A4, A5, A6's revocation, A11, B4 to B6, D2 to D6, D8, D10 | Each has a test that fails at a9e4e19, most with aliases for modules that have moved. |
+| A7, A9, A12, B1, B2 | Their tests need later interfaces, and fail just before the commit that added them. |
+| A1 to A3, A6's epoch numbers, A8, A10, B3, D1, D7, D9 | **Not shown**: their tests need later interfaces. One test of A8 passes at a9e4e19. |
+
+A12's stopped neighbours had no test, and now have one. The 150 tests of the coordinator, the relay and two chaos runs pass on etcd 3.5.30, the newest in Debian. 3.6 is untested.
