@@ -160,7 +160,7 @@ Each change was read by a language model that did not write it.
 | 359eef9 | Follows the product. The check behind `--faults` 3000082067 was right, and the note that it is stricter than P12 was wrong: the real agent answered the read whose own fsync failed. It now gives new channels only from its disk, so the recorder no longer takes them as told. A result that a read returned always counts. |
 | bf1e7db | As strict. Three tests reach their races differently, with the same final assertions. |
 | 8ab4bff | Stricter. A script now runs long enough to show the open case of a silent rollback, and is a strict expected failure. |
-| The date of a revocation | The check was wrong. A transaction in flight committed a member 20 ms after its revocation, and P12 demanded that those channels stay protected (5400002294 of a harsher mix). Each epoch counts as revoked while that member is still stopped. |
+| 5066dee | The check was wrong. A transaction in flight committed a member 20 ms after its revocation, and P12 demanded that those channels stay protected (5400002294 of a harsher mix). Each epoch counts as revoked while that member is still stopped. |
 | 27c7ffa | The oracle was wrong. It gave up after 2,000 of 7,200 combinations of saves without having solved the newest, which had no solution (loss seed 4000071718). The unbounded search agrees. |
 | Not made: a wait for removed names | The check that no result lists a removed name judges the first quiet snapshot, and does not wait 600 s. That found a real stall (5100030850, fixed in 6663be2), so it stays. |
 

@@ -403,7 +403,7 @@ Seeds 900000000 to 900099999 and 100 chaos runs, at b0b3df8, with fewer exemptio
 
 ### Seeds during the fixes
 
-New seeds from 2,000,000,000 on ran on each commit while the product changed, in the mix of the final run below: 26 of 182,092 failed. A change of the
+New seeds from 2,000,000,000 on ran on each commit while the product changed, in the mix of the run at 50d8710 below: 26 of 182,092 failed. A change of the
 protocol or of `tuning.py` shifts a seed, so each reproduces only at its commit. The rate fell from 23 in the first 62,000 seeds to 3 in the other 120,000.
 
 | Finding | Seeds (`--losses` unless stated) | First at | Outcome |
@@ -434,7 +434,7 @@ Further runs at 0bffff9, which lacked a file and did not start, are not counted.
 A harsher mix, in which most lost registries are silent rollbacks and the members that know better are stopped, found one more case (916001008). The
 registry and the disks of both ends go back to one consistent state, so no disk holds the lost epoch, and a channel that it gave is unprotected. It is **open**.
 
-### Final run
+### The run at 50d8710
 
 At 50d8710, on one 32-core machine, each seed once. Simulator seeds count from 3,000,000,000. Multiples of 200 ran with `--liveness`, other multiples of 10
 without faults, and the rest with `--faults` if the seed mod 20 is below 10, and otherwise with `--losses`. 3 of 100,000 failed.
@@ -458,3 +458,28 @@ with 0, and no verdict was undecided. They had 1,390 repaired faults, 304 losses
 That is not the same test as for 0.4.0. A run used 1.8 cores on average, and was not limited to any, where it had had about one. It also waits for links now.
 The 14 runs of `small-operators` converged within 97 s, but such runs failed shortly before on two or three cores, so that finding stays open. Loss seed
 2011005113 still fails at this commit.
+
+### Seeds with the exact oracle for blocked changes
+
+A blocked change must now have a solution without the lost members ([review](checker-review.md#fourth-review)). That failed 5 of 270 loss seeds on the product of
+50d8710, so the 2 of 45,000 above understated this finding some 400 times. [Relaxed attempts](blocked-or-refuted.md) fixed it. The four seeds above now pass:
+2011005113 and 3000089476 by that fix, 3000063655 by a corrected oracle alone, and 3000082067 by a fix of the product together with the recorder.
+
+New seeds from 4,000,000,000 on ran on each commit, in the same mix. 5 of 116,833 failed, and 2 of 105 chaos runs, most of them on two cores.
+
+| Finding | Seed | At | Outcome |
+| --- | --- | --- | --- |
+| P12: a full disk and the registry lose a first commit | `--faults` 4000001562 | 8f05d89 | Fixed in 359eef9. |
+| P6: a change stays blocked behind another, and fails with either of its revisions | `--losses` 4000018779 | 6abb063 | Fixed in 6f9e8e8. |
+| P6: a clock jump postpones the next relaxed attempt for days | `--faults` 4000066367 | 30417fd | Fixed in 3dbf6bb. |
+| P3: refuted, but the saves are satisfiable | `--losses` 4000071718 | ac0f2ec | The oracle was wrong (27c7ffa). |
+| P12: an epoch puts a cell on its locked channel, and an older attempt then moves it | Plain 4000083760 | 9f1c137 | Fixed in ab3a34d. It needed no fault. |
+| P2: an epoch that a full disk reported after a failover later answers 404 | Chaos 4000000042 | 5acc621 | Fixed in 94041f0. The simulator's driver differed from the real one there, so no seed could find it. |
+| P6: 61 of 200 `small-operators` have no verdict after 120 s, beside five searches of over 100 members each. One blocked change should have been refuted. | Chaos 4000000063 | 9f1c137 | **Open**. |
+
+A run at 651823c from 5,000,000,000 on was meant to be final. It was stopped after 33,201 seeds and 69 chaos runs, because `--faults` 5000007627 failed. A leader detached
+a member from the first solve, and was deposed before that member heard of it. The neighbours kept dropping its frames. Its peer timeout would have ended that, but
+grew with the attempt's age, which a clock jump had made 100,000 s. ba0846e bounds those timeouts.
+
+At 5acc621, `benchmarks.restarts --seed 4001` ran 20,000 `medium` operators on six cores of one busy machine. Quiet cold solves took 22.9, 21.5 and 23.6 s, and those with a
+restart every second 26.4, 25.8 and 26.1 s. The quiet ones lack CPU time there, which lowers the ratio. `--downtime 10` was not repeated.
