@@ -483,3 +483,16 @@ grew with the attempt's age, which a clock jump had made 100,000 s. ba0846e boun
 
 At 5acc621, `benchmarks.restarts --seed 4001` ran 20,000 `medium` operators on six cores of one busy machine. Quiet cold solves took 22.9, 21.5 and 23.6 s, and those with a
 restart every second 26.4, 25.8 and 26.1 s. The quiet ones lack CPU time there, which lowers the ratio. `--downtime 10` was not repeated.
+
+### Final run
+
+At ba0846e, on one 32-core machine, from 6,000,000,000 on, each seed once, with the mix and the chaos options of the run at 50d8710. 2 of 100,000 seeds failed, and both are **open**.
+
+| Seed | Finding |
+| --- | --- |
+| `--faults` 6000052529 | An empty nogood excludes a solution. Its author took a participant for offline, on channel 3, while that participant sent channel 0. Either channel has a solution, so the nogood probably assumes both. Its steps were not replayed. It named that participant, so it only blocked the change, which committed 2.6 s later. |
+| `--faults` 6000063002 | P12, of the kind of 916001008, now in the ordinary mix. The registry and the disks of both ends silently went back within 2.1 s. One end then had the channel that the other had been told. Its result was `incomplete`, but did not list that neighbour as unverified. |
+
+All 100 chaos runs exit with 0. They ran nine at a time beside the seeds, which had a lower priority, and were not limited to any cores. They had 1,379 repaired faults, 279 losses of disks
+and 143 of the registry, and confirmed 70,228 refuted results and 4 blocked changes. The 14 runs of `small-operators` converged within 85 s. Run 4000000063 had failed on
+two cores, so that finding stays open.
