@@ -242,3 +242,31 @@ These ran at 9e9314c, on three cores of a machine with a load average of 6 to 23
 write 130 and 103 ms. **An assignment read regressed**, from 6.6 to 11.7 ms, and from 2.1 to 7.6 ms by epoch. It now grows with the document. It was not profiled.
 
 The restart runs are in [cold-solves.md](cold-solves.md), and the frame runs in [frames.md](frames.md).
+
+## Runs of 0.5.0
+
+`python -m benchmarks.isolation healthy all-at-once --duration 25 --full-epochs 0`, quiet, in this order. Latencies are p50, p99 and maximum in seconds.
+No addition was blocked, and every run verified its answers.
+
+| Commit | Seed | First solve | `healthy` | `all-at-once` | Nightly run | CPU wait, s |
+| --- | --- | ---: | --- | --- | ---: | ---: |
+| 12c98d1 | 911 | 5.87 | 0.138, 0.441, 0.703 | 0.256, 0.975, 1.063 | 4.10 | 17 |
+| d46aee8 | 911 | 6.25 | 0.139, 0.440, 0.475 | 0.167, 1.262, 1.758 | 4.00 | 12 |
+| 12c98d1 | 912 | 5.82 | 0.138, 0.447, 1.028 | 0.241, 0.955, 1.351 | 3.65 | 22 |
+| d46aee8 | 912 | 6.17 | 0.139, 0.453, 1.044 | 0.180, 1.862, 1.893 | 3.87 | 21 |
+| 12c98d1 | 913 | 5.74 | 0.137, 0.449, 0.664 | 0.265, 0.965, 1.166 | 3.69 | 7 |
+| d46aee8 | 913 | 8.35 | 0.142, 0.444, 0.737 | 0.172, 1.451, 1.768 | 3.49 | 106 |
+
+**The tail of `all-at-once` is worse in every pair, and once above 1.5 s.** The first guess was the [shorter tick](on-air-towns.md#the-tick). Two runs of seed 912 on
+another quiet machine do not support it: ab3a34d, before that change, had a p99 of 1.57 s, and 26ad917, which still has version 0.4.0, had 1.65 s. The lower figures of 0.4.0 above are
+from one other seed and a shorter stream. The cause is open.
+
+Single runs at 5acc621, with seed 902 and streams of 15 s:
+
+| Situation | Latencies |
+| --- | --- |
+| `healthy` | 0.142, 0.440, 0.550 |
+| `high-rate` | 0.156, 0.751, 1.244 |
+| `all-at-once` | 0.171, 1.143, 1.188 |
+| `partition` | 0.141, 0.566, 0.572 |
+| `leader-killed` | 0.153, 3.411, 3.831 |
