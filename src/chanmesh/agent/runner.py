@@ -202,6 +202,9 @@ class AgentRunner:
         core = self.get_core()
         return core.in_force if core.state_epoch <= self._durable_epoch else self._durable_state
 
+    def _record_durable_state(self, core: Agent) -> None:
+        self._durable_epoch, self._durable_state = core.applied_epoch, core.in_force
+
     async def wait_for_progress(self) -> None:
         """Return when the core's epoch, read index, revision or session changes, or the core is replaced."""
         waiter = asyncio.get_running_loop().create_future()
@@ -393,8 +396,8 @@ class AgentRunner:
                 raise commit_error
             _resolve_waiters(waiters)
             if self.core is not None:
-                self._failure_count, self._durable_epoch = 0, self.core.applied_epoch
-                self._durable_state = self.core.in_force
+                self._failure_count = 0
+                self._record_durable_state(self.core)
                 self._send_messages([], output.synced_control_messages)
                 self._publish_progress(self.core)
         except Exception as error:
@@ -440,7 +443,7 @@ class AgentRunner:
             has_failed_write=isinstance(self._error, StorageError),
         )
         self.core.set_band_plan(self.band_plan.plan, self.band_plan.version)
-        self._durable_epoch, self._durable_state = self.core.applied_epoch, self.core.in_force
+        self._record_durable_state(self.core)
         if self._follower_count:
             self.core.session.set_following(True)
         if self._is_control_connected:

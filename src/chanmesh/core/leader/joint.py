@@ -99,16 +99,18 @@ class JointScheduler:
 
     def _iterate_groups(self) -> Iterator[tuple[AttemptKind, tuple[str, ...]]]:
         """Yield the cycles, and each owner with the changes that it awaits, if fixed members block those."""
-        dependencies = self._list_dependencies()
+        dependencies = self._proofs.list_dependencies()
+        owners = list(dependencies)
+        self._update_dependencies(dependencies)
         yield from ((AttemptKind.CHANGE, cycle) for cycle in find_cycles(dependencies))
-        for owner in self._proofs.list_dependencies():
+        for owner in owners:
             group = tuple(sorted(_iterate_postorder(dependencies, owner, set(dependencies))))
             blockers = {name for each in group for name in dependencies[each]}.difference(group)
             if len(group) > 1 and set(map(self._sessions.get_presence, blockers)) - {Presence.ONLINE}:
                 yield AttemptKind.RELAXED, group
 
-    def _list_dependencies(self) -> dict[str, list[str]]:
-        dependencies = self._proofs.list_dependencies()
+    def _update_dependencies(self, dependencies: dict[str, list[str]]) -> None:
+        """Add the blockers of changes and of joint attempts, and remove the unavailable operators."""
         for operator in list(self._changes.pending) + self._sessions.list_unavailable():
             sync = self._sessions.find_sync(operator)
             if sync is None or not sync.is_available:
@@ -122,7 +124,6 @@ class JointScheduler:
                 del self._blockers[initiators]
             for operator in dependencies.keys() & initiators:
                 dependencies[operator] += blockers
-        return dependencies
 
     def merge_attempts(self, now: float) -> None:
         """Open a joint attempt for each area with several lasting attempts. It replaces the joint ones."""
