@@ -164,6 +164,13 @@ Each change was read by a language model that did not write it.
 | 27c7ffa | The oracle was wrong. It gave up after 2,000 of 7,200 combinations of saves without having solved the newest, which had no solution (loss seed 4000071718). The unbounded search agrees. |
 | Not made: a wait for removed names | The check that no result lists a removed name judges the first quiet snapshot, and does not wait 600 s. That found a real stall (5100030850, fixed in 6663be2), so it stays. |
 
+A later reader reproduced two cases that these checks had stopped reporting. Each now has a test. The final chaos runs preceded both corrections.
+
+| Commit | Missed | Correction |
+| --- | --- | --- |
+| 2c2d346 | From nine blocked changes on, the bound on subsets left out the set of all. Nine P6 violations became undecided. | That set is always solved. |
+| 5f86347 | After a lost registry, no later read bounded an epoch's revision. Without a recorded decision, that hid a P12 violation. | The bound is dropped only where a decision selects the revision. |
+
 ### The regression tests on the faulty releases
 
 Each test was run as first committed, on the source of the release that had the fault. An error in an import or in the set-up does not count.

@@ -597,3 +597,41 @@ def test_check_command_sets_the_exit_code(history, tmp_path):
     assert run_check().exit_code == 4
     history["b2"].result["assignment"] = {"x": 3}
     assert run_check().exit_code == 1
+
+
+def test_many_blocked_changes_that_fit_only_all_together_are_reported():
+    events = [
+        Initial({"operator": "b", **ONLY_ONE}),
+        build_read("b", 1, 1, 1, {"x": 1}),
+        Fault(1.6, "disk_loss", lost_disks=("b",), last_epochs={"b": 1}),
+        Healed(4, 10),
+        build_read("b", 5, 2, 1, status="pending", saved_revision=1),
+    ]
+    names = [f"o{index}" for index in range(9)]
+    for index, name in enumerate(names):
+        cells = {"x": {"channels": [1]}, "y": {"channels": [2], "shared_with": [names[index - 1]]}}
+        constraints = {"k": {**DIFFERENT, "cells": ["x", f"{names[(index + 1) % len(names)]}/y"]}}
+        events += [
+            Initial({"operator": name, "cells": cells, "constraints": constraints}),
+            build_read(name, 1, 1, 1, {"x": 1, "y": 2}),
+            build_write(name, 2, name, {"cells": {"x": {"channels": [2]}, "y": {"channels": [1]}}}, 2),
+            Blocked(12, name, 2, 2, ("b",)),
+        ]
+    assert sum("fits the channels" in each.message for each in check_history(events).violations) == len(names)
+
+
+def test_read_after_a_lost_registry_bounds_the_protected_revision_of_an_epoch_without_a_decision(history):
+    contradiction = {"cells": {"x": {"channels": [2]}, "y": {"channels": [2]}}, "constraints": {"k": None}}
+    events = [history[name] for name in ("initial_a", "initial_b")] + [
+        build_read("a", 1, 1, 1, {"x": 1, "y": 3}),
+        build_read("b", 1, 1, 1, {"x": 2}),
+        Fault(2, "registry_loss", is_registry_lost=True),
+        build_write("a", 2.2, "first", contradiction, 2),
+        build_write("b", 3, "second", ONLY_ONE, 2),
+        build_read("b", 4, 1, 1, status="pending", in_force={"revision": 1, "assignment": {"x": 2}}),
+        build_read("b", 5, 2, 2, {"x": 1}),
+        Fault(7, "registry_loss", is_registry_lost=True),
+        Healed(8, 5),
+        build_read("a", 9, 3, 2, in_force={"revision": 1, "assignment": {"x": 1, "y": 3}}, refuted_count=1),
+    ]
+    assert "P12" in {each.promise for each in check_history(events).violations}

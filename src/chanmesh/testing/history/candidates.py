@@ -48,12 +48,15 @@ def _bound_versions(
         and report.in_force
         and not history.has_lost_both(operator, history.get_earliest_decision(number), decided_by)
     }
+    # A lost registry loses the commits that `operator` had not applied. Only a decision can show one.
+    has_decision = history.decisions.has_epoch(epoch)
     later = {
         number: report.in_force.revision
         for number, report in reports.items()
         if number > epoch
         and report.in_force
-        and not _may_have_lost_commit(history, operator, decided_after, report.completed_at)
+        and not _may_have_restarted(history, operator, decided_after, report.completed_at)
+        and not (has_decision and history.has_lost_registry(decided_after, report.completed_at))
     }
     lost_at, covered = _bound_lost_state(history, operator, epoch, decided_by)
     lowest, highest = max(earlier.values(), default=0), min(*later.values(), covered, math.inf)
@@ -66,10 +69,10 @@ def _bound_versions(
     return versions, {name for number in around for name in reports[number].deferred}
 
 
-def _may_have_lost_commit(history: HistoryIndex, operator: str, since: float, until: float) -> bool:
-    """A lost registry loses the commits that `operator` had not applied, and a lost disk then the others."""
-    return history.has_lost_registry(since, until) or (
-        history.has_lost_registry(-math.inf, until) and history.logs[operator].has_lost_disk(since, until)
+def _may_have_restarted(history: HistoryIndex, operator: str, since: float, until: float) -> bool:
+    """Return whether the revision numbers can have restarted, which takes the later of two losses."""
+    return history.has_lost_both(operator, -math.inf, until) and (
+        history.has_lost_registry(since, until) or history.logs[operator].has_lost_disk(since, until)
     )
 
 

@@ -16,7 +16,7 @@ from chanmesh.testing.history.refutations import RefutationChecker
 from chanmesh.testing.history.restrictions import list_restricted_documents, remove_withdrawn
 
 MAX_GROUP_COUNT = 128
-"""A blocked change is solved with at most this many subsets of the others. More leave it undecided."""
+"""A blocked change is solved with all others, and with this many proper subsets. More leave it undecided."""
 
 
 def check_liveness(history: HistoryIndex, refutations: RefutationChecker) -> Iterator[Violation]:
@@ -74,10 +74,10 @@ def _check_blocked_change(
         for operator in blocked
     }
     others = [operator for operator in blocked if operator != event.operator]
-    subsets = chain.from_iterable(combinations(others, size) for size in range(len(others) + 1))
+    subsets = chain.from_iterable(combinations(others, size) for size in range(len(others)))
     groups = [
         {name: saved[name] for name in (event.operator, *each)} for each in islice(subsets, MAX_GROUP_COUNT)
-    ]
+    ] + [saved]
 
     def solve_beside(fixed: Mapping[str, list[JsonObject]]) -> str:
         statuses = {
