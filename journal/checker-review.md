@@ -171,6 +171,10 @@ A later reader reproduced two cases that these checks had stopped reporting. Eac
 | 2c2d346 | From nine blocked changes on, the bound on subsets left out the set of all. Nine P6 violations became undecided. | That set is always solved. |
 | 5f86347 | After a lost registry, no later read bounded an epoch's revision. Without a recorded decision, that hid a P12 violation. | The bound is dropped only where a decision selects the revision. |
 
+2c2d346 also let the agent itself say whether it had lost a document, after any earlier loss of its disk. The store's rows decide that again, except for a member that
+still has no channels. Loss seed 3000089476 fails without that exception. **Nobody has confirmed it as strict:** it would hide an agent that wrongly prunes the document of an old disk.
+The final 100,000 seeds ran with the wider rule.
+
 ### The regression tests on the faulty releases
 
 Each test was run as first committed, on the source of the release that had the fault. An error in an import or in the set-up does not count.

@@ -463,7 +463,7 @@ The 14 runs of `small-operators` converged within 97 s, but such runs failed sho
 
 A blocked change must now have a solution without the lost members ([review](checker-review.md#fourth-review)). That failed 5 of 270 loss seeds on the product of
 50d8710, so the 2 of 45,000 above understated this finding some 400 times. [Relaxed attempts](blocked-or-refuted.md) fixed it. The four seeds above now pass:
-2011005113 and 3000089476 by that fix, 3000063655 by a corrected oracle alone, and 3000082067 by a fix of the product together with the recorder.
+2011005113 by that fix, 3000089476 only with [an unconfirmed exemption](checker-review.md#fourth-review), 3000063655 by a corrected oracle alone, and 3000082067 by a fix of the product together with the recorder.
 
 New seeds from 4,000,000,000 on ran on each commit, in the same mix. 5 of 116,833 failed, and 2 of 105 chaos runs, most of them on two cores.
 

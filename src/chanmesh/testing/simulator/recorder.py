@@ -132,10 +132,10 @@ class Recorder(Observer):
                     self.history.refusals.append(Refusal(self._scheduler.now, read))
 
     def has_lost_revision(self, driver: AgentDriver, revision: SavedRevision) -> bool:
-        """The row of a pruned document does not count, although it can remain as the base of a delta."""
-        data = driver.store.get(f"revision/{format_number(revision.number)}")
-        key = Revision(revision.number, msgpack.decode(data) if data else b"")
-        stored = driver.agent.revisions.find_document(key) and self._revisions.get(key)
+        name = format_number(revision.number)
+        has_document = driver.store.get(f"document/{name}") or driver.store.get(f"delta/{name}")
+        data = has_document and driver.store.get(f"revision/{name}")
+        stored = data and self._revisions.get(Revision(revision.number, msgpack.decode(data)))
         return driver.operator in self.history.lost_disks and stored is not (revision.whole or revision)
 
     def record_registry_loss(self, rows: Mapping[str, bytes]) -> None:
