@@ -5,7 +5,7 @@
 
 DIRECTORY is `tests/compatibility/fixtures/COMMIT`.
 Each archive holds the data directories of a cooperative, without credentials, and `expected.json`, which
-records what that version answered. Versions 12c98d1 and 1900b0f ran it; a later one may need changes.
+records what that version answered. Versions 12c98d1 to 4406ac5 ran it; a later one may need changes.
 """
 
 import asyncio

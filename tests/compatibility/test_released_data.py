@@ -342,7 +342,7 @@ async def test_registry_backup_is_restored(tmp_path, release, name):
 
 @pytest.mark.parametrize("is_registry", [False, True])
 @pytest.mark.parametrize("name", ["refuted", "mail", "open-change", "unapplied-epoch"])
-@pytest.mark.parametrize("release", ["a9e4e19", "12c98d1", "1900b0f"])
+@pytest.mark.parametrize("release", ["a9e4e19", "12c98d1", "1900b0f", "4406ac5"])
 @run_async
 async def test_backup_of_unfinished_work_is_restored(tmp_path, release, name, is_registry):
     cooperative = StoredCooperative(tmp_path, release, name)
