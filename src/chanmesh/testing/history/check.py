@@ -138,13 +138,7 @@ def check_listings(history: HistoryIndex) -> Iterator[Violation]:
         reports = history.by_epoch[listings[0].epoch]
         in_force = {name: document for name, each in reports.items() if (document := each.document)}
         refuted = {name: each.refuted.document for name, each in reports.items() if each.refuted}
-        blocked = {event.operator for event in history.events if isinstance(event, Blocked)}
-        saved = {
-            name: history.logs[name].versions[-1].document
-            for name, each in reports.items()
-            if each.refuted or name in blocked
-        }
-        yield from check_consent_listings(listings, in_force, saved)
+        yield from check_consent_listings(listings, in_force)
         # After a loss, a link that no read has shown looks like a deferred one.
         entries = in_force | {
             name: each.in_force.document

@@ -18,19 +18,13 @@ def _index_binding_constraints(documents: Iterable[JsonObject]) -> dict[str, dic
 
 
 def check_consent_listings(
-    listings: Sequence[Listing], in_force: Mapping[str, JsonObject], saved: Mapping[str, JsonObject]
+    listings: Sequence[Listing], in_force: Mapping[str, JsonObject]
 ) -> Iterator[Violation]:
-    """An operator lists exactly the neighbours' constraints in force to which its saved revision consents.
-
-    `saved` holds the saved revisions that are refuted or blocked.
-    """
+    """An operator lists exactly the neighbours' terms that bind in force, whatever it has saved since."""
     binding = _index_binding_constraints(in_force.values())
     for listing in listings:
         if (operator := listing.operator) not in in_force:
             continue
-        if operator in saved:
-            documents = {**in_force, operator: saved[operator]}
-            binding[operator] = _index_binding_constraints(documents.values())[operator]
         expected = {name: get_terms(definition) for name, definition in binding[operator].items()}
         listed = {
             f"{item['operator']}/{item['name']}": get_terms(item["bound"])
