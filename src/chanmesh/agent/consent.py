@@ -52,7 +52,7 @@ def list_incoming_constraints(
             key, entry = f"{peer}/{name}", mirror_constraint(constraint, peer)
             cell = entry.cells[0]
             consent: ConsentState
-            if name in in_force and name not in bound:
+            if name in in_force and bound.get(name) not in (in_force[name], constraint):
                 consent = "withdrawing"
             elif bound.get(name) != constraint:
                 is_declined = have_same_terms(document.declined.get(key), entry)
@@ -62,7 +62,9 @@ def list_incoming_constraints(
             else:
                 consent = "accepted" if have_same_terms(document.accepted.get(key), entry) else "mirrored"
             count = retuning_counts.get(key, 0)
-            incoming.append(IncomingConstraint(peer, name, constraint, cell, consent, bound.get(name), count))
+            incoming.append(
+                IncomingConstraint(peer, name, constraint, cell, consent, in_force.get(name), count)
+            )
     return incoming
 
 

@@ -301,7 +301,9 @@ class AgentService:
             document = apply_band_plan(document, self.get_band_plan())
             state = dict(core.links), _get_committed_values(core), core.applied_epoch, core.saved_revision
             is_first, doubt = core.in_force is None, _describe_stale_links(core)
-            result = await asyncio.to_thread(answer_locally, document, *state, doubt, is_first)
+            result = await asyncio.to_thread(
+                answer_locally, document, *state, doubt, is_first, core.declarations
+            )
         if result.status == "undecided" and not is_disclosing:
             disclosures = list_disclosures(self._runner.get_core().declarations, document)
             result = replace(result, disclosures=disclosures)

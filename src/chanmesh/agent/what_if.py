@@ -71,7 +71,7 @@ def _describe_disclosures(saved: DeclarationIndex, document: Document) -> Iterat
         for noun, before, after in (
             ("your constraint", old.constraints, new.constraints),
             ("that you would accept its constraint", old.accepted, new.accepted),
-            ("that you would decline its constraint", old.declined, new.declined),
+            ("that you would decline its constraint", old.refusals, new.refusals),
         ):
             known = dict(before)
             yield from (f"{peer} {noun} {name!r}" for name, entry in after if known.get(name) != entry)
@@ -102,14 +102,16 @@ def answer_locally(
     revision: int,
     doubt: str = "",
     is_first: bool = False,
+    saved: DeclarationIndex | None = None,
 ) -> WhatIfResult:
     """Return whether `document` fits the neighbours' values in `links`, or contradicts itself.
 
     `values` are the own committed channels. `epoch` and `revision` only label an explanation.
     A `doubt` is the reason why `links` may be out of date. A document with neighbours then cannot fit.
     With `is_first`, no revision is in force, so the answer is about the document alone.
+    `saved` is the index of the saved revision, whose terms may keep binding after an edit.
     """
-    index = DeclarationIndex(document, b"")
+    index = DeclarationIndex(document, b"") if saved is None else saved.derive_index(document)
     start = find_start_values(document, values)
     domains, unbound, declarers = _apply_links(index, links, start)
     result = WhatIfResult(

@@ -36,9 +36,14 @@ class IncomingConstraint(NeighbourConstraint, frozen=True):
     `unknown_cell`: it waits, but cannot be accepted, because the document lacks `cell`.
     """
     bound: Constraint | None
-    """The consented terms: `constraint`, or earlier terms while an edit is waiting or declined."""
+    """The terms that bind in force: `constraint`, or earlier terms until consent to an edit is in force."""
     retuning_count: int = 0
     """How many retunings in the agent's history name this constraint as a cause."""
+
+    @property
+    def is_consented(self) -> bool:
+        """Whether the saved revision consents to `constraint`."""
+        return self.consent in ("standing", "accepted", "mirrored")
 
 
 class CellDisclosure(Struct, frozen=True):

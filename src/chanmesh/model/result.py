@@ -143,3 +143,5 @@ class AgentStatus(Struct, frozen=True):
     """The first entries of the saved document that are outside `band_plan`."""
     pending_protections: tuple[str, ...] = ()
     """A sentence for each of the first saved locks and withdrawals of consent that are not in force."""
+    earlier_terms: dict[str, Constraint] = {}
+    """For the edited constraints in `unbound`: the accepted terms that bind in their place."""

@@ -53,9 +53,12 @@ async def unshare_command(
     if is_keeping:
         await client.get_assignment()  # Fails if the agent may lack a constraint that binds.
         kept = [
-            NeighbourConstraint(item.operator, item.name, item.bound)
+            NeighbourConstraint(item.operator, item.name, terms)
             for item in await client.list_neighbour_constraints()
-            if item.operator in neighbours and item.bound and split_reference(item.bound.cells[1])[1] == cell
+            if item.operator in neighbours
+            and item.consent != "withdrawing"
+            and (terms := item.constraint if item.is_consented else item.bound)
+            and split_reference(terms.cells[1])[1] == cell
         ]
 
     def edit_document(saved: Document) -> Document:

@@ -16,6 +16,7 @@ from chanmesh.errors import EpochUnavailableError, ExitCode, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.glossary import AGENT_STATES
+from chanmesh.model.notation import describe_relation
 from chanmesh.model.result import AgentStatus, Result
 
 
@@ -51,6 +52,9 @@ def _describe_status(
         yield "Lost", f"revisions {first} to {last}: restore a backup, or apply the whole document again"
     for text in output.describe_unbound(status.unbound_causes):
         yield "Unbound", text
+    for name, terms in status.earlier_terms.items():
+        requirement = describe_relation(terms, status.band_plan)
+        yield "Still binds", f"{name} on its accepted terms: {requirement} ({', '.join(terms.cells)})"
     if status.unverified:
         yield "Unverified", output.describe_unverified(status.unverified)
     if result is not None and (excluded := sorted(set(result.excluded).difference(status.unbound))):

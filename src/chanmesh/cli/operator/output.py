@@ -202,10 +202,15 @@ def print_requests(requests: Iterable[ConsentRequest | IncomingConstraint], plan
 
 
 def _describe_consent(item: IncomingConstraint, plan: BandPlan | None) -> str:
-    if item.bound is None or item.bound == item.constraint:
-        return CONSENT_STATES[item.consent]
+    text = CONSENT_STATES[item.consent]
+    if item.bound == item.constraint:
+        return text
+    if item.is_consented:
+        text += ", but that is not in force"
+    if item.bound is None:
+        return text
     terms = f"{describe_relation(item.bound, plan)} ({', '.join(item.bound.cells)})"
-    return f"{CONSENT_STATES[item.consent]}; the accepted terms bind: {terms}"
+    return f"{text}; the accepted terms bind: {terms}"
 
 
 def print_neighbour_constraints(constraints: Iterable[IncomingConstraint], plan: BandPlan | None) -> None:

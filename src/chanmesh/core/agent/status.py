@@ -2,7 +2,7 @@
 
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.context import AgentContext
-from chanmesh.core.agent.link.binding import find_unbound
+from chanmesh.core.agent.link.binding import find_earlier_terms, find_unbound
 from chanmesh.model.document import split_reference
 from chanmesh.model.result import AgentState, AgentStatus, ConsentRequest
 from chanmesh.wire.control import Presence
@@ -39,6 +39,11 @@ def build_status(
             for peer, link in committed.links.items()
             for name, constraint in find_unbound(link.peer.declaration, link.own.declaration)
         ),
+        earlier_terms={
+            name: terms
+            for link in committed.links.values()
+            for name, terms in find_earlier_terms(link.own.declaration, link.peer.declaration).items()
+        },
         retuned={each.cell: (each.previous_channel, each.channel) for each in last},
         retuned_epoch=last[0].epoch if last else None,
         counters=dict(context.counters),

@@ -52,7 +52,7 @@ class WhatIfTable:
         for what_if in self._what_ifs:
             is_open = what_if.attempt is not None and what_if.attempt.id.number in self._attempts.open
             if what_if.result is None and not is_open and committed.is_in_force:
-                index = committed.index.derive_index(what_if.document)
+                index = committed.get_index(self._context.revisions.saved).derive_index(what_if.document)
                 arguments = (committed.header.in_force, what_if.retry_count, now, index)
                 what_if.attempt = self._attempts.start_attempt(AttemptKind.WHAT_IF, *arguments)
 

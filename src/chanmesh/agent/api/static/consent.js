@@ -111,7 +111,10 @@ export function renderUnbound({ status, saved, plan }, session) {
     getKey: getConstraintNames,
     buildRow: (name) => [
       ...getConstraintNames(name),
-      createText(describeRelation(saved.body.constraints[name], plan), "phrase"),
+      createRequirement(
+        { constraint: saved.body.constraints[name], bound: getEntry(status.earlier_terms, name) },
+        plan,
+      ),
       createText(
         UNBOUND_CAUSES[causes.get(name)],
         `phrase ${causes.get(name) === "waiting" ? "warning" : "failure"}`,

@@ -2,12 +2,14 @@
 
 The result depends only on the two declarations, and both directions use one function, so both ends agree.
 A declared constraint binds if the other end gives standing consent on its cell, accepts the same terms
-under its name, or declares the same terms itself. Otherwise it is unbound, and any other terms that are
-accepted under its name bind in its place, for as long as the declarer shares the cell that they name.
+under its name, or declares the same terms itself. Otherwise it is unbound. Other terms that are accepted
+under its name then bind in its place, if the declarer lists them as superseded and shares their cell.
+Releases before 0.6.0 have no such list, so it counts only once both ends have one.
 """
 
 from collections.abc import Hashable, Iterator
 
+from chanmesh.core.agent.link.superseded import build_entry
 from chanmesh.errors import InputError, PeerProtocolError
 from chanmesh.model.document import split_reference
 from chanmesh.model.rules import Constraint
@@ -53,6 +55,7 @@ def _resolve_terms(
     """
     accepted: dict[str, Constraint] | None = None
     mirrored: set[Hashable] = set()
+    superseded: set[str] | None = None
     for name, declared in declarer.constraints:
         operator, cell = split_reference(declared.cells[1])
         if cell in other.cells and cell not in other.restricted:
@@ -61,11 +64,16 @@ def _resolve_terms(
         if accepted is None:
             accepted = {key: mirror_constraint(entry, operator) for key, entry in other.accepted}
             mirrored = {get_terms(mirror_constraint(entry, operator)) for _, entry in other.constraints}
+            if (entries := declarer.superseded) is not None and other.superseded is not None:
+                superseded = set(entries)
         terms = accepted.get(name)
         if have_same_terms(terms, declared) or get_terms(declared) in mirrored:
             yield name, declared, declared
+        elif terms is None or terms.cells[0] not in declarer.cells:
+            yield name, declared, None
         else:
-            yield name, declared, terms if terms is not None and terms.cells[0] in declarer.cells else None
+            is_superseded = superseded is None or build_entry(name, terms) in superseded
+            yield name, declared, terms if is_superseded else None
 
 
 def bind_constraints(own: Declaration, peer: Declaration) -> list[BoundConstraint]:
@@ -78,6 +86,12 @@ def bind_constraints(own: Declaration, peer: Declaration) -> list[BoundConstrain
                 own_cell, peer_cell = cells if is_own else cells[::-1]
                 bound.append(BoundConstraint(own_cell, peer_cell, terms, name, is_own))
     return bound
+
+
+def find_earlier_terms(declarer: Declaration, other: Declaration) -> dict[str, Constraint]:
+    """Return the terms that bind in place of those that `declarer` declares, by name."""
+    resolved = _resolve_terms(declarer, other) if other.accepted else ()
+    return {name: terms for name, declared, terms in resolved if terms is not None and terms is not declared}
 
 
 def find_unbound(declarer: Declaration, other: Declaration) -> list[tuple[str, Constraint]]:

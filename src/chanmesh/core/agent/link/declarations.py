@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from hashlib import blake2b
 
+from chanmesh.core.agent.link.superseded import Entries, update_entries
 from chanmesh.model.derived_dict import derive_dict, find_changed_names
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.rules import Constraint
@@ -52,19 +53,22 @@ class DeclarationIndex:
         secret: bytes,
         base: "DeclarationIndex | None" = None,
         suspended: tuple[str, ...] = (),
+        superseded: dict[str, Entries] | None = None,
     ) -> None:
         """With `base`, only the declarations that differ from it are built. The others are shared with it."""
         self.document = document
         self._secret = secret
         self._suspended = suspended
+        self.superseded = superseded = {} if superseded is None else superseded
         self.declarations: dict[str, Declaration] = {}
         """For the peers with which the document shares a cell. Each of them needs a link."""
         self.peers_by_cell: dict[str, list[str]] = {}
         self._refusals: dict[str, Declaration] = {}
         """The declarations that only decline. They need no link, but travel on one that the peer needs."""
         previous = Document(document.operator, {})
+        edited: dict[str, None] = {}
         if base is not None and base._secret == secret:
-            previous = base.document
+            previous, edited = base.document, find_changed_names(base.superseded, superseded)
             self.declarations, self._refusals = base.declarations, base._refusals
             self.peers_by_cell = base.peers_by_cell.copy()
         declared = _group_changes(previous.constraints, document.constraints, is_qualified=False)
@@ -74,19 +78,20 @@ class DeclarationIndex:
         linked: dict[str, Declaration | None] = {}
         refusals: dict[str, Declaration | None] = {}
         is_shared: dict[str, dict[str, bool]] = {}
-        for peer in {**toggled, **declared, **accepted, **declined}:
+        for peer in {**toggled, **declared, **accepted, **declined, **edited}:
             old = self.get_declaration(peer)
             cells = set(old.cells).difference(old.restricted).symmetric_difference(toggled.get(peer, ()))
             constraints = _apply_changes(old.constraints, declared.get(peer))
             consents = _apply_changes(old.accepted, accepted.get(peer))
             restricted = {entry.cells[0] for _, entry in constraints + consents} - cells
+            refused = _apply_changes(old.refusals, declined.get(peer))
             new = Declaration(
                 old.nonce,
                 tuple(sorted(cells | restricted)),
                 constraints,
                 tuple(sorted(restricted)),
                 consents,
-                _apply_changes(old.declined, declined.get(peer)),
+                refused,
             )
             linked[peer] = new if new.cells else None
             if new.declined or old.declined:
@@ -101,7 +106,9 @@ class DeclarationIndex:
         self.declarations = derive_dict(self.declarations, linked)
 
     def derive_index(self, document: Document) -> "DeclarationIndex":
-        return DeclarationIndex(document, self._secret, self)
+        """Return the index that `document` would have as the next revision."""
+        superseded = derive_dict(self.superseded, update_entries(self.superseded, self.document, document))
+        return DeclarationIndex(document, self._secret, self, superseded=superseded)
 
     def get_declaration(self, peer: str) -> Declaration:
         if found := self.declarations.get(peer) or (peer not in self._suspended and self._refusals.get(peer)):

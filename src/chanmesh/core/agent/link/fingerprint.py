@@ -23,9 +23,11 @@ def _hash_content(key: bytes, content: object) -> int:
 
 
 def hash_declarations(key: bytes, declarations: Iterable[tuple[str, Declaration]]) -> int:
-    """Return the sum over (peer, declaration). It leaves out the nonces, which a new disk replaces."""
+    """Return the sum over (peer, declaration), without the nonces and `superseded`, which no file has."""
     return sum(
-        _hash_content(key, (peer, replace(each, nonce=b""))) for peer, each in declarations if each.cells
+        _hash_content(key, (peer, replace(each, nonce=b"", declined=each.refusals)))
+        for peer, each in declarations
+        if each.cells
     )
 
 
