@@ -52,6 +52,8 @@ _DATE = re.compile(
     rf"\d+([-/.])\d+\1\d+\b.*|\d\d?[-/. ]+{_MONTH}[-/. \d]*|{_MONTH}[-/.] ?\d+|\d+/\d+|(\d+年)?\d+月(\d+日)?",
     re.IGNORECASE,
 )
+_NUMERIC_TEXT = re.compile(r"[(\[ ]*[-+±]?[0-9](?:[-0-9.,;|~至()\[\]\s]|[kmg]?hz|step|to)*+", re.IGNORECASE)
+_PERIOD_GROUPS = re.compile(r"[1-9][0-9]{0,2}\.[0-9]{3}")
 _BRACKETED_ROW = re.compile(r"[(\[]([^()\[\]]*)[)\]]")
 _NAME_SEPARATORS = ",;\n\N{FULLWIDTH COMMA}\N{FULLWIDTH SEMICOLON}\N{IDEOGRAPHIC COMMA}"
 
@@ -79,6 +81,8 @@ class NumberFormat:
     """The meaning of a comma between digits. With None, a text that has several readings is refused."""
     is_plan_assumed: bool = False
     """Whether `plan` only stands in for an unknown plan, so that it says nothing about valid channels."""
+    has_decimal_comma: bool = False
+    """Whether other numbers of the same input have a decimal comma, although `comma` does not state it."""
 
     def require_plan(self) -> BandPlan:
         if self.plan is None:
@@ -100,6 +104,16 @@ def convert_full_width(text: str) -> str:
 def normalize_keyword(text: str) -> str:
     """Fold the letter case and word separators of a column name or a rule type."""
     return "_".join(re.findall(r"[^\W_]+", convert_full_width(text).casefold()))
+
+
+def has_unit(text: str) -> bool:
+    return bool(_UNIT.search(convert_full_width(text)))
+
+
+def is_numeric_text(text: str) -> bool:
+    """Return whether `text` resembles a number, or a list of channels or tuples. It need not be valid."""
+    text = convert_full_width(text)
+    return bool(_NUMERIC_TEXT.fullmatch(text)) and not _DATE.fullmatch(text[:64])
 
 
 def _normalize_numbers(text: str) -> tuple[str, bool]:
@@ -134,7 +148,7 @@ def _parse_unitless(number: str) -> int:
         return int(match[1])
     if _INEXACT_INTEGER.fullmatch(number):
         return round(Fraction(number))
-    grouped = f"{number.replace('.', '')} or " if re.fullmatch(r"[1-9][0-9]{0,2}\.[0-9]{3}", number) else ""
+    grouped = f"{number.replace('.', '')} or " if _PERIOD_GROUPS.fullmatch(number) else ""
     raise InputError(
         f"{number} is not an integer and has no unit; write {grouped}a frequency such as '{number} MHz', "
         "or add the unit to the column's header"
@@ -273,6 +287,13 @@ def parse_channel(field: str, text: str, numbers: NumberFormat = CHANNEL_NUMBERS
         return _convert_channel(*_split_quantity(text, numbers), numbers, is_literal)
 
 
+def _check_period(number: str, numbers: NumberFormat, is_below_unit: bool) -> None:
+    """Refuse a distance whose period may group thousands. The band plan shows that only for a channel."""
+    is_suspect = numbers.comma is None and (numbers.has_decimal_comma or is_below_unit)
+    if (is_suspect or numbers.comma == "decimal") and _PERIOD_GROUPS.fullmatch(number):
+        raise InputError(f"it has 2 readings; write {number.replace('.', '')} or {number}0")
+
+
 def parse_distance(text: str, numbers: NumberFormat, is_minimum: bool) -> int:
     """Return a difference of channel numbers.
 
@@ -289,6 +310,7 @@ def parse_distance(text: str, numbers: NumberFormat, is_minimum: bool) -> int:
                 )
             return distance
         plan, distance_hz = numbers.require_plan(), convert_to_hertz(Fraction(number), unit)
+        _check_period(number, numbers, is_below_unit=distance_hz < plan.unit_hz and unit in ("Hz", "kHz"))
         return -(-distance_hz // plan.unit_hz) if is_minimum else plan.convert_distance(distance_hz)
 
 
@@ -303,10 +325,8 @@ def _parse_offset(distance: str, direction: str, numbers: NumberFormat) -> dict[
         raise InputError(
             f"{_describe_field('distance', distance)}, but {_describe_field('direction', direction)}"
         )
-    return {
-        "distance": parse_distance(text[len(sign) :], numbers, is_minimum=False),
-        "direction": directions.pop() if directions else "either",
-    }
+    stated = {"direction": directions.pop()} if directions else {}
+    return {"distance": parse_distance(text[len(sign) :], numbers, is_minimum=False), **stated}
 
 
 def _parse_tuple(text: str, numbers: NumberFormat, is_literal: bool) -> list[int]:
@@ -329,8 +349,11 @@ def parse_tuples(field: str, text: str, numbers: NumberFormat = CHANNEL_NUMBERS)
     rows = _BRACKETED_ROW.findall(text)
     if not rows or _BRACKETED_ROW.sub("", text).strip("[](),; \n"):
         rows = re.split(r"[;|\n]", text)
+    rows = list(filter(str.strip, rows))
+    if len(rows) > limits.MAX_TUPLE_COUNT:
+        raise InputError(f"{field} has {len(rows)} rows; the limit is {limits.MAX_TUPLE_COUNT}")
     tuples = []
-    for row in filter(str.strip, rows):
+    for row in rows:
         with prefix_errors(_describe_field(f"a row of {field}", row)):
             tuples.append(_parse_tuple(row, numbers, text.startswith("[")))
     return tuples

@@ -36,8 +36,6 @@ def _convert_relation(fields: _Fields, saved: object, numbers: NumberFormat) -> 
         texts["direction"] = fields["direction"]
     type_name = fields.get("type", msgspec.to_builtins(saved or {}).get("type"))
     converted = build_relation(str(type_name), (), texts, numbers)
-    if converted.get("direction") == "either" and "direction" not in fields:
-        del converted["direction"]  # The saved direction stays.
     return fields | {name: value for name, value in converted.items() if name not in ("type", "cells")}
 
 

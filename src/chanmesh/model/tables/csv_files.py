@@ -14,8 +14,12 @@ DELIMITERS = ",;\t|"
 Record = tuple[int, list[str]]
 """The number of a row that is not empty, from 1, and its fields."""
 
-_MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
-_CONVERTED_WORD = re.compile(rf"true|false|{_MONTH}[-/. ]*[0-9].*", re.IGNORECASE)
+MONTHS = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"
+_CONVERTED_WORD = re.compile(rf"true|false|({MONTHS})[a-z]*[-/. ]*[0-9].*", re.IGNORECASE)
+
+
+class EscapedText(str):
+    """Text that had the apostrophe of `escape_text`, so that no spreadsheet has converted it."""
 
 
 def escape_text(text: str) -> str:
@@ -26,7 +30,7 @@ def escape_text(text: str) -> str:
 def unescape_text(text: str) -> str:
     """Remove surrounding whitespace, and the apostrophe of `escape_text`."""
     text = text.strip()
-    return text[1:] if text.startswith("'") and escape_text(text[1:]) == text else text
+    return EscapedText(text[1:]) if text.startswith("'") and escape_text(text[1:]) == text else text
 
 
 def format_csv(header: Sequence[str], rows: Iterable[Sequence[str | int | Decimal]]) -> str:

@@ -13,16 +13,43 @@ from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.frequencies import FrequencyUnit
 from chanmesh.model.notation import CHANNEL_NUMBERS, NumberFormat
-from chanmesh.model.parsing import parse_cell, parse_constraint, parse_rule, prefix_errors
+from chanmesh.model.parsing import (
+    RULE_TYPES,
+    check_entry_count,
+    parse_cell,
+    parse_constraint,
+    parse_rule,
+    prefix_errors,
+)
 from chanmesh.model.rules import Constraint, Offset, Rule
+from chanmesh.model.tables.header_units import check_multiplier
+from chanmesh.model.tables.headers import FREQUENCY_COLUMNS
+from chanmesh.model.tables.misreadings import check_note_after_cells
 from chanmesh.model.tables.reading import Row, Table
 
 TRUE_WORDS = ("yes", "y", "true", "x", "是")
 FALSE_WORDS = ("no", "n", "false", "否")
 NOBODY_WORDS = ("no", "false", "none", "nobody", "n/a", "-", "否", "无")
 EVERYBODY_WORDS = ("all", "any", "everyone", "everybody")
+_SENTENCE_WORDS = {
+    *EVERYBODY_WORDS,
+    "no",
+    "none",
+    "nobody",
+    "yes",
+    "not",
+    "never",
+    "except",
+    "excluding",
+    "but",
+    "without",
+    "and",
+    "or",
+    "only",
+}
 
 _SINGLE_NUMBER = re.compile(r"([0-9]{5})([.,]00?)?")
+_DECIMAL_COMMA = re.compile(r"[^,.]*[0-9],[0-9][^,.]*")
 _SERIAL_DATE_ORIGIN = date(1899, 12, 30)
 
 
@@ -67,7 +94,8 @@ def _parse_shared_with(text: str) -> list[str]:
     text = notation.convert_full_width(text)
     if text.casefold() in NOBODY_WORDS:
         return []
-    if text.casefold() in (*TRUE_WORDS, *FALSE_WORDS, *EVERYBODY_WORDS):
+    words = () if text.startswith("[") else notation.split_operator_names(text.casefold())
+    if text.casefold() in (*TRUE_WORDS, *FALSE_WORDS) or not _SENTENCE_WORDS.isdisjoint(words):
         raise InputError(
             f"shared_with is {text!r}; list the operators, leave it empty for none, "
             f"or write [{text}] for an operator of that name"
@@ -108,26 +136,44 @@ def _parse_cell_row(row: Row, document: Document, numbers: NumberFormat) -> Cell
     if "channels" not in row.header.units:
         for text in row.fields["channels"].splitlines():
             _check_serial_date(text)
+    for text in row.channel_texts if len(row.channel_texts) > 1 else ():
+        if (
+            "," in text
+            and len(notation.parse_channels(text, replace(numbers, unit=row.header.units.get("channels"))))
+            > 1
+        ):
+            raise InputError(f"duplicate name, with the list {format_value(text)} in one of its rows")
     fields = build_cell(row.fields, document.cells.get(row.name), numbers, row.header.units)
     return parse_cell(row.name, fields, document.operator)
 
 
-def _build_relation(row: Row, cells: Sequence[str], numbers: NumberFormat) -> dict[str, object]:
+def _build_relation(
+    row: Row, cells: Sequence[str], saved: Rule | None, numbers: NumberFormat
+) -> dict[str, object]:
+    """A field of the row's type that has no column keeps its value in `saved`."""
     parameters = {name: row.fields.get(name, "") for name in notation.RULE_PARAMETERS}
-    return notation.build_relation(row.fields["type"], cells, parameters, numbers, row.header.units)
+    fields = notation.build_relation(row.fields["type"], cells, parameters, numbers, row.header.units)
+    if saved is not None and (rule_type := RULE_TYPES.get(str(fields["type"]))):
+        for name, value in msgspec.to_builtins(saved).items():
+            if name in rule_type.__struct_fields__ and name not in row.fields:
+                fields.setdefault(name, value)
+    return fields
 
 
-def _parse_rule_row(row: Row, cells: Collection[str], numbers: NumberFormat) -> Rule:
+def _parse_rule_row(row: Row, document: Document, cells: Collection[str], numbers: NumberFormat) -> Rule:
     names = notation.split_cell_names(row.fields["cells"], cells)
-    return parse_rule(row.name, _build_relation(row, names, numbers), cells)
+    check_note_after_cells(row.note_after_cells, names, cells)
+    return parse_rule(row.name, _build_relation(row, names, document.rules.get(row.name), numbers), cells)
 
 
 def _parse_constraint_row(
-    row: Row, operator: str, cells: Collection[str], numbers: NumberFormat
+    row: Row, document: Document, cells: Collection[str], numbers: NumberFormat
 ) -> Constraint:
     reference = "/".join(filter(None, (row.fields.get("neighbour"), row.fields["neighbour_cell"])))
-    fields = _build_relation(row, (row.fields["cell"], reference), numbers)
-    return parse_constraint(row.name, fields, operator, cells)
+    fields = _build_relation(
+        row, (row.fields["cell"], reference), document.constraints.get(row.name), numbers
+    )
+    return parse_constraint(row.name, fields, document.operator, cells)
 
 
 def _get_rows(tables: Iterable[Table], section: str) -> Iterable[Row]:
@@ -147,13 +193,32 @@ def _check_offset_signs(table: Table, entries: Mapping[str, Cell | Rule]) -> Non
         and entry.distance
         and not row.fields.get("direction")
     ]
-    if any(entry.direction == "below" for _, entry in offsets):
-        for row, entry in offsets:
-            if entry.direction == "either":
+    signs = [notation.convert_full_width(row.fields.get("distance", ""))[:1] for row, _ in offsets]
+    if "-" in signs:
+        for (row, entry), sign in zip(offsets, signs, strict=True):
+            if sign.isdigit() and entry.direction != "above":
                 raise InputError(
                     f"{row.source}: distance is {format_value(row.fields['distance'])}, beside a negative "
                     "offset: it has 2 readings; write 'above' or 'either' in a column 'direction'"
                 )
+
+
+def _has_decimal_comma(tables: Iterable[Table]) -> bool:
+    """Return whether a field that holds one number has a decimal comma."""
+    return any(
+        _DECIMAL_COMMA.fullmatch(row.fields.get(column, ""))
+        for table in tables
+        for row in table.rows
+        for column in ("distance", "current", "locked")
+    )
+
+
+def _check_multipliers(table: Table, numbers: NumberFormat) -> None:
+    header = table.header
+    for text, column in zip(header.texts, header.columns, strict=True):
+        if column in FREQUENCY_COLUMNS:
+            with prefix_errors(f"{table.source}: row {header.number}"):
+                check_multiplier(text, column, replace(numbers, unit=header.units.get(column)))
 
 
 def find_named_cells(tables: Sequence[Table]) -> set[str]:
@@ -167,20 +232,25 @@ def find_named_cells(tables: Sequence[Table]) -> set[str]:
 def merge_tables(
     document: Document, tables: Sequence[Table], numbers: NumberFormat = CHANNEL_NUMBERS
 ) -> Document:
-    """Return `document` with each row added, or replacing the entry of the same name.
+    """Return `document` with each row added, or updating the entry of the same name.
 
-    An existing cell keeps the fields for which its table has no column.
+    An existing entry keeps the fields for which its table has no column.
     """
+    numbers = replace(numbers, has_decimal_comma=_has_decimal_comma(tables))
+    for table in tables:
+        _check_multipliers(table, numbers)
     cells, rules, constraints = dict(document.cells), dict(document.rules), dict(document.constraints)
-    for section in ("cells", "rules", "constraints"):
+    sections: dict[str, Collection[str]] = {"cells": cells, "rules": rules, "constraints": constraints}
+    for section in sections:
         for row in _get_rows(tables, section):
             with prefix_errors(f"{row.source} ({format_value(row.name)})"):
                 if section == "cells":
                     cells[row.name] = _parse_cell_row(row, document, numbers)
                 elif section == "rules":
-                    rules[row.name] = _parse_rule_row(row, cells, numbers)
+                    rules[row.name] = _parse_rule_row(row, document, cells, numbers)
                 else:
-                    constraints[row.name] = _parse_constraint_row(row, document.operator, cells, numbers)
+                    constraints[row.name] = _parse_constraint_row(row, document, cells, numbers)
+                check_entry_count(section, len(sections[section]))
     document = msgspec.structs.replace(document, cells=cells, rules=rules, constraints=constraints)
     for table in tables:
         _check_offset_signs(table, getattr(document, table.header.section))

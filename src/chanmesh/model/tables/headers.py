@@ -11,6 +11,7 @@ from chanmesh.model.diagnostics import format_value, suggest_name
 from chanmesh.model.frequencies import UNITS_BY_FOLDED_NAME, FrequencyUnit
 from chanmesh.model.notation import RULE_PARAMETERS, normalize_keyword
 from chanmesh.model.tables.csv_files import Record
+from chanmesh.model.tables.header_units import find_unit
 
 MAX_TITLE_ROW_COUNT = 100
 
@@ -66,6 +67,8 @@ class ColumnMapping:
         for name, target in self.renamed.items():
             if is_same_header(name, header):
                 column, target_unit = _split_unit(target)
+                if column in FREQUENCY_COLUMNS:
+                    unit = find_unit(header)
                 if unit and target_unit and unit != target_unit:
                     raise InputError(
                         f"the header {header!r} has the unit {unit}, but --column gives {target_unit}"

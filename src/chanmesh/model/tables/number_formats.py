@@ -57,6 +57,8 @@ def format_number(value: float, number_format: str) -> str:
     section = _parse_section(number_format, False)
     if section is None:
         return UNREADABLE
+    if abs(value) >= 10**15:
+        return f"{value:.14E}"  # The spreadsheet has dropped the further digits.
     prefix, digits, suffix = section
     # A spreadsheet has 15 significant digits: 409.75 + 0.0125 is 409.7625 there.
     number = Decimal(f"{abs(value):.15g}")

@@ -2,8 +2,8 @@
 
 import re
 from collections.abc import Callable, Collection, Iterable, Sequence
-from dataclasses import dataclass
-from itertools import chain, dropwhile
+from dataclasses import dataclass, field
+from itertools import chain, takewhile
 from pathlib import Path
 
 from chanmesh import limits
@@ -11,6 +11,7 @@ from chanmesh.errors import InputError
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.notation import convert_full_width
 from chanmesh.model.parsing import check_entry_count, prefix_errors
+from chanmesh.model.tables import misreadings
 from chanmesh.model.tables.csv_files import DELIMITERS, Record, decode_csv, read_records
 from chanmesh.model.tables.headers import (
     COLUMNS,
@@ -31,11 +32,6 @@ WORKBOOK_SUFFIXES = (".xlsx", ".xlsm")
 TABLE_SUFFIXES = (".csv", ".tsv", ".txt", *WORKBOOK_SUFFIXES)
 NO_MAPPING = ColumnMapping()
 
-_SUMMARY_NAME = re.compile(
-    r"((grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal|итого|всего|[合总總総小共]\s*[计計]|总数|汇总)"
-    r"\s*(:.*|\(.*\))?"
-)
-_CHANNEL_LIST = re.compile(r"[0-9][-0-9]*")
 _ERROR_VALUE = re.compile(r"#(N/A|NAME\?|(REF|VALUE|DIV/0|NUM|NULL|SPILL|CALC|UNCALCULATED)!)")
 
 
@@ -46,24 +42,16 @@ class Row:
     name: str
     fields: dict[str, str]
     header: Header
+    note_after_cells: str
+    channel_texts: list[str] = field(default_factory=list)
+    """The parts of `channels`, if it joins rows that each seem to have one channel."""
 
 
 @dataclass(frozen=True, slots=True)
 class Table:
     header: Header
     rows: list[Row]
-
-
-def _check_unquoted_list(columns: Sequence[str], values: Sequence[str], hint: str) -> None:
-    """An unquoted "1-5,9" continues in the next column, where it can be a valid value."""
-    for index, column in enumerate(columns[:-1]):
-        if column not in ("channels", "preferred") or index + 1 >= len(values):
-            continue
-        following, value = columns[index + 1], values[index + 1]
-        is_shifted = len(values) > len(columns) and value[:1].isdigit()
-        if is_shifted or (following in ("shared_with", NOTES) and _CHANNEL_LIST.fullmatch(value)):
-            name = f"column {index + 2}" if following in ("", IGNORED) else following
-            raise InputError(f"{name} is {format_value(value)}, which looks like a part of {column}{hint}")
+    source: str
 
 
 def _map_fields(columns: Sequence[str], values: Sequence[str], delimiter: str) -> dict[str, str]:
@@ -85,51 +73,62 @@ def _map_fields(columns: Sequence[str], values: Sequence[str], delimiter: str) -
                     "format it as General or as text"
                 )
             fields[column] = value
-    if delimiter:
-        _check_unquoted_list(columns, values, hint)
     return fields
 
 
-def _build_row(header: Header, values: Sequence[str], delimiter: str, source: str) -> Row:
+def _build_row(header: Header, values: Sequence[str], delimiter: str, source: str, labels: set[str]) -> Row:
+    """`labels` has the folded names and first values of the earlier rows, and gains those of this one."""
     required = COLUMNS[header.section][0]
     if header.section == "cells":
         values = join_channel_columns(header.columns, values, is_workbook=not delimiter)
     fields = _map_fields(header.columns, values, delimiter)
+    note = ""
+    if delimiter:
+        misreadings.check_split_values(header, values, delimiter)
+        note = misreadings.find_note_after_cells(header.columns, values, delimiter)
+    misreadings.check_converted_names(fields)
     name = fields[required[0]]
-    for label in {name, values[0]}:
-        if _SUMMARY_NAME.fullmatch(convert_full_width(label).casefold()):
-            raise InputError(f"{format_value(label)} looks like a summary row; delete or rename it")
+    for label in (name, values[0]):
+        # A subtotal of rules or constraints lacks a required value.
+        misreadings.check_summary_label(label, labels if header.section == "cells" else None)
+    labels.update(convert_full_width(label).casefold() for label in (name, values[0]))
     for column in required:
         if not fields[column]:
             raise InputError(f"{column} is empty in {format_value(list(filter(None, values)))}")
-    return Row(source, name, fields, header)
+    return Row(source, str(name), {column: str(text) for column, text in fields.items()}, header, note)
 
 
-def _build_table(header: Header, records: Iterable[Record], delimiter: str, source: str) -> Table:
-    body = dropwhile(lambda record: record[0] <= header.number, records)
+def _build_table(
+    header: Header, records: Iterable[Record], delimiter: str, source: str, mapping: ColumnMapping
+) -> Table:
+    body = iter(records)
+    # This also consumes the header's row.
+    titles = list(takewhile(lambda record: record[0] < header.number, body))
+    misreadings.check_title_rows(header, titles, mapping)
     header_rows = [header.texts]
     first = next(body, None)
     if first is not None and (with_units := apply_unit_row(header, first)):
         header = with_units
         header_rows.append(first[1])
     rows: list[Row] = []
-    channel_rows: dict[str, tuple[Row, list[str]]] = {}
+    channel_rows: dict[str, Row] = {}
+    labels: set[str] = set()
     for number, values in chain([first] if first else [], body):
         if values in header_rows:
             continue
         with prefix_errors(f"row {number}"):
-            row = _build_row(header, values, delimiter, f"{source}: row {number}")
+            row = _build_row(header, values, delimiter, f"{source}: row {number}", labels)
             first_row = row
             if is_one_channel(row.fields.get("channels", "")):
-                first_row, channels = channel_rows.setdefault(row.name, (row, []))
-                channels.append(row.fields["channels"])
+                first_row = channel_rows.setdefault(row.name, row)
+                first_row.channel_texts.append(row.fields["channels"])
                 merge_row_fields(first_row.fields, row.fields)
             if first_row is row:
                 rows.append(row)
                 check_entry_count(header.section, len(rows))
-    for row, channels in channel_rows.values():
-        row.fields["channels"] = "\n".join(channels)
-    return Table(header, rows)
+    for row in channel_rows.values():
+        row.fields["channels"] = "\n".join(row.channel_texts)
+    return Table(header, rows, source)
 
 
 def parse_table(text: str, source: str, mapping: ColumnMapping = NO_MAPPING) -> Table:
@@ -137,7 +136,7 @@ def parse_table(text: str, source: str, mapping: ColumnMapping = NO_MAPPING) -> 
     with prefix_errors(source):
         candidates = {delimiter: read_records(text, delimiter, False) for delimiter in DELIMITERS}
         delimiter, header = find_header(candidates, mapping)
-        return _build_table(header, read_records(text, delimiter, True), delimiter, source)
+        return _build_table(header, read_records(text, delimiter, True), delimiter, source, mapping)
 
 
 def _parse_sheet(records: Sequence[Record], source: str, mapping: ColumnMapping) -> Table:
@@ -146,7 +145,7 @@ def _parse_sheet(records: Sequence[Record], source: str, mapping: ColumnMapping)
             _, header = find_header({"": records}, mapping)
         except InputError as error:
             raise InputError(f"{error}. --sheet selects the sheets to read") from None
-        return _build_table(header, records, "", source)
+        return _build_table(header, records, "", source, mapping)
 
 
 def _parse_single_column(records: Sequence[Record], source: str, mapping: ColumnMapping) -> Table | None:

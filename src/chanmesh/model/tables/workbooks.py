@@ -12,6 +12,7 @@ from typing import Any
 import openpyxl
 from openpyxl.cell.read_only import EMPTY_CELL
 from openpyxl.utils import column_index_from_string
+from openpyxl.worksheet._reader import WorkSheetParser
 
 from chanmesh import limits
 from chanmesh.errors import InputError
@@ -47,11 +48,26 @@ def _list_rows(sheet: Any) -> Iterator[tuple[Any, ...]]:
         yield cells
 
 
-def _find_formulas(content: bytes, title: str) -> set[str]:
-    """Return the coordinates of the formulas of a sheet. openpyxl reads either formulas or values."""
-    with closing(openpyxl.load_workbook(io.BytesIO(content), read_only=True)) as workbook:
+class _FormulaParser(WorkSheetParser):
+    """openpyxl reads either formulas or values, and reports an absent value like an empty string."""
+
+    def parse_cell(self, element: Any) -> dict[str, Any]:
+        tags = {child.tag.rpartition("}")[2] for child in element}
         return {
-            cell.coordinate for row in _list_rows(workbook[title]) for cell in row if cell.data_type == "f"
+            **super().parse_cell(element),
+            "is_formula": "f" in tags,
+            "has_value": bool(tags & {"v", "is"}),
+        }
+
+
+def _find_formulas(sheet: Any) -> dict[tuple[int, int], bool]:
+    """Return, for the row and column of each formula of a sheet, whether it has a saved value."""
+    with sheet._get_source() as source:
+        return {
+            (cell["row"], cell["column"]): cell["has_value"]
+            for _, cells in _FormulaParser(source, sheet._shared_strings, data_only=True).parse()
+            for cell in cells
+            if cell["is_formula"]
         }
 
 
@@ -80,12 +96,14 @@ def _fill_merged_ranges(records: Iterable[Record], sheet: Any) -> Iterator[Recor
         yield number, fields
 
 
-def _read_sheet(content: bytes, sheet: Any, is_calculated: bool) -> Iterator[Record]:
-    get_formulas = cache(lambda: _find_formulas(content, sheet.title))
+def _read_sheet(sheet: Any, is_calculated: bool) -> Iterator[Record]:
+    get_formulas = cache(lambda: _find_formulas(sheet))
 
     def is_uncalculated(cell: Any) -> bool:
-        is_blank = cell.value is None and cell is not EMPTY_CELL and cell.data_type != "str"
-        return (is_blank or (cell.value == 0 and not is_calculated)) and cell.coordinate in get_formulas()
+        if cell is EMPTY_CELL or cell.value or (is_calculated and cell.value is not None):
+            return False
+        has_value = get_formulas().get((cell.row, cell.column))
+        return has_value is not None and not (has_value and is_calculated)
 
     for number, cells in enumerate(_list_rows(sheet), 1):
         fields = [UNCALCULATED if is_uncalculated(cell) else _format_cell(cell) for cell in cells]
@@ -113,9 +131,7 @@ def _read_sheets(content: bytes, sheet_names: Collection[str]) -> dict[str, list
             if name not in titles:
                 raise InputError(f"unknown sheet {format_value(name)}; the sheets are {format_value(titles)}")
         sheets = {
-            name: list(
-                _fill_merged_ranges(_read_sheet(content, workbook[name], is_calculated), workbook[name])
-            )
+            name: list(_fill_merged_ranges(_read_sheet(workbook[name], is_calculated), workbook[name]))
             for name in sheet_names or titles
         }
     return {name: records for name, records in sheets.items() if records}

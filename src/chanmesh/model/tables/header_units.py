@@ -1,0 +1,50 @@
+"""Reads the unit of a planner's own header, which can have a multiplier, as in "Spacing (x 200 kHz)"."""
+
+import re
+from fractions import Fraction
+
+from chanmesh import limits
+from chanmesh.errors import InputError
+from chanmesh.model.diagnostics import format_value
+from chanmesh.model.frequencies import UNIT_EXPONENTS, UNITS_BY_FOLDED_NAME, FrequencyUnit
+from chanmesh.model.notation import NumberFormat, convert_full_width
+
+_TIMES = "[x*\N{MULTIPLICATION SIGN}]"
+_UNIT = re.compile(r"(?<![a-z])[kmg]?hz(?![a-wyz])")
+_FREQUENCY = re.compile(r"(?<![a-wyz0-9])([0-9]+(?:[.,][0-9]+)?)[ _-]*([kmg]?hz)")
+_FACTOR = re.compile(
+    rf"(?:(?<![a-y]){_TIMES}|hz\W*[/÷])[ _]*[0-9]|[0-9] ?{_TIMES}(?![a-z])|10 ?(?:\^|e[-+0-9]|[⁻¹²³⁴⁵⁶⁹])"
+    r"|(?<![a-z])(?:ten|hundred|thousand|million)(?:th)?s?(?![a-z])|[十百千万] ?[kmg]?hz"
+)
+
+
+def _normalize_header(header: str) -> str:
+    return convert_full_width(header[: limits.MAX_NAME_LENGTH]).casefold()
+
+
+def find_unit(header: str) -> FrequencyUnit | None:
+    """Return the unit that `header` names, unless it names several, or that unit is part of a frequency."""
+    text = _FREQUENCY.sub("", _normalize_header(header))
+    units = set(_UNIT.findall(text))
+    return UNITS_BY_FOLDED_NAME[units.pop()] if len(units) == 1 else None
+
+
+def check_multiplier(header: str, column: str, numbers: NumberFormat) -> None:
+    """Refuse a `header` whose multiplier would be lost if `column` were read with `numbers`."""
+    text = _normalize_header(header)
+    frequency, has_factor = _FREQUENCY.search(text), _UNIT.search(text) and _FACTOR.search(text)
+    if frequency is None or find_unit(header):
+        is_exact = not has_factor
+    elif column == "distance":
+        unit = UNITS_BY_FOLDED_NAME[frequency[2]]
+        step_hz = Fraction(frequency[1].replace(",", ".")) * 10 ** UNIT_EXPONENTS[unit]
+        plan = None if numbers.is_plan_assumed else numbers.plan
+        is_exact = numbers.unit is None and (plan is None or plan.unit_hz == step_hz)
+    else:
+        is_band_name = numbers.unit or re.search(r"[^\W_]", text[frequency.end() :])  # "900 MHz channels"
+        is_exact = bool(is_band_name) and not has_factor
+    if not is_exact:
+        raise InputError(
+            f"the header {format_value(header)} has a multiplier, which cannot be applied to {column}; "
+            "convert the values to channel numbers or to one unit, and rename the header"
+        )

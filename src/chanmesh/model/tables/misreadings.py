@@ -1,0 +1,129 @@
+"""Refuses rows that are valid as they stand, but that their author probably meant otherwise."""
+
+import re
+from collections.abc import Collection, Container, Mapping, Sequence
+from itertools import pairwise
+
+from chanmesh.errors import InputError
+from chanmesh.model.diagnostics import format_value
+from chanmesh.model.notation import (
+    convert_full_width,
+    has_unit,
+    is_numeric_text,
+    normalize_keyword,
+    split_cell_names,
+)
+from chanmesh.model.parsing import RULE_TYPES
+from chanmesh.model.tables.csv_files import DELIMITERS, MONTHS, EscapedText, Record
+from chanmesh.model.tables.headers import COLUMNS, IGNORED, NOTES, ColumnMapping, Header, has_column_names
+
+_SUMMARY_NAME = re.compile(
+    r"((grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal|итого|всего|[合总總総小共]\s*[计計]|总数|汇总)"
+    r"\s*(:.*|\(.*\))?"
+)
+_SUBTOTAL_NAME = re.compile(
+    r"(?:(.+) |总|gesamt)?(?:(?:sub-?)?total|sum|count|average|(?<= )max|(?<= )min|ergebnis|anzahl"
+    r"|汇总|小计|合计|计数|平均值):?"
+)
+"""The label that a spreadsheet gives a group's summary. It starts with the group's name, or with "Grand"."""
+_CONVERTED_NAME = re.compile(
+    rf"\d([.,]\d+)?E\+\d\d|\d\d?-({MONTHS})|({MONTHS})-\d\d|\d{{4}}-\d\d-\d\d 00:00:00", re.IGNORECASE
+)
+_FRACTION = re.compile(r"[0-9]\.0*[1-9]")
+_DIGIT_GROUP = re.compile(r"[0-9.]+ ?([kmg]?hz)?", re.IGNORECASE)
+
+
+def _is_continuation(header: Header, values: Sequence[str], index: int) -> bool:
+    """Return whether the value after `values[index]` may be a part of it."""
+    value, has_surplus = values[index + 1], len(values) > len(header.columns)
+    column, following = header.columns[index : index + 2]
+    is_text = following in ("shared_with", NOTES) or (has_surplus and following == IGNORED)
+    is_frequency = has_unit(values[index] + value) or bool(header.units.keys() & {column, "channels"})
+    if column in ("channels", "preferred", "tuples"):
+        is_item = is_numeric_text(value) and (is_frequency or not _FRACTION.search(value))
+        return (has_surplus and value[0].isdigit()) or ((has_surplus or is_text) and is_item)
+    if column in ("distance", "current", "locked"):
+        return is_text and (is_frequency or has_surplus) and bool(_DIGIT_GROUP.fullmatch(value))
+    return column in ("cells", "shared_with") and has_surplus and is_text
+
+
+def _create_split_error(name: str, value: str, column: str) -> InputError:
+    return InputError(
+        f"{name} is {format_value(value)}, which looks like a part of {column}; put a value that contains "
+        f"the separator in quotation marks{', or pass --ignore-column for the notes' * (name == NOTES)}"
+    )
+
+
+def check_split_values(header: Header, values: Sequence[str], delimiter: str) -> None:
+    """An unquoted "1-5,9" continues in the next column, where it can be a valid value."""
+    columns = header.columns
+    for index, (first, second) in enumerate(pairwise(values[: len(columns)])):
+        may_be_split = first and second and delimiter not in first
+        if may_be_split and _is_continuation(header, values, index):
+            name = f"column {index + 2}" if columns[index + 1] in ("", IGNORED) else columns[index + 1]
+            raise _create_split_error(name, second, columns[index])
+
+
+def find_note_after_cells(columns: Sequence[str], values: Sequence[str], delimiter: str) -> str:
+    """Return the note that an unquoted list of a rule's cells would continue in, or ""."""
+    for (column, names), (following, note) in pairwise(zip(columns, values, strict=False)):
+        if (column, following) == ("cells", NOTES) and delimiter not in names:
+            return note
+    return ""
+
+
+def check_note_after_cells(note: str, listed: Container[str], cells: Collection[str]) -> None:
+    names = split_cell_names(note, cells)
+    if names and names[0] in cells and names[0] not in listed:
+        raise _create_split_error(NOTES, note, "cells")
+
+
+def _is_entry(header: Header, values: Sequence[str]) -> bool:
+    fields = dict(zip(header.columns, values, strict=False))
+    is_complete = all(map(fields.get, COLUMNS[header.section][0]))
+    numbers = (fields.get(column, "") for column in ("channels", "distance", "count", "tuples"))
+    has_type = normalize_keyword(fields.get("type", "")) in RULE_TYPES and sum(map(bool, values)) > 2
+    return has_type or (is_complete and any(map(is_numeric_text, numbers)))
+
+
+def _is_header(texts: Sequence[str], mapping: ColumnMapping) -> bool:
+    has_name_column = len(texts) > 1 and f"{mapping.map_header(texts[0])[0]}s" in COLUMNS
+    return has_name_column or has_column_names(texts, mapping)
+
+
+def check_title_rows(header: Header, titles: Sequence[Record], mapping: ColumnMapping) -> None:
+    """Refuse an entry or another table among `titles`, the rows above `header`, which are not read."""
+    split = [list(filter(None, re.split(f"[{DELIMITERS}]", ",".join(values)))) for _, values in titles]
+    for (number, values), texts, following in zip(titles, split, [*split[1:], []], strict=False):
+        if _is_entry(header, values):
+            kind, remedy = "an entry", "move the header above it, or delete the row"
+        elif len(following) > 1 and _is_header(texts, mapping):
+            kind, remedy = "another table", "put each table in its own file or sheet"
+        else:
+            continue
+        raise InputError(
+            f"row {number}: {format_value(list(filter(None, values)))} looks like {kind}, "
+            f"but is above the header in row {header.number}; {remedy}"
+        )
+
+
+def check_summary_label(label: str, group_names: Container[str] | None) -> None:
+    """Refuse a total, and with `group_names` also a subtotal of the earlier rows with such a label."""
+    text = convert_full_width(label).casefold()
+    match = _SUBTOTAL_NAME.fullmatch(text)
+    is_subtotal = (
+        match and group_names is not None and (match[1] in (None, "grand") or match[1] in group_names)
+    )
+    if is_subtotal or _SUMMARY_NAME.fullmatch(text):
+        raise InputError(f"{format_value(label)} looks like a summary row; delete or rename it")
+
+
+def check_converted_names(fields: Mapping[str, str]) -> None:
+    """A spreadsheet saves distinct long numbers as one "4.60001E+14", and the name "1-2" as "02-Jan"."""
+    for column in ("cell", "rule", "constraint", "neighbour", "neighbour_cell"):
+        name = fields.get(column, "")
+        if _CONVERTED_NAME.fullmatch(name) and not isinstance(name, EscapedText):
+            raise InputError(
+                f"{column} is {name!r}: the spreadsheet seems to have converted a name to scientific "
+                f"notation or a date; format the column as text and retype it, or write '{name} for that name"
+            )

@@ -1,0 +1,255 @@
+"""A table is read as it was meant, or refused with the row and the cause."""
+
+import re
+import zipfile
+
+import openpyxl
+import pytest
+
+from chanmesh import limits
+from chanmesh.errors import InputError
+from chanmesh.model.band_plan import Band, BandPlan
+from chanmesh.model.document import Cell, Document
+from chanmesh.model.notation import NumberFormat
+from chanmesh.model.patch_notation import apply_text_patch
+from chanmesh.model.rules import Forbidden, Intermodulation, Offset, Separation
+from chanmesh.model.tables import ColumnMapping, format_csv, load_tables, merge_tables, parse_table
+
+PLAN = BandPlan(unit_hz=12_500, origin_hz=409_750_000, bands=(Band(0, 200),))
+SAVED = Document(
+    "alder",
+    dict.fromkeys("abcd", Cell((1, 2))),
+    {"duplex": Offset(("a", "b"), 5, "below"), "stage": Intermodulation(("a", "b", "c"), 2, 3)},
+    {"k1": Offset(("a", "birch/x"), 5, "above"), "k2": Forbidden(("a", "birch/x"), ((1, 1),))},
+)
+CONSTRAINTS = "constraint,type,cell,neighbour_cell"
+
+
+def merge_texts(*texts, comma=None, renamed=None):
+    tables = [parse_table(text, "plan.csv", ColumnMapping(renamed or {})) for text in texts]
+    return merge_tables(SAVED, tables, NumberFormat(PLAN, comma=comma))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "constraint;type;cell;neighbour_cell;tuples;notes\nk;forbidden;a;birch/x;1 1; 2 2;",
+        "constraint;type;cell;neighbour_cell;tuples;notes\nk;forbidden;a;birch/x;(1,1);(2,2)",
+        "rule;type;distance;cells;notes\nr;separation;2;a, b; c;",
+        "rule;type;distance;cells;notes\nr;separation;2;a, b; c, d",
+        "cell,channels (MHz),notes\nmast,409.7625,409.8125",
+        "cell,channels,notes\nmast,409.7625 MHz,409.8125 MHz",
+        "cell,channels,notes\nmast,1..5,8..16 step 2",
+        "cell,channels (MHz),shared_with,notes\ntower,409.7625,409.8125",
+        "cell,channels,shared_with,notes\ntower,1,birch,cedar,",
+        f"{CONSTRAINTS},distance (kHz),notes\nk,separation,a,birch/x,1,600",
+        f"{CONSTRAINTS},distance,notes\nk,separation,a,birch/x,1,600 kHz",
+    ],
+)
+def test_value_that_continues_in_the_next_column_is_refused(text):
+    with pytest.raises(InputError, match=r"row 2.*looks like a part of"):
+        merge_texts(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'cell,channels,notes\nmast,"1,2",2019',
+        "cell,channels,notes\nmast,1-2,2027-01-05",
+        "cell,channels,notes\nmast,1-2,30 m mast",
+        "cell,channels,shared_with,notes\nmast,1-2,birch,new",
+        "rule;type;distance;cells;notes\nr;separation;2;a, b;a",
+        f"{CONSTRAINTS},distance,notes\nk,separation,a,birch/x,2,2019",
+        "Plan,spring\nExported,2027-01-05\nBy,2 planners\ncell,channels\nmast,1-2",
+        f"约束,类型,小区,邻区,间隔\n{CONSTRAINTS},distance\nk,separation,a,birch/x,2",
+    ],
+)
+def test_notes_and_titles_are_ignored(text):
+    assert merge_texts(text) != SAVED
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"bay,separation,a,birch/x,2\n{CONSTRAINTS},distance\nridge,separation,b,birch/x,2",
+        f"bay,seperation,a,birch/x,2\n{CONSTRAINTS},distance",
+        "bay,Max distinct,a;b,1\nrule,type,cells,count",
+        "bay,409.7625 MHz\ncell,channels\nridge,1",
+        "cell,chanels\nbay,1-5\n\nrule,type,cells,count\nr,max_distinct,a;b,1",
+        "cell;channels\nbay;1-5\ncell,channels\nridge,1",
+    ],
+)
+def test_entry_above_the_header_is_refused(text):
+    with pytest.raises(InputError, match=r"row 1.*above the header"):
+        merge_texts(text)
+
+
+def write_workbook(path, rows, replacements=()):
+    """Write `rows`, and apply the (pattern, replacement) pairs to the XML."""
+    workbook = openpyxl.Workbook()
+    for row in rows:
+        workbook.active.append(row)
+    workbook.save(path)
+    with zipfile.ZipFile(path) as archive:
+        members = {name: archive.read(name) for name in archive.namelist()}
+    with zipfile.ZipFile(path, "w") as archive:
+        for name, content in members.items():
+            for pattern, replacement in replacements:
+                content = re.sub(pattern, replacement, content)
+            archive.writestr(name, content)
+    return path
+
+
+def load_string_formula(path, value_xml, is_calculated):
+    replacements = [(rb"><f>", b' t="str"><f>'), (rb"<v ?/>|<v></v>", value_xml)]
+    replacements += [(rb'fullCalcOnLoad="1"', b"")] * is_calculated
+    rows = [["cell", "channels", "locked"], ["mast", "1..9", "=D2"]]
+    return merge_tables(SAVED, load_tables(write_workbook(path / "plan.xlsx", rows, replacements)))
+
+
+@pytest.mark.parametrize(("value_xml", "is_calculated"), [(b"", True), (b"", False), (b"<v></v>", False)])
+def test_uncalculated_string_formula_is_refused(tmp_path, value_xml, is_calculated):
+    with pytest.raises(InputError, match=r"row 2: locked .* formula has no value"):
+        load_string_formula(tmp_path, value_xml, is_calculated)
+
+
+def test_formula_with_a_calculated_empty_string_is_empty(tmp_path):
+    assert load_string_formula(tmp_path, b"<v></v>", True).cells["mast"].locked is None
+
+
+def test_absent_column_keeps_the_field_of_a_rule_or_constraint():
+    merged = merge_texts(
+        "rule,type,cells,distance\nduplex,offset,a;b,6\nother,offset,c;d,1",
+        "rule,type,cells\nstage,intermodulation,a;b;c;d",
+        f"{CONSTRAINTS}\nk1,offset,b,birch/x\nk2,forbidden,b,birch/x",
+    )
+    assert merged.rules == {
+        "duplex": Offset(("a", "b"), 6, "below"),
+        "other": Offset(("c", "d"), 1),
+        "stage": Intermodulation(tuple("abcd"), 2, 3),
+    }
+    assert merged.constraints == {
+        "k1": Offset(("b", "birch/x"), 5, "above"),
+        "k2": Forbidden(("b", "birch/x"), ((1, 1),)),
+    }
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        (",direction\nduplex,offset,a;b,6,", Offset(("a", "b"), 6)),
+        ("\nduplex,offset,a;b,+6", Offset(("a", "b"), 6, "above")),
+        ("\nduplex,offset,a;b,±6", Offset(("a", "b"), 6)),
+        ("\nduplex,separation,a;b,6", Separation(("a", "b"), 6)),
+    ],
+)
+def test_empty_value_sign_or_type_replaces_the_saved_direction(text, expected):
+    assert merge_texts(f"rule,type,cells,distance{text}").rules["duplex"] == expected
+
+
+def test_plus_minus_sign_in_a_patch_replaces_the_saved_direction():
+    patched = apply_text_patch(SAVED, {"rules": {"duplex": {"distance": "±6"}}}, None)
+    assert patched.rules["duplex"] == Offset(("a", "b"), 6)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "cell,channels\n4.60001E+14,12\n4.60001E+14,47",
+        "cell;channels\n4,60001E+14;12",
+        "cell,channels\n02-Jan,12",
+        f"{CONSTRAINTS},neighbour,distance\nk,separation,a,4.6E+14,birch,1",
+    ],
+)
+def test_name_that_a_spreadsheet_converted_is_refused(text):
+    with pytest.raises(InputError, match=r"row 2.*scientific notation or a date"):
+        merge_texts(text)
+
+
+def test_numeric_name_with_more_digits_than_a_workbook_stores_is_refused(tmp_path):
+    rows = [["cell", "channels"], [460001234500000011.0, 12], [460001234500000012.0, 47]]
+    with pytest.raises(InputError, match=r"row 2.*scientific notation"):
+        load_tables(write_workbook(tmp_path / "plan.xlsx", rows))
+
+
+def test_escaped_name_in_scientific_notation_is_read_back():
+    merged = merge_texts(format_csv(("cell", "channels"), [("4.6E+14", 1), ("02-Jan", 2)]))
+    assert {"4.6E+14", "02-Jan"} < merged.cells.keys()
+
+
+def read_distance(text, other="25", header="distance (kHz)", comma=None):
+    table = f"rule;type;cells;{header}\nq;separation;a,b;{other}\nr;separation;a,c;{text}"
+    return merge_texts(table, comma=comma, renamed={header: "distance"}).rules["r"].distance
+
+
+@pytest.mark.parametrize(
+    ("text", "other", "comma"), [("25.000", "25", "decimal"), ("25.000", "12,5", None), ("1.600", "25", None)]
+)
+def test_period_that_may_group_thousands_is_refused(text, other, comma):
+    with pytest.raises(InputError, match=rf"row 3.*2 readings; write {text.replace('.', '')} or {text}0"):
+        read_distance(text, other, comma=comma)
+    assert read_distance(f"{text}0", other, comma=comma) <= 2
+
+
+def test_period_is_a_decimal_mark_in_a_table_without_decimal_commas():
+    assert read_distance("25.000") == 2
+    assert read_distance("1.600", header="distance (MHz)") == 128
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "Spacing (x 200 kHz)",
+        "Spacing x200kHz",
+        "Spacing (200 kHz steps)",
+        "Spacing (kHz x 10)",
+        "Spacing (10^3 Hz)",
+        "Spacing (10³ Hz)",
+        "Spacing (hundreds of kHz)",
+        "spacing_100_khz",
+    ],
+)
+def test_distance_header_with_another_multiplier_than_the_unit_is_refused(header):
+    with pytest.raises(InputError, match=r"row 1.*multiplier"):
+        read_distance("3", header=header)
+
+
+@pytest.mark.parametrize(
+    ("header", "expected"),
+    [("Spacing (x 12.5 kHz)", 50), ("12,5 kHz steps", 50), ("kHz spacing", 4), ("Spacing 2 (kHz)", 4)],
+)
+def test_distance_header_gives_its_unit(header, expected):
+    assert read_distance("50", header=header) == expected
+
+
+@pytest.mark.parametrize("header", ["Freq (x 100 kHz)", "Freq (100 kHz)", "Freq (MHz / 10)"])
+def test_channel_header_with_a_multiplier_is_refused(header):
+    with pytest.raises(InputError, match=r"row 1.*multiplier"):
+        merge_texts(f"cell,{header}\nmast,3", renamed={header: "channels"})
+
+
+@pytest.mark.parametrize("text", ["all except birch", "not birch", "birch and cedar", "everyone but birch"])
+def test_sentence_in_shared_with_is_refused(text):
+    with pytest.raises(InputError, match=r"row 2.*list the operators"):
+        merge_texts(f"cell,channels,shared_with\nmast,1,{text}")
+
+
+def test_repeated_name_with_lists_of_two_channels_is_a_duplicate():
+    with pytest.raises(InputError, match=r"row 2.*duplicate name"):
+        merge_texts("cell;channels\nmast;1,6\nmast;2,7")
+    merged = merge_texts("cell;channels (MHz)\nmast;409,7625\nmast;409,775", comma="decimal")
+    assert merged.cells["mast"].channels == (1, 2)
+
+
+@pytest.mark.parametrize(
+    "name", ["Grand Count", "mast Count", "mast Total", "Average", "mast 汇总", "总计数"]
+)
+def test_subtotal_row_is_refused(name):
+    with pytest.raises(InputError, match=r"row 3.*summary row"):
+        merge_texts(f"cell,channels\nmast,1\n{name},1")
+
+
+def test_cell_limit_holds_across_tables():
+    rows = range(limits.MAX_CELL_COUNT // 2)
+    with pytest.raises(InputError, match="the limit is 2000"):
+        merge_texts(*("cell,channels\n" + "".join(f"{name}{index},1\n" for index in rows) for name in "xy"))
