@@ -5,10 +5,11 @@ const MAX_SIGNATURE_COUNT = 3;
 const SIGNED_HEADERS = ["Content-Type", "Idempotency-Key", "If-Match"];
 
 export class ApiError extends Error {
-  constructor(status, body) {
+  constructor(status, body, mayBeRepeat) {
     super(body.error);
     this.status = status;
     this.body = body;
+    this.isRefusal = status < 500 && !mayBeRepeat;
   }
 }
 
@@ -41,17 +42,21 @@ export class ApiClient {
     this.#token = token;
   }
 
-  async #sendAuthorized(url, options, signatureCount = 1) {
+  // A browser repeats a request whose connection closes, and the server then refuses the used signature.
+  // `handleRepeat` is called if that may have happened.
+  async #sendAuthorized(url, options, handleRepeat, signatureCount = 1) {
     const send = (Authorization) =>
       fetch(url, { ...options, headers: { ...options.headers, Authorization } });
     // Browsers offer HMAC only on loopback and over HTTPS.
     if (!crypto.subtle) return send(`Bearer ${encodeURI(this.#token)}`);
-    const credentials = await signRequest(this.#token, this.#instance, url, options);
+    const instance = this.#instance;
+    const credentials = await signRequest(this.#token, instance, url, options);
     const response = await send(`Signed ${credentials}`);
     this.#instance = response.headers.get("Chanmesh-Instance") ?? this.#instance;
     if (response.status === 401) {
+      if (instance) handleRepeat();
       const canRetry = signatureCount < MAX_SIGNATURE_COUNT;
-      return canRetry ? this.#sendAuthorized(url, options, signatureCount + 1) : response;
+      return canRetry ? this.#sendAuthorized(url, options, handleRepeat, signatureCount + 1) : response;
     }
     const proof = `proof=${await computeMac(this.#token, "response", credentials)}`;
     if (response.headers.get("Authentication-Info") !== proof) {
@@ -64,11 +69,13 @@ export class ApiClient {
   async sendRequest(method, resource, { body, revision, timeoutMs = DEFAULT_TIMEOUT_MS } = {}) {
     const headers = { "Content-Type": "application/json" };
     if (revision !== undefined) headers["If-Match"] = `"${revision}"`;
+    if (method !== "GET") headers["Idempotency-Key"] = formatHex(crypto.getRandomValues(new Uint8Array(16)));
+    let mayBeRepeat = false;
     const options = { method, headers, body, cache: "no-store", signal: AbortSignal.timeout(timeoutMs) };
     try {
-      const response = await this.#sendAuthorized(this.#prefix + resource, options);
+      const response = await this.#sendAuthorized(this.#prefix + resource, options, () => (mayBeRepeat = true));
       const reply = await response.json();
-      if (!response.ok) throw new ApiError(response.status, reply);
+      if (!response.ok) throw new ApiError(response.status, reply, mayBeRepeat);
       return { body: reply, revision: Number(response.headers.get("ETag")?.match(/\d+/)) };
     } catch (error) {
       throw options.signal.aborted ? new Error(`no reply within ${timeoutMs / 1000} s`) : error;

@@ -14,7 +14,8 @@ class Session {
   #requestedAt = 0;
   #failure = "";
   #isStale = false;
-  #isWriting = false;
+  #pendingWrites = new Set();
+  #lastWrite = Promise.resolve();
   #isClosed = false;
   #pollNumber = 0;
 
@@ -53,8 +54,10 @@ class Session {
     this.#isStale = Boolean(this.#failure) || isOld;
     const since = this.#state ? ` since ${formatTime(this.#requestedAt / 1000)}` : "";
     const message = `No answer from the ${this.#page.serverName}${since}: ${this.#failure || "waiting for a reply"}.`;
-    renderContent("error", this.#isStale && message);
-    findElement("main").classList.toggle("stale", this.#isStale);
+    updateLayout(() => {
+      renderContent("error", this.#isStale && message);
+      findElement("main").classList.toggle("stale", this.#isStale);
+    });
     if (needsRender || wasStale !== this.#isStale) this.renderState();
   }
 
@@ -64,20 +67,25 @@ class Session {
     findElement("main").hidden = false;
   }
 
-  // Run one write at a time. `write(client)` resolves to a message, or to null if the user cancelled.
-  async runWrite(description, write) {
-    if (this.#isWriting) return;
-    this.#isWriting = true;
+  // Run the writes in order, and drop one that is already pending.
+  // `write(client)` resolves to a message, or to null if the user cancelled.
+  runWrite(description, write) {
+    if (this.#pendingWrites.has(description)) return this.#lastWrite;
+    this.#pendingWrites.add(description);
     document.body.ariaBusy = "true";
+    return (this.#lastWrite = this.#lastWrite.then(() => this.#sendWrite(description, write)));
+  }
+
+  async #sendWrite(description, write) {
     try {
-      const message = await write(this.client);
+      const message = !this.#isClosed && (await write(this.client));
       if (message && !this.#isClosed) showNotice(`${description}: ${message}.`, false);
     } catch (error) {
-      const outcome = error.status < 500 ? "was refused" : "is not confirmed";
+      const outcome = error.isRefusal ? "was refused" : "is not confirmed";
       if (!this.#isClosed) showNotice(`${description} ${outcome}: ${error.message}.`, true);
     }
-    this.#isWriting = false;
-    document.body.ariaBusy = null;
+    this.#pendingWrites.delete(description);
+    if (!this.#pendingWrites.size) document.body.ariaBusy = null;
     if (!this.#isClosed) this.refreshState();
   }
 }

@@ -2,10 +2,17 @@
 
 import { createChannel } from "./cells.js";
 import { buildPatchChange, saveChange } from "./changes.js";
-import { createButton, createElement, createNote, findElement, renderContent } from "./common/dom.js";
+import {
+  createButton,
+  createElement,
+  createNote,
+  findElement,
+  renderContent,
+  updateLayout,
+} from "./common/dom.js";
 import { compareNames, formatCount, formatNames } from "./common/format.js";
 import { createTable, requestRender } from "./common/table.js";
-import { getEntry } from "./entries.js";
+import { describeRelation, getEntry } from "./entries.js";
 import { createExplanation } from "./explanation.js";
 import { LARGE_REQUEST } from "./state.js";
 
@@ -40,11 +47,22 @@ export async function tryChange(session, change, isLocal = true, isDisclosing = 
     whatIf.error = error.message;
   }
   requestRender();
-  findElement("#what-if-answer").scrollIntoView({ block: "nearest" });
+  updateLayout(() => findElement("#what-if-answer").scrollIntoView({ block: "nearest" }));
+}
+
+// The form may change the terms of a saved constraint, but not reuse its name for other cells.
+function describeConstraint(name, cells, { saved, plan }) {
+  const existing = getEntry(saved.body.constraints, name);
+  if (!existing) return `the constraint ${name}`;
+  if (existing.cells.some((cell, index) => cell !== cells[index])) {
+    const between = existing.cells.join(" and ");
+    throw new Error(`the constraint ${name} already exists, between ${between}; choose another name`);
+  }
+  return `the constraint ${name} (replacing ${describeRelation(existing, plan)})`;
 }
 
 // The agent converts the texts of channels and distances.
-async function readForm(form) {
+async function readForm(form, state) {
   const fields = [...new FormData(form)].map(([name, value]) => [name, value.trim()]);
   const { cell, channels, neighbour, requirement, distance, constraint, patch } = Object.fromEntries(fields);
   const hasConstraint = neighbour || distance || constraint;
@@ -59,7 +77,10 @@ async function readForm(form) {
     cells: channels ? { [cell]: { channels } } : {},
     constraints: hasConstraint ? { [constraint]: { ...terms, cells: [cell, neighbour], distance } } : {},
   };
-  const parts = [channels && `the channels ${channels}`, hasConstraint && `the constraint ${constraint}`];
+  const parts = [
+    channels && `the channels ${channels}`,
+    hasConstraint && describeConstraint(constraint, [cell, neighbour], state),
+  ];
   return buildPatchChange(
     `Cell ${cell} with ${parts.filter(Boolean).join(" and ")}`,
     JSON.stringify(sections),
@@ -165,9 +186,9 @@ export function renderWhatIf(state, session) {
   const form = findElement("#what-if form");
   form.onsubmit = (event) => {
     event.preventDefault();
-    tryChange(session, readForm(form));
+    tryChange(session, readForm(form, state));
   };
   form.oninput = () => whatIfs.get(session) && setWhatIf(session, null);
-  const whatIf = whatIfs.get(session);
+  const whatIf = !state.isStale && whatIfs.get(session);
   renderContent("what-if-answer", ...(whatIf ? createAnswer(whatIf, state, session) : []));
 }
