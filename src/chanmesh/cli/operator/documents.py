@@ -50,8 +50,8 @@ def validate_command(files: InputFiles, operator: str | None, plan_path: Path | 
     `chanmesh apply --dry-run`.
     """
     plan = None if plan_path is None else load_band_plan(plan_path)
-    document, notes = build_document(files, validate_operator_name(operator or "unnamed"), plan)
-    if document.cells and (reason := describe_contradiction(document)):
+    document, checkable, notes = build_document(files, validate_operator_name(operator or "unnamed"), plan)
+    if document.cells and (reason := describe_contradiction(checkable)):
         raise ContradictionError(f"the document contradicts itself: {reason}")
     if is_json:
         print_json(document)
@@ -78,7 +78,7 @@ async def apply_command(
     """Save a document, or load CSV and .xlsx tables into the saved one.
 
     A JSON or TOML file ("-" is JSON on standard input) replaces the whole document. The rows of tables
-    are added, or replace the entries of the same name. Accepted and declined constraints stay unless the file
+    are added, or update the entries of the same name. Accepted and declined constraints stay unless the file
     lists its own.
     """
 

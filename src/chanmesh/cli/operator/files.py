@@ -9,7 +9,7 @@ from typing import Any, get_args
 import click
 
 from chanmesh import limits
-from chanmesh.cli.operator.output import escape_controls
+from chanmesh.cli.operator.output import escape_controls, format_names
 from chanmesh.cli.parameters import Command
 from chanmesh.errors import InputError
 from chanmesh.model.band_plan import BandPlan, InexactFrequencyError, build_unrestricted_plan, check_document
@@ -19,6 +19,7 @@ from chanmesh.model.notation import BandPlanRequiredError, NumberFormat
 from chanmesh.model.parsing import decode_json, load_data, parse_document, prefix_errors
 from chanmesh.model.separators import CommaMeaning
 from chanmesh.model.tables import ColumnMapping, Table, find_named_cells, load_tables, merge_tables
+from chanmesh.model.tables.assumed_plan import relax_mixed_rules
 from chanmesh.model.tables.headers import IGNORED, is_same_header
 from chanmesh.model.tables.reading import TABLE_SUFFIXES
 
@@ -168,25 +169,34 @@ def _merge_without_plan(
     raise AssertionError("every frequency is a multiple of 1 Hz")
 
 
-def build_document(files: InputFiles, operator: str, plan: BandPlan | None) -> tuple[Document, list[str]]:
-    """Return the document of `files` without an agent, and a sentence for each check that was left out."""
+def build_document(
+    files: InputFiles, operator: str, plan: BandPlan | None
+) -> tuple[Document, Document, list[str]]:
+    """Return the document of `files` without an agent, the part of it that can be searched for a
+    contradiction, and a sentence for each check that was left out."""
     loaded = load_files(files)
     if isinstance(loaded, Document):
         with prefix_errors(get_source(files.paths[0])):
             check_document(plan, loaded)
-        return loaded, []
+        return loaded, loaded, []
     notes = []
     has_cells = any(table.header.section == "cells" for table in loaded)
     base = Document(operator, {} if has_cells else dict.fromkeys(find_named_cells(loaded), Cell((0,))))
     try:
         document = merge_tables(base, loaded, NumberFormat(plan, comma=files.comma))
+        rules = document.rules
     except BandPlanRequiredError:
         document, assumed = _merge_without_plan(base, loaded, files.comma)
         notes.append(
             f"Frequencies were not checked against a band plan: {assumed.describe_unit()} here. "
             "Pass --band-plan for the cooperative's channel numbers."
         )
+        rules = relax_mixed_rules(document, loaded) if has_cells else document.rules
+        if mixed := [name for name, rule in document.rules.items() if rules.get(name) != rule]:
+            notes.append(
+                f"Not fully checked, for mixing frequencies and channel numbers: {format_names(mixed)}."
+            )
     if not has_cells:
         document = Document(operator, {}, document.rules, document.constraints)
         notes.append("Cell names were not checked, because no table of cells was given.")
-    return document, notes
+    return document, Document(operator, document.cells, rules), notes

@@ -1,0 +1,28 @@
+"""Without a band plan, `validate` reports only contradictions that every plan has."""
+
+import pytest
+from click.testing import CliRunner
+
+from chanmesh.cli.main import main
+
+FREQUENCIES = "output,145.6 MHz\ninput,145.0 MHz"
+
+
+@pytest.mark.parametrize(
+    ("cells", "rule", "expected_exit_code"),
+    [
+        (FREQUENCIES, "offset,48,", 0),
+        (FREQUENCIES, "allowed,,11648 11600", 0),
+        ("output,648\ninput,600", "offset,600 kHz,", 0),
+        ("output,145.6 MHz\ninput,600", "offset,600 kHz,", 0),
+        (FREQUENCIES, "offset,500 kHz,", 3),
+        ("output,145 MHz\ninput,145 MHz", "separation,2,", 3),
+        ("output,1\ninput,2\nother,145 MHz", "separation,2,", 3),
+    ],
+)
+def test_assumed_unit_causes_no_contradiction(tmp_path, cells, rule, expected_exit_code):
+    (tmp_path / "cells.csv").write_text(f"cell,channels\n{cells}\n")
+    (tmp_path / "rules.csv").write_text(f"rule,cells,type,distance,tuples\nduplex,output;input,{rule}\n")
+    result = CliRunner().invoke(main, ["validate", *map(str, tmp_path.glob("*.csv"))])
+    assert result.exit_code == expected_exit_code, result.output
+    assert expected_exit_code or "duplex" in result.output
