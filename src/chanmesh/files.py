@@ -1,8 +1,19 @@
 """Atomic and durable file writes."""
 
+import contextlib
+import errno
 import os
+import re
 import secrets
+import signal
+import time
+import zlib
+from collections.abc import Iterator
 from pathlib import Path
+
+_TEMPORARY_NAME = re.compile(r"\.chanmesh-([0-9a-f]{8})-(\d{1,9})\.tmp(-journal|-wal|-shm)?")
+_MAX_TEMPORARY_AGE_S = 86_400
+"""The age from which a temporary file counts as abandoned, since its process may be on another machine."""
 
 
 def sync_path(path: Path) -> None:
@@ -29,3 +40,52 @@ def write_private_file(path: Path, content: bytes, is_durable: bool = True) -> N
         raise
     if is_durable:
         sync_path(path.parent)
+
+
+def resolve_output_path(path: Path) -> Path:
+    """Follow symbolic links, which a rename would replace. Raise OSError for a device, pipe or link loop."""
+    target = Path(os.path.realpath(path))
+    if os.path.lexists(target) and not target.is_file():
+        raise OSError(errno.EINVAL, "not a regular file", str(path))
+    return target
+
+
+@contextlib.contextmanager
+def create_temporary_file(directory: Path) -> Iterator[Path]:
+    """Yield an empty private file, after deleting those that killed processes left in `directory`.
+
+    A process can have one in each directory at a time. SIGTERM and SIGHUP wait until it is deleted.
+    """
+    machine = f"{zlib.crc32(os.fsencode(os.uname().nodename)):08x}"
+    path = directory / f".chanmesh-{machine}-{os.getpid()}.tmp"
+    _remove_temporary_files(directory, machine)
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGTERM, signal.SIGHUP))
+    try:
+        os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
+        yield path
+    finally:
+        with contextlib.suppress(OSError):
+            path.unlink()
+        _remove_temporary_files(directory, machine)
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+
+def publish_file(temporary_path: Path, path: Path) -> None:
+    """Replace `path` once the content of `temporary_path` is durable."""
+    sync_path(temporary_path)
+    temporary_path.replace(path)
+    sync_path(path.parent)
+
+
+def _remove_temporary_files(directory: Path, machine: str) -> None:
+    """Delete those of this process and of ended ones, with the files that SQLite adds to them."""
+    for path in directory.glob(".chanmesh-*"):
+        if match := _TEMPORARY_NAME.fullmatch(path.name):
+            with contextlib.suppress(OSError):
+                is_old = time.time() - path.stat().st_mtime > _MAX_TEMPORARY_AGE_S
+                if is_old or (match[1] == machine and not _is_other_process(int(match[2]))):
+                    path.unlink()
+
+
+def _is_other_process(process_id: int) -> bool:
+    return process_id != os.getpid() and Path(f"/proc/{process_id}").exists()

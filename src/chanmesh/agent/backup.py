@@ -1,7 +1,7 @@
 """Backup and restore of an operator's data directory.
 
 A backup is one SQLite file: a consistent snapshot of the store, with the directory's other files in the
-table `files`. It holds the private key and the private document.
+table `files`, and a checksum of both. It holds the private key and the private document.
 """
 
 import contextlib
@@ -10,25 +10,24 @@ import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 
-import msgspec
-
+from chanmesh.agent import backup_checks as checks
 from chanmesh.agent.directory import OperatorDirectory
-from chanmesh.agent.store import (
-    DatabaseReader,
-    StorageError,
-    lock_directory,
-    read_store_owner,
-    remove_wal_files,
-)
+from chanmesh.agent.store import StorageError, lock_directory, read_store_owner, remove_wal_files
 from chanmesh.core.agent import Agent
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
-from chanmesh.errors import ConflictError, InputError
-from chanmesh.files import sync_path, write_private_file
-from chanmesh.migration.store import ConvertedStore
+from chanmesh.errors import ChanmeshError, ConflictError, InputError
+from chanmesh.files import (
+    create_temporary_file,
+    publish_file,
+    resolve_output_path,
+    sync_path,
+    write_private_file,
+)
 from chanmesh.net import pki
 
 # The identity file is last, because it marks a directory as enrolled.
-_FILE_NAMES = (pki.AUTHORITY_FILE, pki.COORDINATORS_FILE, "api-token", pki.IDENTITY_FILE)
+_FILE_NAMES = (pki.AUTHORITY_FILE, pki.COORDINATORS_FILE, checks.TOKEN_FILE, pki.IDENTITY_FILE)
+_READ_ERRORS = (sqlite3.Error, ChanmeshError, OSError, KeyError, ValueError, TypeError)
 
 
 def _open_existing(path: Path, mode: str) -> contextlib.closing[sqlite3.Connection]:
@@ -39,40 +38,35 @@ def _open_existing(path: Path, mode: str) -> contextlib.closing[sqlite3.Connecti
 @contextlib.contextmanager
 def _copy_database(source: sqlite3.Connection, path: Path) -> Iterator[tuple[sqlite3.Connection, Path]]:
     """Yield a snapshot of `source` in a temporary file beside `path`."""
-    temporary_path = path.with_name(f".{path.name}.{os.getpid()}")
-    os.close(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
+    with create_temporary_file(path.parent) as temporary_path, _open_existing(temporary_path, "rw") as copy:
+        source.backup(copy)
+        copy.execute("PRAGMA journal_mode = DELETE")
+        yield copy, temporary_path
+
+
+def _read_files(backup: sqlite3.Connection) -> dict[str, bytes]:
+    return dict(backup.execute("SELECT name, content FROM files"))
+
+
+def _load_earlier_backup(path: Path, directory: OperatorDirectory) -> Agent | None:
+    """Return None if `path` is absent or empty. Raise unless it is a backup of the member in `directory`."""
+    identity, advice = pki.Credentials.load(directory.path).identity, "delete it or choose another path"
     try:
-        with _open_existing(temporary_path, "rw") as copy:
-            source.backup(copy)
-            copy.execute("PRAGMA journal_mode = DELETE")
-            yield copy, temporary_path
-    finally:
-        temporary_path.unlink(missing_ok=True)
-
-
-def _publish_file(temporary_path: Path, path: Path) -> None:
-    sync_path(temporary_path)
-    temporary_path.replace(path)
-    sync_path(path.parent)
-
-
-def _load_agent(connection: sqlite3.Connection, path: Path) -> Agent:
-    """Return the state that a store or backup holds. The agent is never stepped, so it writes nothing."""
-    return Agent(read_store_owner(connection, path), ConvertedStore(DatabaseReader(connection)))
-
-
-def _load_earlier_backup(path: Path, operator: str) -> Agent | None:
-    """Return None if `path` is absent or empty. Raise `InputError` unless it is a backup of `operator`."""
-    with contextlib.suppress(sqlite3.Error, StorageError, OSError, msgspec.DecodeError):
         if not path.exists() or not path.stat().st_size:
             return None
         with _open_existing(path, "ro") as backup:
-            if (
-                backup.execute("SELECT 1 FROM files").fetchall()
-                and (agent := _load_agent(backup, path)).operator == operator
-            ):
-                return agent
-    raise InputError(f"{path} exists and is not a backup of {operator!r}; delete it or choose another path")
+            files, agent = _read_files(backup), checks.load_agent(backup, path)
+        cooperative_id = pki.parse_cooperative_id(files[pki.AUTHORITY_FILE])
+        generation = checks.parse_identity_file(files[pki.IDENTITY_FILE]).generation
+    except _READ_ERRORS as error:
+        raise InputError(f"{path} exists and is not a backup of {identity.name!r}; {advice}") from error
+    if agent.operator != identity.name:
+        raise InputError(f"{path} exists and is not a backup of {identity.name!r}; {advice}")
+    if cooperative_id != pki.read_cooperative_id(directory.path):
+        raise InputError(f"{path} is a backup of {identity.name!r} in another cooperative; {advice}")
+    if generation > identity.generation:
+        raise ConflictError(f"{path} holds a key that has replaced the one in {directory.path}; {advice}")
+    return agent
 
 
 def _check_snapshot(snapshot: Agent, earlier: Agent | None, backup_path: Path) -> None:
@@ -96,51 +90,99 @@ def create_backup(directory: OperatorDirectory, backup_path: Path) -> tuple[str,
     operator = directory.read_operator()
     if not directory.store_path.exists():
         raise InputError(f"{directory.store_path} does not exist, so there is no document to back up")
-    if backup_path.resolve().parent == directory.path.resolve():
+    try:
+        backup_path = resolve_output_path(backup_path)
+    except OSError as error:
+        raise InputError(f"{backup_path}: {error.strerror}") from error
+    if backup_path.parent == directory.path.resolve():
         raise InputError(f"{backup_path} is inside the data directory; choose a path on another disk")
-    earlier = _load_earlier_backup(backup_path, operator)
+    earlier = _load_earlier_backup(backup_path, directory)
     try:
         with (
             _open_existing(directory.store_path, "rw") as store,
             _copy_database(store, backup_path) as (copy, temporary_path),
         ):
-            _check_integrity(copy, directory.store_path)
-            snapshot = _load_agent(copy, directory.store_path)
+            checks.check_integrity(copy, directory.store_path)
+            snapshot = checks.load_agent(copy, directory.store_path)
             _check_snapshot(snapshot, earlier, backup_path)
+            files = {name: (directory.path / name).read_bytes() for name in _FILE_NAMES}
+            checks.check_credentials(files, copy, snapshot.operator)
+            if earlier is not None:
+                checks.check_rows(copy, snapshot)
             copy.execute("CREATE TABLE files (name TEXT PRIMARY KEY, content BLOB NOT NULL)")
-            files = [(name, (directory.path / name).read_bytes()) for name in _FILE_NAMES]
-            copy.executemany("INSERT INTO files VALUES (?, ?)", files)
+            copy.executemany("INSERT INTO files VALUES (?, ?)", files.items())
+            checksum = checks.compute_checksum(copy)
+            copy.execute("INSERT INTO files VALUES (?, ?)", (checks.CHECKSUM_NAME, checksum))
             copy.close()
-            _publish_file(temporary_path, backup_path)
-    except (sqlite3.Error, OSError, msgspec.DecodeError) as error:
+            publish_file(temporary_path, backup_path)
+    except (sqlite3.Error, OSError, StorageError) as error:
         raise StorageError(f"cannot back up {directory.path} to {backup_path}: {error}") from error
     return operator, snapshot.saved_revision
+
+
+def _verify_backup(backup: sqlite3.Connection, path: Path) -> tuple[str, dict[str, bytes]]:
+    """Return the operator and the files of an intact backup. Otherwise raise one of `_READ_ERRORS`."""
+    operator = read_store_owner(backup, path)
+    checks.check_file_size(backup, path)
+    checks.check_integrity(backup, path)
+    files = _read_files(backup)
+    has_checksum = bool(files.keys() - _FILE_NAMES)
+    if has_checksum and files.get(checks.CHECKSUM_NAME) != checks.compute_checksum(backup):
+        raise StorageError("its content does not match its checksum")
+    agent = checks.load_agent(backup, path)
+    checks.check_credentials(files, backup, operator)
+    if not has_checksum:
+        checks.check_rows(backup, agent)
+    return operator, files
+
+
+def _list_damaged_credentials(
+    directory: OperatorDirectory, backup_path: Path, operator: str, cooperative_id: bytes
+) -> dict[str, ChanmeshError]:
+    """Return the error of each file that cannot be loaded. Raise if `directory` is not that of `operator`."""
+    if (directory.path / pki.AUTHORITY_KEY_FILE).exists():
+        raise InputError(f"{directory.path} is a coordinator's directory")
+    errors: dict[str, ChanmeshError] = {}
+    enrolled, enrolled_id = operator, cooperative_id
+    try:
+        enrolled = directory.read_operator() if directory.is_enrolled else operator
+    except ChanmeshError as error:
+        errors[pki.IDENTITY_FILE] = error
+        with contextlib.suppress(*_READ_ERRORS), _open_existing(directory.store_path, "rw") as store:
+            enrolled = read_store_owner(store, directory.store_path)
+    try:
+        if (directory.path / pki.AUTHORITY_FILE).exists():
+            enrolled_id = pki.read_cooperative_id(directory.path)
+    except ChanmeshError as error:
+        errors[pki.AUTHORITY_FILE] = error
+    if enrolled != operator:
+        raise InputError(f"{backup_path} is a backup of {operator!r}; {directory.path} is for {enrolled!r}")
+    if enrolled_id != cooperative_id:
+        raise InputError(f"{backup_path} is a backup from another cooperative than that of {directory.path}")
+    for failure in errors.values():
+        if isinstance(failure.__cause__, PermissionError):
+            raise failure  # The file may be intact.
+    return errors
 
 
 def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: bool = False) -> str:
     """Restore into a directory whose agent is stopped, and return the operator's name.
 
     Existing credentials and an existing token are kept, because they are at least as new as the backup's.
-    With `is_forced`, an existing store is replaced.
+    With `is_forced`, an existing store is replaced, and so are credentials that cannot be loaded.
     """
     with contextlib.ExitStack() as resources:
         try:
             backup = resources.enter_context(_open_existing(backup_path, "ro"))
-            operator = read_store_owner(backup, backup_path)
-            _check_integrity(backup, backup_path)
-            files = dict(backup.execute("SELECT name, content FROM files"))
-            contents = [(directory.path / name, files[name]) for name in _FILE_NAMES]
-            cooperative_id = pki.parse_cooperative_id(files[pki.AUTHORITY_FILE])
-        except (sqlite3.Error, StorageError, KeyError, ValueError) as error:
+            backup.execute("BEGIN")  # The copy below reads the snapshot that is verified here.
+            operator, files = _verify_backup(backup, backup_path)
+        except _READ_ERRORS as error:
             raise InputError(f"{backup_path} is not a usable backup: {error}") from error
-        if directory.is_enrolled and (enrolled := directory.read_operator()) != operator:
+        cooperative_id = pki.parse_cooperative_id(files[pki.AUTHORITY_FILE])
+        damaged = _list_damaged_credentials(directory, backup_path, operator, cooperative_id)
+        if damaged and not is_forced:
             raise InputError(
-                f"{backup_path} is a backup of {operator!r}; {directory.path} is for {enrolled!r}"
-            )
-        has_authority = (directory.path / pki.AUTHORITY_FILE).exists()
-        if has_authority and pki.read_cooperative_id(directory.path) != cooperative_id:
-            raise InputError(
-                f"{backup_path} is a backup from another cooperative than that of {directory.path}"
+                f"{directory.path / min(damaged)}: cannot load; pass --force to replace it by the backup's"
             )
         try:
             directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -150,25 +192,21 @@ def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: b
                     f"{directory.store_path} exists and may hold newer revisions; pass --force to replace it"
                 )
             directory.path.chmod(0o700)
-            with _copy_database(backup, directory.store_path) as (copy, temporary_path):
+            store_path = resolve_output_path(directory.store_path)
+            with _copy_database(backup, store_path) as (copy, temporary_path):
                 copy.execute("DROP TABLE files")
                 copy.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (RESTORED_KEY.encode(), b"1"))
                 copy.close()
+                sync_path(temporary_path)
                 # In this order, a crash leaves no store, never one without its log.
-                directory.store_path.unlink(missing_ok=True)
-                remove_wal_files(directory.store_path)
-                sync_path(directory.path)
-                _publish_file(temporary_path, directory.store_path)
-            for path, content in contents:
-                if not path.exists():
-                    write_private_file(path, content)
+                store_path.unlink(missing_ok=True)
+                remove_wal_files(store_path)
+                sync_path(store_path.parent)
+                publish_file(temporary_path, store_path)
+            for name in _FILE_NAMES:
+                if name in damaged or not (directory.path / name).exists():
+                    write_private_file(directory.path / name, files[name])
             sync_path(directory.path.absolute().parent)
         except (sqlite3.Error, OSError) as error:
             raise StorageError(f"cannot restore into {directory.path}: {error}") from error
     return operator
-
-
-def _check_integrity(connection: sqlite3.Connection, path: Path) -> None:
-    (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
-    if verdict != "ok":
-        raise StorageError(f"{path} is corrupt: {verdict}")

@@ -89,9 +89,13 @@ def read_store_owner(connection: sqlite3.Connection, path: Path) -> str:
     return str(connection.execute("SELECT operator FROM owner").fetchone()[0])
 
 
+def read_cooperative_id(connection: sqlite3.Connection) -> bytes | None:
+    return DatabaseReader(connection).get(_COOPERATIVE_KEY)
+
+
 def bind_cooperative(connection: sqlite3.Connection, path: Path, cooperative_id: bytes) -> None:
     """Raise `StorageError` for another cooperative's store, whose epochs would look like lost ones."""
-    stored = DatabaseReader(connection).get(_COOPERATIVE_KEY)
+    stored = read_cooperative_id(connection)
     if cooperative_id and stored is None:
         connection.execute("INSERT INTO entries VALUES (?, ?)", (_COOPERATIVE_KEY.encode(), cooperative_id))
     elif cooperative_id and stored != cooperative_id:

@@ -2,17 +2,27 @@
 
 import asyncio
 import gzip
+import io
 import time
 import zlib
 from pathlib import Path
 
 import msgspec
 
+from chanmesh.coordinator.administration import Administration
 from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Registry
-from chanmesh.coordinator.tables import CORE_PREFIX, INVITATION_TABLE, MEMBER_TABLE, REVOCATION_TABLE
+from chanmesh.coordinator.tables import (
+    CORE_PREFIX,
+    INVITATION_TABLE,
+    MEMBER_TABLE,
+    REVOCATION_TABLE,
+    select_core_rows,
+)
+from chanmesh.core.leader import Leader
 from chanmesh.core.leader.rows import RESTORED_KEY
-from chanmesh.errors import ConflictError, InputError
-from chanmesh.files import write_private_file
+from chanmesh.errors import ChanmeshError, ConflictError, InputError
+from chanmesh.files import create_temporary_file, publish_file, resolve_output_path
+from chanmesh.migration.registry import convert_registry
 from chanmesh.net.pki import Authority
 
 _RESTORE_ADDRESS = "restore.invalid:1"
@@ -40,13 +50,14 @@ def encode_backup(rows: dict[str, bytes], authority: Authority) -> bytes:
 
 def write_backup(path: Path, content: bytes) -> None:
     """Write the encoded backup `content`. An existing file must be a backup that `content` supersedes."""
+    path = resolve_output_path(path)
+    backup = _decode_backup(io.BytesIO(content), "the coordinator's reply")
     if path.exists() and path.stat().st_size:
         advice = "delete it or choose another path"
         try:
-            existing = _decode_file(path)
+            existing = _decode_backup(path, str(path))
         except InputError as error:
             raise InputError(f"{path} exists and is not a backup of a registry; {advice}") from error
-        backup = msgspec.msgpack.decode(gzip.decompress(content), type=Backup)
         if existing.authority_hash != backup.authority_hash:
             raise InputError(f"{path} is a backup of another cooperative; {advice}")
         if missing := existing.list_operators() - backup.list_operators():
@@ -54,27 +65,41 @@ def write_backup(path: Path, content: bytes) -> None:
                 f"{path} holds operators that the running registry has lost ({len(missing)}, such as "
                 f"{min(missing)!r}); restore it, {advice}"
             )
-    write_private_file(path, content)
+    with create_temporary_file(path.parent) as temporary_path:
+        temporary_path.write_bytes(content)
+        publish_file(temporary_path, path)
 
 
-def _decode_file(path: Path) -> Backup:
+def _decode_backup(source: Path | io.BytesIO, name: str) -> Backup:
     try:
-        with gzip.open(path) as file:
+        with gzip.open(source) as file:
             if file.read(len(_SIGNATURE)) != _SIGNATURE:
                 raise msgspec.DecodeError("the file has another format")
             backup = msgspec.msgpack.decode(_SIGNATURE + file.read(), type=Backup)
     except (OSError, EOFError, zlib.error, msgspec.DecodeError) as error:
-        raise InputError(f"{path}: not a complete registry backup: {error}") from error
+        raise InputError(f"{name}: not a complete registry backup: {error}") from error
     if backup.format_version != FORMAT_VERSION:
-        raise InputError(f"{path}: format version is {backup.format_version}, expected {FORMAT_VERSION}")
+        raise InputError(f"{name}: format version is {backup.format_version}, expected {FORMAT_VERSION}")
     return backup
 
 
 def read_backup(path: Path, authority: Authority) -> Backup:
-    backup = _decode_file(path)
+    backup = _decode_backup(path, str(path))
     if backup.authority_hash != authority.cooperative_id:
         raise InputError(f"{path}: the backup belongs to another cooperative")
+    try:
+        _load_rows(backup.rows, authority)
+    except (ChanmeshError, msgspec.DecodeError, KeyError, ValueError, TypeError) as error:
+        raise InputError(f"{path}: this release cannot load the backup: {error}") from error
     return backup
+
+
+def _load_rows(rows: dict[str, bytes], authority: Authority) -> None:
+    """Load `rows` as a leader does, without writing anything."""
+    core_rows = select_core_rows(rows)
+    converted = core_rows | convert_registry(core_rows)[0]
+    Leader({key: row for key, row in converted.items() if row is not None}, 0.0)
+    Administration(rows, {}, authority)
 
 
 async def restore_backup(backup: Backup, registry: Registry) -> None:

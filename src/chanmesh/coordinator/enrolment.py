@@ -82,7 +82,7 @@ async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) ->
     pending_path = path / "pending-key.pem"
     try:
         if (path / pki.IDENTITY_FILE).exists():
-            operator = pki.Credentials.load(path).operator
+            operator = _read_enrolled_operator(path)
             if operator != token.operator:
                 raise InputError(f"{path} belongs to {operator!r}, but the token is for {token.operator!r}")
         stored_id = pki.read_cooperative_id(path) if (path / pki.AUTHORITY_FILE).exists() else None
@@ -110,9 +110,22 @@ async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) ->
 
     reply = await _try_replicas(token.coordinators, enrol_at, timeout_s)
     certificate, policy = msgspec.msgpack.decode(reply, type=tuple[bytes, Policy])
+    credentials = pki.Credentials(path, key, certificate)
+    if (credentials.operator, credentials.identity.public_key) != (token.operator, request.public_key):
+        raise ChanmeshError(f"the coordinator's certificate is not for the new key of {token.operator!r}")
     save_band_plan(path, policy.band_plan)
-    pki.Credentials(path, key, certificate).save(policy.authority_pem, token.coordinators)
+    credentials.save(policy.authority_pem, token.coordinators)
     pending_path.unlink()
+
+
+def _read_enrolled_operator(path: Path) -> str:
+    try:
+        return pki.Credentials.load(path).operator
+    except ChanmeshError as error:
+        raise InputError(
+            f"{path / pki.IDENTITY_FILE}: cannot load ({error.__cause__}); if it is damaged, delete it and "
+            "repeat the command"
+        ) from error
 
 
 async def leave_cooperative(path: Path, timeout_s: float = 30.0) -> None:

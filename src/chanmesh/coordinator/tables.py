@@ -14,6 +14,10 @@ MEMBER_TABLE = "member"
 REVOCATION_TABLE = "revocation"
 
 
+def select_core_rows(stored: Mapping[str, bytes]) -> dict[str, bytes]:
+    return {key[len(CORE_PREFIX) :]: row for key, row in stored.items() if key.startswith(CORE_PREFIX)}
+
+
 class Table(MutableMapping[str, Row]):
     """Holds one table in memory, and records every change in `writes` for the next commit."""
 

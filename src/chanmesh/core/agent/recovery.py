@@ -154,6 +154,7 @@ class StoreRecovery:
         if lost > header.lost_revision and lost >= max(header.replacement, header.in_force.number):
             self._context.counters["lost_revision_count"] += 1
             header.lost_revision = lost
+            self._context.transaction.require_sync()  # `backup` reads the loss from the disk.
             # A recovering registry may name revisions from before a replacement that has no state yet.
             is_old = update.standing is _UNREPORTED and header.replacement and not header.state_epoch
             if self._is_replaced or is_old:

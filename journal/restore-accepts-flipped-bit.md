@@ -1,0 +1,13 @@
+# One flipped bit in a backup made two neighbours `solved` on one channel
+
+**Found by** the `leads` tester (a model). A flip in a stored channel was restored, and reported as the result.
+
+**Cause.** A backup had no checksum.
+
+**Fix.** The table `files` holds a SHA-256 of the schema, the rows and the files. An older backup is refused if its channels in
+force contradict its document, a link or its last result.
+
+**Limit.** In a backup of 0.5.0 or earlier, a flip that leaves a valid value with no second copy, such as an unused channel of a
+list, cannot be detected.
+
+**Test.** `tests/agent/test_backup_verification.py::test_flipped_channel_is_refused`.
