@@ -1,6 +1,7 @@
 """The saved revisions that are not in force. Those that last are stored, so that a new leader knows them."""
 
 from collections.abc import Callable, Mapping, Sequence
+from operator import attrgetter
 from typing import cast
 
 from chanmesh.core.leader.registry_state import RegistryState
@@ -18,10 +19,30 @@ class ChangeTable:
         self._wall_clock = wall_clock
         self._stored = Table(registry.transaction, "change/", str, PendingChange)
         self.pending = dict(self._stored)
+        self._dropped = Table(registry.transaction, "dropped/", str, tuple[int, Revision])
+        """The newest revision that a removal or a recovery dropped, after the `state_epoch` that it left."""
 
     def get_saved(self, operator: str) -> Revision:
         change = self.pending.get(operator)
         return NO_REVISION if change is None else change.revision
+
+    def get_newest(self, operator: str) -> Revision:
+        """Return the saved revision, or a later dropped one, so that a store can tell that it lacks it."""
+        saved, (state_epoch, dropped) = (
+            self.get_saved(operator),
+            self._dropped.get(operator, (0, NO_REVISION)),
+        )
+        is_current = state_epoch == self._registry.get_record(operator).state_epoch
+        return dropped if is_current and dropped.number > saved.number else saved
+
+    def drop_change(self, operator: str, state_epoch: int) -> None:
+        """Keep only the name of the newest revision, for as long as the record has `state_epoch`."""
+        record = self._registry.get_record(operator)
+        newest = max(self.get_newest(operator), record.refuted, record.in_force, key=attrgetter("number"))
+        if operator in self.pending or self._dropped.get(operator) != (state_epoch, newest.whole):
+            self.remove_change(operator)
+            if newest.number > (record.in_force.number if state_epoch else 0):
+                self._dropped.put(operator, (state_epoch, newest.whole))
 
     def add_revision(self, operator: str, revision: Revision) -> None:
         change = self.pending.get(operator)
@@ -39,6 +60,7 @@ class ChangeTable:
     def remove_change(self, operator: str) -> None:
         self.pending.pop(operator, None)
         self._stored.remove(operator)
+        self._dropped.remove(operator)
 
     @property
     def has_unstored(self) -> bool:

@@ -75,8 +75,8 @@ class RegistryRecovery:
         self._sessions.republish(self._sessions.sessions)
         for operator in list(self._registry.records):
             self._apply_event(operator, Event.REGISTRY_BEHIND, unconfirmed=())
-        for operator in list(self._changes.pending):
-            self._changes.remove_change(operator)
+        for operator in self._changes.pending | self._registry.refuted:
+            self._changes.drop_change(operator, self._registry.get_record(operator).state_epoch)
 
     def on_sync(self, operator: str, sync: Sync, is_new_session: bool) -> None:
         registry, record = self._registry, self._registry.get_record(operator)

@@ -104,7 +104,7 @@ class Leader:
                 attempt.detach_requests.append(operator)
             elif operator in attempt.listeners:
                 self._attempts.close_attempt(attempt, Outcome.ABORTED)
-        self._changes.remove_change(operator)
+        self._changes.drop_change(operator, state_epoch=0)
         self._registry.remove_member(operator)
 
     def set_band_plan_version(self, version: int) -> None:

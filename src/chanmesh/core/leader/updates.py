@@ -36,7 +36,7 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
             record.state_epoch,
             record.in_force,
             record.refuted,
-            changes.get_saved(operator),
+            changes.get_newest(operator),
             registry.timeline.list_changes_after(previous),
             registry.list_resets_after(previous),
             header.is_held,
