@@ -387,7 +387,7 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     is_diverged: bool = False
     """This registry did not decide `previous_epoch`, so the log does not continue the agent's state."""
     state_vote: bytes = b""
-    """With `UNREPORTED`: the id of the vote that `state_epoch` committed, which the agent may have missed."""
+    """After a gap: the id of the vote that `state_epoch` committed, which the agent may have missed."""
 
 
 AgentMessage = Sync | Vote | Progress | Abort | Rechecked

@@ -23,6 +23,7 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
             registry.mark_volatile(operator)
         vote = votes.get(global_attempt) if global_attempt else None
         announced = [each.id for each in attempts.list_initiated(operator) if each.id.is_joint]
+        has_gap = Standing.UNREPORTED in (record.standing, session.sync.standing)
         update = Update(
             header.cluster_id,
             version,
@@ -51,7 +52,7 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
             vote.vote_id if vote is not None and vote.number == KEPT_VOTE_NUMBER else b"",
             standing=registry.get_standing(operator),
             is_diverged=not registry.has_decided(previous),
-            state_vote=record.vote_id if record.standing is Standing.UNREPORTED else b"",
+            state_vote=record.vote_id if has_gap or record.truncated_epoch > previous else b"",
         )
         session.closures, session.stale_votes = [], []
         yield operator, update

@@ -87,7 +87,8 @@ class LogReplayer:
         if entry.answer:
             recovery.on_report_answered(entry.answer, entry.epoch)
         if not entry.votes.keys() <= committed.candidates.keys():
-            recovery.on_foreign_entry(entry.epoch)
+            # A log of format 1 had only the last vote, so the store may have missed earlier ones too.
+            recovery.on_foreign_entry(header.applied_epoch + 1)
         if header.standing is not Standing.UNREPORTED:
             for peer, digest in entry.verified_links.items():
                 if peer in committed.link_digests and digest in (b"", committed.link_digests[peer]):
