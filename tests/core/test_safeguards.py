@@ -502,7 +502,13 @@ def rejoin_with_an_offline_neighbour(patch):
     return cooperative
 
 
-@register_race("fingerprint", replace_result(copies, "compute_fingerprint", ANY), "P1")
+def confirm_every_guess(monkeypatch):
+    """A wrong guess defers the link, which the other end would otherwise list."""
+    replace_result(copies, "compute_fingerprint", ANY)(monkeypatch)
+    replace_result(RegistryState, "_update_deferrers", None)(monkeypatch)
+
+
+@register_race("fingerprint", confirm_every_guess, "P1")
 def replacement_consents_to_more_than_the_lost_document(_):
     cooperative = rejoin_with_an_offline_neighbour({"cells": {"x": {"shared_with": ["a", "c"]}}})
     cooperative.check_promises()

@@ -128,12 +128,17 @@ class HistoryIndex:
                     linked.update(
                         name
                         for name in unverified.difference(decided.deferred)
-                        if self.may_hide_state(name, epoch)
-                        and not self.has_lost_link((operator, name), report.completed_at)
+                        if self.may_hide_state(name, epoch) or self.is_deferred_by(operator, name, epoch)
+                        if not self.has_lost_link((operator, name), report.completed_at)
                     )
                 deferred = (unverified - linked) & list_named_neighbours(report.in_force.document)
                 report = reports[epoch] = self.by_epoch[epoch][operator] = report._replace(deferred=deferred)
             earlier = report
+
+    def is_deferred_by(self, operator: str, neighbour: str, epoch: int) -> bool:
+        """Return whether the revision in force of `neighbour` defers `operator` in `epoch`."""
+        state = self.decisions.find_in_force(neighbour, epoch) or self.by_epoch.get(epoch, {}).get(neighbour)
+        return state is not None and operator in state.deferred
 
     def is_last_before_loss(self, operator: str, report: Report) -> bool:
         """Return whether `report` has the last channels that `operator` had before it lost its disk."""

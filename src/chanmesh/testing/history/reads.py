@@ -82,6 +82,7 @@ def check_retained_channels(history: HistoryIndex) -> Iterator[Violation]:
             if not (
                 history.has_lost_link((operator, neighbour), until)
                 or history.may_hide_state(neighbour, epoch)
+                or history.is_deferred_by(operator, neighbour, epoch)
             ):
                 yield Violation("P1", f"{prefix} has {neighbour!r} unverified, but neither lost its disk")
 

@@ -42,7 +42,10 @@ def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
         for result in history.results.get((operator, epoch.number), ())[:1]:
             yield from _check_channels(history, epoch, result, assignment)
             for peer in result.unverified:
-                is_explained = peer in revision.deferred or history.may_hide_state(peer, epoch.time)
+                is_deferred = peer in revision.deferred or (
+                    peer in epoch.in_force and operator in epoch.in_force[peer].deferred
+                )
+                is_explained = is_deferred or history.may_hide_state(peer, epoch.time)
                 if not (is_explained or _has_lost_state(history, epoch, (operator, peer))):
                     yield f"{operator} has an unverified link to {peer}, but no state was lost"
             if operator not in epoch.refuted:
