@@ -308,7 +308,7 @@ def test_member_that_enrols_again_copies_no_link_from_before_its_revocation():
     cooperative.set_channels("b", [1])
     assert cooperative.wait_for_commit("b", 5)
     cooperative.stop_agent("b")
-    cooperative.clients.save_document(cooperative.documents["a"])
+    cooperative.clients.supply_lost_document("a")
     assert cooperative.wait_for_commit("a", 10)
     assert cooperative.history.epochs[-1].in_force["a"].deferred == ("b",)
 
