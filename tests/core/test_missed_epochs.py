@@ -89,7 +89,8 @@ def test_store_applies_its_committed_vote_that_the_log_has_dropped():
     result = cooperative.read_latest("a")
     assert (result.revision, result.assignment, result.unverified) == (2, committed, ("b",))
     votes.discard()
-    cooperative.check_promises()
+    cooperative.start_agent("b")
+    assert cooperative.read_statuses() == {"solved"}
 
 
 def test_backup_has_no_result_for_the_epochs_whose_votes_a_converted_log_lacks():

@@ -98,7 +98,6 @@ def test_third_member_reveals_a_rollback_of_the_registry_and_of_both_ends():
     cooperative.check_promises()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="n answers 3.5 s before m (docs/protocol.md)")
 def test_member_beside_an_offline_neighbour_stays_protected_until_it_answers_again():
     """The registry and the disks of m and n lose the epoch in which m took the channel of n."""
     cooperative = create_cooperative()

@@ -60,8 +60,8 @@ CONTENTS = {
             ClaimedCell CountingReply CountingRequest
             Echo Plan Probe
             FollowedCell SpaceNogoods SpaceSubscription
-            Abort AuditResult LinkVote Progress ProofReport Rechecked Revision StateSummary Sync Vote
-            Closure LogEntry ProofNotice ReportAnswer Update
+            Abort AuditResult LinkReport LinkVote Progress ProofReport Rechecked Revision StateSummary Sync
+            Vote Closure LogEntry ProofNotice ReportAnswer Update
         """,
     }.items()
     for name in names.split()

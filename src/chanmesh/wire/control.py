@@ -124,6 +124,14 @@ class StateSummary(Struct, frozen=True, array_like=True, gc=False):
     """The last epoch in which the member knew this state to be in force. An earlier record is outdated."""
 
 
+class LinkReport(Struct, frozen=True, array_like=True, gc=False):
+    """All the links of a member in force, for `core.leader.link_comparison`."""
+
+    applied_epoch: Counter
+    digests: dict[OperatorName, Digest]
+    """That of an unverified link is empty."""
+
+
 class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """The agent's state. It opens the session, and the leader answers each with an `Update`."""
 
@@ -170,6 +178,8 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """While it opens a session, unless it has restarted since the last one: the links of `stored_votes`."""
     gap_id: Identifier = b""
     """Drawn whenever the store misses epochs. Two copies of a store may have missed different ones."""
+    link_report: LinkReport | None = None
+    """While it opens a session."""
 
 
 class SkipReason(IntEnum):
@@ -254,6 +264,7 @@ class Rechecked(Struct, frozen=True, array_like=True, tag=4, gc=False):
     """The sender has rechecked its committed state for the nightly run `number`."""
 
     number: Counter
+    link_report: LinkReport | None = None
 
 
 class Outcome(IntEnum):
@@ -314,6 +325,10 @@ class LogEntry(Struct, array_like=True, gc=False):
     """From now on: the neighbours that a lost epoch may have moved (`core.leader.recovery`)."""
     unknown_epoch: int = 0
     """From that epoch until this one, an unapplied result may lack such a neighbour, so there is none."""
+    listed_epoch: int = 0
+    """From that one of those epochs on, no disk has given a result, so the results list `unconfirmed`."""
+    differing_links: list[str] = []
+    """The neighbours that hold another link than the member, which is therefore unverified."""
 
 
 ALL_MEMBERS = ""

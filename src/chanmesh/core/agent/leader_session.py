@@ -115,6 +115,7 @@ class LeaderSession:
             (header.standing, context.revisions.saved, is_available, context.history.unbound_count),
             header.applied_epoch if self._recovery.is_report_due else None,
             header.state_epoch if context.committed.link_digests else None,
+            context.committed.is_in_force and context.committed.fingerprint == b"",
             (is_stopped and self._change.state, self._change.waiting_for),
             reports and (reports, header.refuted, header.state_epoch),
         )
@@ -191,6 +192,7 @@ class LeaderSession:
             session_id=self.id,
             voted_peers=tuple(sorted(voted_peers)) if self.id and not self.is_answered else None,
             gap_id=header.gap_id if self._recovery.is_report_due else b"",
+            link_report=None if self.is_answered else committed.build_link_report(),
         )
 
     def _collect_reports(self, applied_epoch: int) -> list[AgentMessage]:

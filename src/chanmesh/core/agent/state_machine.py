@@ -388,7 +388,7 @@ class Agent:
                 self.counters["recheck_failure_count"] += 1
                 self._recovery.on_gap(self.applied_epoch + 1, is_state_lost=True)
                 self.attempts.leave_all_attempts()
-        self._context.output.control_messages.append(Rechecked(number))
+        self._context.output.control_messages.append(Rechecked(number, self._committed.build_link_report()))
 
     def _apply_reachability(self, now: float) -> None:
         peers, senders = self._context.peers, (each[0] for each in chain(self._messages, self._copy_messages))

@@ -55,6 +55,13 @@ class CommitRule:
         versions, keys = self._versions.get(operator, {}), get_written_keys(vote)
         return any(versions.get(key, 0) > vote.applied_epoch for key in (versions if keys is None else keys))
 
+    def get_link_epoch(self, operator: str, peer: str) -> int:
+        """Return an epoch after which none has written the link that `operator` holds to `peer`."""
+        return max(self._floors.get(operator, 0), self._versions.get(operator, {}).get(peer, 0))
+
+    def record_link_write(self, operator: str, peer: str, epoch: int) -> None:
+        self._versions.setdefault(operator, {})[peer] = epoch
+
     def is_balanced(self, votes: Mapping[str, Vote]) -> bool:
         for operator, vote in votes.items():
             for peer, link in vote.links.items():

@@ -16,11 +16,11 @@ BACKLOG_REPORT_DURATION_S = 25.0
 
 
 class AttemptDecider:
-    def __init__(self, tables: LeaderTables, recovery: RegistryRecovery) -> None:
+    def __init__(self, tables: LeaderTables, recovery: RegistryRecovery, rule: CommitRule) -> None:
         self._registry, self._sessions, self._attempts, self._proofs, self._changes, *_ = tables
         self._options, self._counters = tables.options, tables.counters
         self._recovery = recovery
-        self._rule = CommitRule(self._registry)
+        self._rule = rule
 
     def handle_sync(self, operator: str, sync: Sync, is_new_session: bool, now: float) -> None:
         attempts = self._attempts

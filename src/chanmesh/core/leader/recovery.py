@@ -55,6 +55,18 @@ class RegistryRecovery:
         """Each member's unmatched link digests, with the state epoch that they belong to."""
         self._batch_at = self._quiet_at = -inf
         self._is_copying = False
+        self._first_epoch = self._registry.header.epoch + 1
+        self._released: set[str] = set()
+        """The members that this leader has let have updates, so that they may have reported its epochs."""
+        self._unlisted = {
+            name: None
+            for name, record in self._registry.records.items()
+            if record.standing is _LOST and self._has_unknown_neighbours(name)
+        }
+        """The members that lost a state whose neighbours the registry does not know."""
+
+    def _has_unknown_neighbours(self, operator: str) -> bool:
+        return self._registry.is_in_force(operator) and not self._registry.has_summary(operator)
 
     def _apply_event(self, operator: str, event: Event, **fields: object) -> None:
         self._registry.update_record(operator, standing=TRANSITIONS[event], **fields)
@@ -89,9 +101,12 @@ class RegistryRecovery:
         session = self._sessions.sessions[operator]
         if is_new_session and record.state_epoch and sync.voted_peers != ():
             # This store has passed the check for each term of which it has reported an epoch.
-            session.unchecked_epoch = registry.find_term_start(max(sync.applied_epoch, record.volatile_epoch))
+            volatile_epoch = record.volatile_epoch if sync.applied_epoch >= record.durable_epoch else 0
+            session.unchecked_epoch = registry.find_term_start(max(sync.applied_epoch, volatile_epoch))
             named = set(registry.find_neighbours(operator) or ()) if session.unchecked_epoch else set()
             session.unconfirmed = list(named.intersection(sync.voted_peers or named))
+        if not session.unchecked_epoch:
+            self._released.add(operator)
         if session.unchecked_epoch or sync.summary or sync.link_digests or operator in self._digests:
             self._pending[operator] = None
 
@@ -113,16 +128,24 @@ class RegistryRecovery:
     def _check_rollback(self, operator: str, session: MemberSession, now: float) -> None:
         """Have a restarted member or a voter list its unconfirmed neighbours, before it gets any update."""
         registry, sessions = self._registry, self._sessions
-        peers = session.unconfirmed = registry.select_unconfirmed(session.unconfirmed)
+        peers = registry.select_unconfirmed(session.unconfirmed)
         is_voter = session.sync.voted_peers is not None  # Its change must not wait longer than the others.
         deadline = sessions.commit_delay_deadline if is_voter else sessions.reconnect_deadline
-        if peers and now < (deadline or now):
+        # A neighbour that gets no update yet cannot tell its operator that a rollback undid its channels.
+        is_withheld = (
+            each and each.unchecked_epoch for each in map(sessions.sessions.get, session.unconfirmed)
+        )
+        if now < (deadline or now) and (peers or any(is_withheld)):
             self._pending[operator] = None  # After a restart of everything, most are about to connect.
             return
         if peers or session.unchecked_epoch < registry.header.base_epoch:
             registry.update_unconfirmed(operator, peers)
-            registry.open_entry(operator).unknown_epoch = session.unchecked_epoch
-        session.unchecked_epoch = 0
+            entry = registry.open_entry(operator)
+            entry.unknown_epoch = session.unchecked_epoch
+            if operator not in self._released:
+                entry.listed_epoch = max(entry.unknown_epoch, self._first_epoch, registry.header.base_epoch)
+        session.unchecked_epoch, session.unconfirmed = 0, []
+        self._released.add(operator)
         self._sessions.add_recipients((operator,))
 
     def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
@@ -139,7 +162,9 @@ class RegistryRecovery:
                 self._answer_report(operator, sync, sync.summary)
         elif (sync.standing, sync.state_epoch) == (record.standing, record.state_epoch):
             if sync.summary is not None and record.state_epoch and record.standing is _CURRENT:
-                registry.set_in_force(operator, record.state_epoch, sync.summary)
+                registry.set_in_force(operator, record.state_epoch, sync.summary, record.vote_id)
+                self._unlisted = dict.fromkeys(filter(self._has_unknown_neighbours, self._unlisted))
+                self._pending |= self._unlisted
             self._compare_digests(operator, sync)
 
     def _answer_report(self, operator: str, sync: Sync, summary: StateSummary) -> None:
@@ -173,6 +198,10 @@ class RegistryRecovery:
             # Only a store with a gap of its own can lack the link of a neighbour that it does not name.
             may_share = named is None and registry.is_in_force(operator)
             entry.possible_links |= dict.fromkeys(registry.list_members_naming(operator), may_share)
+            if may_share:  # Any member whose neighbours are unknown too may rely on the lost state.
+                others = filter(self._has_unknown_neighbours, registry.records)
+                entry.possible_links |= {name: True for name in others if name != operator}
+                self._unlisted[operator] = None
         for peer in named or ():
             is_reported = registry.get_standing(peer) is not _UNREPORTED
             if registry.is_in_force(peer) or registry.get_standing(peer) is not _CURRENT:
@@ -186,11 +215,20 @@ class RegistryRecovery:
     def _compare_digests(self, operator: str, sync: Sync) -> None:
         registry, unmatched, held_epoch = self._registry, {}, self._registry.get_record(operator).held_epoch
         named = set(registry.find_neighbours(operator) or ()) if sync.link_digests else set()
+        is_unlisted = sync.standing is _LOST and self._has_unknown_neighbours(operator)
+        naming = set(registry.list_members_naming(operator)) if is_unlisted else set()
         for peer, digest in sync.link_digests.items():
             state_epoch, others = self._digests.get(peer) or (0, {})
             record = registry.get_record(peer)
             is_current = record.standing is _CURRENT and record.state_epoch == state_epoch
             is_dropped = sync.standing is _CURRENT and peer not in named and peer not in registry.records
+            # No constraint binds on a link whose other end shares no cell.
+            is_dropped |= (
+                is_unlisted
+                and record.standing is _CURRENT
+                and registry.has_summary(peer)
+                and peer not in naming
+            )
             if is_current and digest and others.get(operator) == digest:
                 del others[operator]
                 registry.open_entry(operator).verified_links[peer] = digest

@@ -65,7 +65,10 @@ class RegistryState:
         self._listers: defaultdict[str, set[str]] = defaultdict(set)
         """For each other name, the members that may list it as unverified."""
         self._outdated_listers: set[str] = set()
+        self._deferrers: defaultdict[str, set[str]] = defaultdict(set)
+        """For each name, the members whose revision in force defers it."""
         for name, record in self.records.items():
+            self._update_deferrers(name, NO_REVISION, record.in_force)
             for peer in record.unconfirmed:
                 self._listers[peer].add(name)
 
@@ -86,8 +89,11 @@ class RegistryState:
         """After a recovery, any name may be a member with channels, until it reports or is removed."""
         if (record := self.records.get(operator)) is not None:
             return record.standing
-        is_known = self._reset_epochs.get(operator, 0) >= self.header.base_epoch
+        is_known = self.get_reset_epoch(operator) >= self.header.base_epoch
         return Standing.CURRENT if is_known else Standing.UNREPORTED
+
+    def get_reset_epoch(self, operator: str) -> int:
+        return self._reset_epochs.get(operator, 0)
 
     def get_fingerprint(self, operator: str) -> bytes:
         return self.get_record(operator).fingerprint if operator in self._neighbours else b""
@@ -101,6 +107,13 @@ class RegistryState:
         encoded = encode(operator)
         rows = self._neighbours.items()
         return [name for name, row in rows if encoded in bytes(row) and operator in decode(row)]
+
+    def has_summary(self, operator: str) -> bool:
+        """Return whether the neighbours of `operator` are known. Releases before 0.4.0 stored none."""
+        return operator in self._neighbours
+
+    def list_members_deferring(self, operator: str) -> list[str]:
+        return sorted(self._deferrers.get(operator, ()))
 
     def get_head_epoch(self, operator: str) -> int:
         """Return the last epoch that concerned `operator`."""
@@ -181,6 +194,7 @@ class RegistryState:
         if not self.is_in_force(operator):
             self.resend_exclusions(operator)
         self.confirm_member(operator)
+        self._update_deferrers(operator, self.get_record(operator).in_force, summary.in_force)
         self.update_record(
             operator,
             state_epoch=state_epoch,
@@ -191,11 +205,23 @@ class RegistryState:
         )
         if summary.neighbours is not None:
             self._neighbours.put(operator, Raw(encode(summary.neighbours)))
+            if self._deferrers.get(operator):
+                self._outdated_listers.add(operator)
+
+    def _update_deferrers(self, operator: str, old: Revision, new: Revision) -> None:
+        for peer in set(old.deferred).symmetric_difference(new.deferred):
+            self._deferrers[peer] ^= {operator}
+            self._outdated_listers.add(peer)
 
     def update_unconfirmed(self, operator: str, peers: Iterable[str] = ()) -> None:
-        """Have `operator` list `peers` too, and no confirmed name."""
-        listed = self.get_record(operator).unconfirmed
-        names = tuple(sorted(self.select_unconfirmed({*listed, *peers})))
+        """Have `operator` list `peers` too, and no confirmed name unless that defers their link.
+
+        The constraints of a deferred link may bind each cell that `operator` shares, and nobody checks them.
+        """
+        listed, deferring = self.get_record(operator).unconfirmed, self._deferrers.get(operator, set())
+        if deferring:
+            deferring = deferring.intersection(self.find_neighbours(operator) or ())
+        names = tuple(sorted(deferring.union(self.select_unconfirmed({*listed, *peers}))))
         if names != listed:
             self.update_record(operator, unconfirmed=names)
             self.open_entry(operator).unconfirmed = names
@@ -246,6 +272,7 @@ class RegistryState:
             self.open_entry(operator).complete_after = record.truncated_epoch
         else:
             self.truncate_log(operator, self.header.epoch)
+        self._update_deferrers(operator, record.in_force, NO_REVISION)
         self.records.remove(operator)
         self._neighbours.remove(operator)
 
@@ -297,11 +324,11 @@ class RegistryState:
         self._logs[operator].append(entry)
         self._log_bytes[operator] += len(encode(entry)) + _LOG_ROW_OVERHEAD_BYTES
 
-    def mark_volatile(self, operator: str) -> None:
+    def mark_volatile(self, operator: str, durable_epoch: int) -> None:
         """An agent whose disk fails reports epochs from memory, so it must be able to replay them."""
         epoch = self.get_record(operator).volatile_epoch
         if not epoch or self.find_term_start(epoch):
-            self.update_record(operator, volatile_epoch=self.header.epoch)
+            self.update_record(operator, volatile_epoch=self.header.epoch, durable_epoch=durable_epoch)
 
     def truncate_log(self, operator: str, durable_epoch: int) -> None:
         """Delete the entries up to `durable_epoch`, and more until the rest fit in `max_log_bytes`."""

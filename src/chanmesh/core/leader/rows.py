@@ -50,7 +50,12 @@ class MemberRecord(Struct, frozen=True, array_like=True, gc=False):
     volatile_epoch: int = 0
     """An epoch of the last term in which the member may have reported epochs that it could not store."""
     unconfirmed: tuple[str, ...] = ()
-    """The neighbours that it lists as unverified, because a lost epoch may have moved them."""
+    """The neighbours that it lists as unverified, because a lost epoch may have moved them.
+
+    It also has those whose revision in force defers their link.
+    """
+    durable_epoch: int = 0
+    """That of its disk in `volatile_epoch`. A store with an earlier one has replaced that disk."""
 
 
 class PendingChange(Struct, frozen=True, array_like=True, gc=False):

@@ -15,8 +15,10 @@ from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader.attempts import MAX_LISTED_NAME_COUNT, AttemptTable, OpenAttempt
 from chanmesh.core.leader.audits import RepeatedAudit
 from chanmesh.core.leader.changes import ChangeTable
+from chanmesh.core.leader.commit import CommitRule
 from chanmesh.core.leader.decisions import AttemptDecider
 from chanmesh.core.leader.joint import JointScheduler
+from chanmesh.core.leader.link_comparison import LinkComparison
 from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.recovery import RegistryRecovery
@@ -67,7 +69,9 @@ class Leader:
         state = (registry, self._sessions, self._attempts, self._proofs, self._changes)
         self._tables = tables = LeaderTables(*state, options, self.counters)
         self._recovery = RegistryRecovery(tables)
-        self._decider = AttemptDecider(tables, self._recovery)
+        rule = CommitRule(registry)
+        self._decider = AttemptDecider(tables, self._recovery, rule)
+        self._link_comparison = LinkComparison(tables, rule)
         self._solves = SolveScheduler(tables, now)
         self._joint = JointScheduler(tables)
         self._nightly: NightlyRun | None = None
@@ -223,6 +227,8 @@ class Leader:
             elif isinstance(message, Rechecked):
                 if self._nightly is not None and message.number == self._nightly.number:
                     self._nightly.add_answer(operator, now)
+                if operator in self._sessions.sessions:  # A late answer is compared too.
+                    self._link_comparison.add_report(operator, message.link_report)
             elif operator in self._sessions.sessions:
                 self._decider.handle_message(operator, message, now)
 
@@ -241,6 +247,7 @@ class Leader:
         self._recovery.on_sync(operator, sync, is_new_session)
         if sync.cluster_id == registry.header.cluster_id:
             registry.truncate_log(operator, sync.durable_epoch)
+            self._link_comparison.add_report(operator, sync.link_report)
         if sessions.sessions[operator].is_confirmed:
             self._changes.add_revision(operator, sync.saved)
         self._decider.handle_sync(operator, sync, is_new_session, now)

@@ -20,7 +20,7 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
         previous, session.sent_epoch = session.sent_epoch, header.epoch
         record, votes = registry.get_record(operator), attempts.get_votes(operator)
         if not session.sync.is_available and operator in registry.records:
-            registry.mark_volatile(operator)
+            registry.mark_volatile(operator, session.sync.durable_epoch)
         vote = votes.get(global_attempt) if global_attempt else None
         announced = [each.id for each in attempts.list_initiated(operator) if each.id.is_joint]
         has_gap = Standing.UNREPORTED in (record.standing, session.sync.standing)

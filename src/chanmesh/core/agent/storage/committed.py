@@ -21,7 +21,7 @@ from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.restrictions import Restrictions
 from chanmesh.model.terms import get_terms
-from chanmesh.wire.control import NO_REVISION, Revision, Standing, StateSummary
+from chanmesh.wire.control import NO_REVISION, LinkReport, Revision, Standing, StateSummary
 from chanmesh.wire.declaration import Declaration
 
 MAX_UNRECORDED_STATE_COUNT = 8
@@ -52,6 +52,8 @@ class CommittedState:
         """The peers whose link is missing, is not verified, or differs from the document in force."""
         self.link_digests: dict[str, bytes] = {}
         """For each unverified link. Empty if an end is unknown."""
+        self._verified_digests: dict[str, bytes] = {}
+        """Those of the last `LinkReport` whose links have not changed since."""
         self.contradicting: set[str] = set()
         """The peers of the unverified links that the next repair suspends."""
         self._suspending: set[str] = set()
@@ -124,6 +126,19 @@ class CommittedState:
         is_whole |= any((peer in named) != (peer in new) for peer in find_changed_names(named, new))
         fingerprint = compute_fingerprint(key, total, index.peers_by_cell, values)
         return StateSummary(revision, fingerprint, tuple(sorted(new)) if is_whole else None)
+
+    def build_link_report(self) -> LinkReport | None:
+        """Return None unless this store holds the state in force."""
+        if not self.is_in_force:
+            return None
+        digests = self._verified_digests
+        for peer, link in self.links.items() if len(digests) < len(self.links) else ():
+            if peer not in digests:
+                digests[peer] = b"" if link.state else self._compute_digest(peer, link)
+        return LinkReport(self.header.applied_epoch, digests.copy())
+
+    def _compute_digest(self, peer: str, link: Link) -> bytes:
+        return compute_link_digest(self.index.document.operator, peer, link.own, link.peer, b"")
 
     def prune_revisions(self, retained: set[int]) -> None:
         """Delete the older documents, except those that a candidate or a number in `retained` refers to."""
@@ -233,6 +248,7 @@ class CommittedState:
         self.unverified.pop(peer, None)
         self._unbound.pop(peer, None)
         self.link_digests.pop(peer, None)
+        self._verified_digests.pop(peer, None)
         own, link = self.index.get_declaration(peer), self.links.get(peer)
         other = (link.peer if link else UNKNOWN_END).declaration
         (self._suspending.add if other.is_suspended else self._suspending.discard)(peer)
@@ -243,8 +259,7 @@ class CommittedState:
         if link is not None and link.state:
             self.link_digests[peer] = b""
             if UNKNOWN_END not in (link.own, link.peer):
-                operator = self.index.document.operator
-                self.link_digests[peer] = compute_link_digest(operator, peer, link.own, link.peer, b"")
+                self.link_digests[peer] = self._compute_digest(peer, link)
             elif not link.is_assumed:
                 return  # The constraints may bind. Those of an assumed link have never bound.
         if own.constraints and (unbound := find_unbound(own, other)):

@@ -58,6 +58,14 @@ class History:
         if len(entries) > self._length:
             self._transaction.delete(f"history/{format_number(entries.pop(0).epoch)}")
 
+    def list_entries_from(self, epoch: int) -> list[Entry]:
+        """Return the entries that describe `epoch` and all later ones. The first begins at `epoch`."""
+        index = bisect_right(self._entries, epoch, key=lambda entry: entry.epoch)
+        first = self._entries[index - 1] if index else Entry(epoch)
+        if first.epoch < epoch:
+            first = replace(first, epoch=epoch, moves=(), time=None)
+        return [first, *self._entries[index:]]
+
     def add_verdicts(self, changes: Iterable[tuple[int, int]]) -> None:
         if sum(self._timeline.set_verdict(epoch, verdict) for epoch, verdict in changes):
             self._transaction.put("timeline", self._timeline.changes)

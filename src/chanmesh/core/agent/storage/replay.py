@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import iterate_violated
 from chanmesh.core.agent.link.sealing import open_exclusion, open_link_update
-from chanmesh.core.agent.link.state import Link, LinkState, build_end
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkState, build_end
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import LinkChange
@@ -95,6 +95,8 @@ class LogReplayer:
                     link = replace(committed.links[peer], state=LinkState.VERIFIED)
                     committed.set_link(peer, link if digest else None)
             recovery.add_links(entry.possible_links)
+            for peer in entry.differing_links:
+                self._unverify_link(peer)
             for peer, sealed in entry.link_updates.items():
                 self._apply_link_update(peer, sealed, entry)
         moves: list[Move] = []
@@ -112,12 +114,27 @@ class LogReplayer:
         if entry.unconfirmed is not None:
             header.unconfirmed = entry.unconfirmed
         if entry.unknown_epoch:  # A delayed sync of an earlier start may have caused it.
-            self._history.append(Entry(max(entry.unknown_epoch, header.applied_epoch + 1)))
+            self._revise_results(max(entry.unknown_epoch, header.applied_epoch + 1), entry.listed_epoch)
         if header.standing is not Standing.UNREPORTED:
             self._record_result(entry.epoch, tuple(moves))
 
+    def _revise_results(self, unknown_epoch: int, listed_epoch: int) -> None:
+        """Drop the results from `unknown_epoch` on. From `listed_epoch` on, they list `unconfirmed`."""
+        kept = self._history.list_entries_from(max(listed_epoch, unknown_epoch)) if listed_epoch else []
+        self._history.append(Entry(unknown_epoch))
+        peers = set(self._committed.header.unconfirmed)
+        for each in kept:
+            unverified = tuple(sorted(peers.union(each.unverified))) if each.revision else ()
+            self._history.append(replace(each, unverified=unverified))
+
+    def _unverify_link(self, peer: str) -> None:
+        link = self._committed.links.get(peer) or Link(UNKNOWN_END, UNKNOWN_END)
+        self._committed.set_link(peer, replace(link, state=LinkState.UNVERIFIED))
+
     def _apply_link_update(self, peer: str, sealed: bytes, entry: LogEntry) -> None:
         link = self._committed.links.get(peer)
+        if link is None and self._committed.is_in_force and not entry.is_migrated:
+            self._unverify_link(peer)  # Only `peer` holds this link.
         if link is None or link.state is not LinkState.VERIFIED:
             return
         old_epoch = entry.epoch if entry.is_migrated else None
