@@ -6,6 +6,7 @@ async with AgentClient("http://127.0.0.1:7400", "op17", token) as client:
 """
 
 import asyncio
+import contextlib
 import math
 import secrets
 import time
@@ -37,6 +38,8 @@ T = TypeVar("T")
 
 REQUEST_TIMEOUT_S = 60.0
 POLL_TIMEOUT_S = 30.0
+SHORT_POLL_TIMEOUT_S = 1.0
+"""For a poll whose result is due also without a new epoch. An ordinary change has its verdict by then."""
 RETRY_INTERVAL_S = 0.25
 
 
@@ -52,7 +55,7 @@ class RateLimitError(ChanmeshError):
     """The request was refused because of a rate limit, so nothing was changed."""
 
 
-_TRANSIENT_ERRORS = (UndecidedError, AgentUnreachableError, RateLimitError)
+TRANSIENT_ERRORS = (UndecidedError, AgentUnreachableError, RateLimitError)
 _ERROR_CLASSES: dict[str, type[ChanmeshError]] = {
     "invalid_input": InputError,
     "too_large": InputError,
@@ -222,12 +225,16 @@ class AgentClient:
                         revision=minimum_revision,
                         timeout_s=min(remaining_s, POLL_TIMEOUT_S),
                     )
-            except (*_TRANSIENT_ERRORS, TimeoutError) as error:
+                    is_covered = revision and result.revision >= revision and result.epoch >= minimum_epoch
+                    if is_covered and result.status == "pending":  # Only a later revision is pending.
+                        with contextlib.suppress(EpochUnavailableError):
+                            result = await self.get_assignment(epoch=result.epoch)
+            except (*TRANSIENT_ERRORS, TimeoutError) as error:
                 reason = str(error) or f"no response from the agent at {self.url}"
             else:
                 if result.status == "pending":
                     reason = f"no epoch covers revision {result.saved_revision} yet"
-                    if (result.saved_revision or 0) > minimum_revision:
+                    if not revision and (result.saved_revision or 0) > minimum_revision:
                         minimum_revision = result.saved_revision or 0
                         continue
                 elif result.epoch >= minimum_epoch and result.revision >= minimum_revision:
@@ -238,21 +245,34 @@ class AgentClient:
         raise UndecidedError(f"timed out after {timeout_s:g} s: {reason}")
 
     async def watch_assignments(self, after: int | None = None) -> AsyncIterator[Result]:
-        """Yield results with growing epochs above `after`, through any outage. None starts with the latest.
+        """Yield results above the epoch `after` in order, through any outage. None starts with the latest.
 
-        No change of `Result.channels` is skipped, so a result can be `pending` or `unsatisfiable`.
+        No change of `Result.channels` is skipped, so a result can be `pending` or `unsatisfiable`. Epochs
+        grow, except that a `pending` result can follow the replay of its epoch. Raises `UndecidedError` once
+        the operator has left or is revoked.
         """
-        epoch = after or 0
+        epoch, is_replay, timeout_s = after or 0, False, POLL_TIMEOUT_S
         while True:
             try:
-                result = await self.get_assignment(after=epoch, timeout_s=POLL_TIMEOUT_S)
-            except _TRANSIENT_ERRORS:
+                result = await self.get_assignment(after=epoch, timeout_s=timeout_s)
+            except TRANSIENT_ERRORS as error:
+                if isinstance(error, UndecidedError) and await self._is_removed():
+                    raise
+                timeout_s = POLL_TIMEOUT_S
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
-            if result.epoch > epoch:
-                epoch = result.epoch
-                if result.status != "pending" or result.in_force is not None:
-                    yield result
+            is_new = result.epoch > epoch or (is_replay and result.epoch == epoch)
+            epoch, is_replay = max(epoch, result.epoch), result.latest_epoch is not None
+            timeout_s = SHORT_POLL_TIMEOUT_S if is_replay else POLL_TIMEOUT_S
+            if is_new and (result.status != "pending" or result.in_force is not None):
+                yield result
+
+    async def _is_removed(self) -> bool:
+        try:
+            connectivity = (await self.get_status()).connectivity
+        except TRANSIENT_ERRORS:
+            return False
+        return connectivity is not None and connectivity.is_removed
 
     async def get_status(self) -> AgentStatus:
         return (await self._send_request("GET", "status", AgentStatus))[0]

@@ -9,11 +9,15 @@ from msgspec.structs import replace
 from chanmesh.agent.runner import AgentRunner
 from chanmesh.core.agent import Agent
 from chanmesh.errors import EpochUnavailableError, UndecidedError
-from chanmesh.model.result import Result
+from chanmesh.model.result import AgentStatus, Result, Retuning
 
 READ_TIMEOUT_S = 10.0
 """How long a read waits for the registry by default. It covers a change of leader."""
 POLL_TIMEOUT_S = 30.0
+MIN_POLL_READ_TIMEOUT_S = 0.5
+"""A long poll with a shorter timeout gives the registry this long, in order to return the latest result."""
+LATER_REVISION_TIMEOUT_S = 1.0
+"""Once the requested revision is covered, a poll waits this long for the verdict of a later one."""
 
 
 async def establish_read(runner: AgentRunner, timeout_s: float | None = None) -> Agent:
@@ -38,12 +42,34 @@ async def establish_read(runner: AgentRunner, timeout_s: float | None = None) ->
         ) from None
 
 
+def list_durable_retunings(runner: AgentRunner) -> list[Retuning]:
+    epoch, _ = runner.get_durable_state()
+    return [each for each in runner.get_core().history.list_retunings() if each.epoch <= epoch]
+
+
+def add_durable_state(runner: AgentRunner, status: AgentStatus) -> AgentStatus:
+    """Set `last_known`. While a later state waits for the disk, the fields about channels go back with it."""
+    epoch, state = runner.get_durable_state()
+    if epoch == status.epoch:
+        return replace(status, last_known=state)
+    retunings = list_durable_retunings(runner)
+    last = [each for each in retunings if each.epoch == retunings[-1].epoch]
+    return replace(
+        status,
+        epoch=epoch,
+        last_known=state,
+        solved_revision=state.revision if state else 0,
+        retuned={each.cell: (each.previous_channel, each.channel) for each in last},
+        retuned_epoch=last[0].epoch if last else None,
+    )
+
+
 async def read_result(
     runner: AgentRunner, epoch: int | None, after: int | None, revision: int | None, timeout_s: float | None
 ) -> Result:
     """Return the result of `epoch`, or of the latest epoch.
 
-    With `revision`, wait for an epoch above `after` that covers it and all that was saved before this call.
+    With `revision`, wait for an epoch above `after` that covers it. A `revision` of 0 is the saved one.
     With only `after`, wait for the next result of the feed. At `timeout_s`, a wait returns the latest result.
     """
     result = await _find_result(runner, epoch, after, revision, timeout_s)
@@ -79,25 +105,37 @@ async def _find_result(
         except (UndecidedError, EpochUnavailableError):
             return None
 
+    def is_covered(core: Agent) -> bool:
+        if not revision or core.applied_epoch <= (after or 0):
+            return False
+        result = core.history.find_result(core.applied_epoch)
+        return result is not None and result.revision >= revision
+
     if after is None:
-        return await _poll_result(runner, find_result, timeout_s or POLL_TIMEOUT_S)
+        return await _poll_result(runner, find_result, is_covered, timeout_s or POLL_TIMEOUT_S)
     runner.change_follower_count(1)
     try:
-        return await _poll_result(runner, find_result, timeout_s or POLL_TIMEOUT_S)
+        return await _poll_result(runner, find_result, is_covered, timeout_s or POLL_TIMEOUT_S)
     finally:
         runner.change_follower_count(-1)
 
 
 async def _poll_result(
-    runner: AgentRunner, find_result: Callable[[Agent], Result | None], timeout_s: float
+    runner: AgentRunner,
+    find_result: Callable[[Agent], Result | None],
+    is_covered: Callable[[Agent], bool],
+    timeout_s: float,
 ) -> Result:
-    deadline = asyncio.get_running_loop().time() + timeout_s
-    core = await establish_read(runner, max(timeout_s, READ_TIMEOUT_S))
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + timeout_s
+    core = await establish_read(runner, max(timeout_s, MIN_POLL_READ_TIMEOUT_S))
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout_at(deadline):
+        async with asyncio.timeout_at(deadline) as timeout:
             while True:
                 if (result := find_result(core)) is not None:
                     return result
+                if is_covered(core):
+                    timeout.reschedule(deadline := min(deadline, loop.time() + LATER_REVISION_TIMEOUT_S))
                 await runner.wait_for_progress()
                 if runner.core is not core:
                     core = await establish_read(runner, timeout_s)
@@ -122,6 +160,10 @@ def _find_next_change(core: Agent, after: int) -> Result | None:
     latest, change = core.get_result(), core.history.find_next_result(after)
     if change is None:
         return None if latest.status == "pending" else latest
-    if after and core.history.find_next_result(change.epoch) is not None:
+    # A pending result has its epoch's channels and lists, but not the status of the covered revision.
+    seen = core.history.find_result(after)
+    has_new_verdict = seen is None or (seen.revision, seen.status) != (change.revision, change.status)
+    is_hidden = latest.status == "pending" and has_new_verdict
+    if after and (is_hidden or core.history.find_next_result(change.epoch) is not None):
         return replace(change, latest_epoch=latest.epoch)
     return latest

@@ -197,10 +197,12 @@ class AgentRunner:
         if min(epoch, state_epoch) > self._durable_epoch:
             raise UndecidedError(f"the store of {self.operator!r} cannot write the channels of epoch {epoch}")
 
-    def get_durable_state(self) -> InForce | None:
-        """Return the last state in force that is on disk."""
+    def get_durable_state(self) -> tuple[int, InForce | None]:
+        """Return the last epoch whose state in force is on disk, and that state."""
         core = self.get_core()
-        return core.in_force if core.state_epoch <= self._durable_epoch else self._durable_state
+        if core.state_epoch <= self._durable_epoch:
+            return core.applied_epoch, core.in_force
+        return self._durable_epoch, self._durable_state
 
     def _record_durable_state(self, core: Agent) -> None:
         self._durable_epoch, self._durable_state = core.applied_epoch, core.in_force

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from chanmesh.agent import consent, protections
 from chanmesh.agent.api.backend import Edit, Idempotency
 from chanmesh.agent.memory import estimate_growth_bytes, require_memory, translate_memory_error
-from chanmesh.agent.reads import establish_read, read_result
+from chanmesh.agent.reads import add_durable_state, establish_read, list_durable_retunings, read_result
 from chanmesh.agent.runner import AgentRunner
 from chanmesh.coordinator.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
@@ -29,6 +29,7 @@ from chanmesh.model.replies import WriteReply
 from chanmesh.model.restrictions import apply_band_plan
 from chanmesh.model.result import AgentStatus, Result, Retuning
 from chanmesh.model.what_if import WhatIfResult
+from chanmesh.net.removal_marker import has_removal_marker
 
 MAX_LISTED_VIOLATION_COUNT = 20
 WITHDRAWAL_TIMEOUT_S = 3.0
@@ -94,7 +95,9 @@ class AgentService:
         return self._runner.counters
 
     def get_band_plan(self) -> BandPlan | None:
-        return read_band_plan(self._directory)
+        """The file lacks a plan that arrived while the disk was full."""
+        published = self._runner.band_plan
+        return published.plan if published.version else read_band_plan(self._directory)
 
     # Reads
 
@@ -118,6 +121,8 @@ class AgentService:
         status = replace(status, neighbours=status.neighbours | neighbours)
         causes = consent.classify_unbound(core.document_in_force, core.links, status)
         state = "revoked" if connectivity.coordinator == "revoked" else status.state
+        status = add_durable_state(self._runner, status)
+        is_removed = connectivity.coordinator != "connected" and has_removal_marker(self._directory)
         return replace(
             status,
             state=state,
@@ -125,8 +130,8 @@ class AgentService:
             declined=causes.get("declined", ()),
             unbound_causes=causes,
             last_known=None
-            if state == "revoked" or status.lost_revisions
-            else self._runner.get_durable_state(),
+            if state == "revoked" or is_removed or status.lost_revisions
+            else status.last_known,
             first_epoch=None if (first := core.history.find_next_result(0)) is None else first.epoch,
             connectivity=connectivity,
             band_plan=plan,
@@ -140,7 +145,7 @@ class AgentService:
         return consent.list_incoming_constraints(core.declarations, core.links, counts)
 
     def list_retunings(self) -> list[Retuning]:
-        return list(self._runner.get_core().history.list_retunings())
+        return list_durable_retunings(self._runner)
 
     def get_disclosure(self) -> dict[str, CellDisclosure]:
         core = self._runner.get_core()
@@ -171,7 +176,7 @@ class AgentService:
         revision: int | None = None,
         timeout_s: float | None = None,
     ) -> Result:
-        if after is None and revision is None and self._get_connectivity().coordinator == "revoked":
+        if self._get_connectivity().coordinator == "revoked":
             timeout_s = REVOKED_READ_TIMEOUT_S
         with self._explain_refusal():
             return await read_result(self._runner, epoch, after, revision, timeout_s)

@@ -11,6 +11,7 @@ from chanmesh.cli.settings import add_data_directory_option
 from chanmesh.coordinator.enrolment import Token, join_cooperative, leave_cooperative
 from chanmesh.errors import ChanmeshError
 from chanmesh.net.pki import Credentials
+from chanmesh.net.removal_marker import save_removal_marker
 
 add_timeout_option = create_timeout_option("How long to keep trying the coordinators.", 30.0, max_s=3600)
 
@@ -38,8 +39,10 @@ def join_command(token_text: str, data_directory: Path, timeout_s: float) -> Non
 @click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
 def leave_command(data_directory: Path, timeout_s: float, is_confirmed: bool) -> None:
     """Leave the cooperative. The next epoch drops this operator's cells and constraints."""
-    operator = Credentials.load(data_directory).operator
+    credentials = Credentials.load(data_directory)
+    operator = credentials.operator
     if not is_confirmed:
         click.confirm(f"Revoke the certificate of {operator}? Joining again needs a new token.", abort=True)
     asyncio.run(leave_cooperative(data_directory, timeout_s))
+    save_removal_marker(credentials)
     click.echo(f"{operator} has left the cooperative. Its document is still in {data_directory}.")

@@ -136,16 +136,17 @@ class Administration:
 
     def _publish_band_plan(self, request: admin.PublishBandPlan, now: float) -> None:
         old, new = self.band_plan.plan, request.plan
-        if old and new and not old.has_same_frequencies(new) and not request.is_forced:
+        last = old or self.band_plan.removed_plan
+        if last and new and not last.has_same_frequencies(new) and not request.is_forced:
             raise ConflictError(
-                f"every saved channel would change its frequency: {old.describe_unit()} today, and "
+                f"every saved channel would change its frequency: {last.describe_unit()} today, and "
                 f"{new.describe_unit()} in the new plan; to publish it anyway, use --force"
             )
         warning = None if new is None else describe_withdrawal(old, new, len(self.membership.members))
         if warning and not (request.is_confirmed or request.is_forced):
             raise ConflictError(f"{warning}; to publish it, use --yes (confirm=1 in the API)")
         version = max(int(now * MICROSECONDS_PER_S), self.band_plan.version + 1)
-        self._band_plans["current"] = VersionedBandPlan(version, new)
+        self._band_plans["current"] = VersionedBandPlan(version, new, None if new else last)
 
     def _raise_feature_level(
         self, request: admin.RaiseFeatureLevel, replica_builds: Mapping[str, Build]

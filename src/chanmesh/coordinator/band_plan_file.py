@@ -20,6 +20,8 @@ class VersionedBandPlan(msgspec.Struct, frozen=True):
     """The time of publication in microseconds, so that an old or empty registry replaces no later plan."""
     plan: BandPlan | None = None
     """None if the cooperative has published no plan, or has removed it."""
+    removed_plan: BandPlan | None = None
+    """After a removal: the last plan, whose unit and origin the saved channels still have."""
 
 
 @functools.lru_cache(maxsize=2)

@@ -14,15 +14,20 @@ from chanmesh.coordinator import wire
 from chanmesh.coordinator.load_report import LoadMeter
 from chanmesh.coordinator.member_files import MemberFiles
 from chanmesh.coordinator.policy import Policy
-from chanmesh.coordinator.refusals import reject_build, reject_expired
+from chanmesh.coordinator.refusals import reject_build, reject_expired, reject_revoked
 from chanmesh.coordinator.replica_dialler import ReplicaDialler
 from chanmesh.coordinator.wire import DirectoryEntry
 from chanmesh.errors import InputError
-from chanmesh.model.connectivity import CoordinatorState
+from chanmesh.model.connectivity import Connectivity, CoordinatorState
 from chanmesh.net import pki
 from chanmesh.net.connection import Connection, describe_error
 from chanmesh.net.preface import VersionMismatchError
 from chanmesh.net.relay.client import Relay
+from chanmesh.net.removal_marker import (
+    delete_removal_markers,
+    is_certificate_removed,
+    save_removal_marker,
+)
 from chanmesh.versions import Build, get_build
 from chanmesh.wire.control import AgentMessage, LeaderMessage
 
@@ -35,6 +40,7 @@ _MAX_LEADERLESS_TIMEOUT_S = 32.0
 _STABLE_CONNECTION_S = 2.0
 _REGISTER_RETRY_DELAY_S = 2.0
 _RENEWAL_CHECK_INTERVAL_S = 3_600.0
+_SAVE_RETRY_INTERVAL_S = 2.0
 
 
 class ControlListener(Protocol):
@@ -119,7 +125,7 @@ class ControlClient:
         self._is_flush_scheduled = False
         self._load_meter = LoadMeter()
         self._extra_timeout_s = 0
-        self._failover_at = self._renewal_check_at = 0.0
+        self._failover_at = self._renewal_check_at = self._save_retry_at = 0.0
 
     def start(self, peer_address: str) -> None:
         """Connect, and publish `peer_address` as the address of this host's operators."""
@@ -166,8 +172,10 @@ class ControlClient:
         """Return whether `operator` has a session, and the reason if it has none."""
         if operator in self._sessions:
             return "connected", ""
-        rejection = self._last_rejections.get(operator)
-        if (identity := self.files.credentials[operator].identity).expires_at < time.time():
+        rejection, credentials = self._last_rejections.get(operator), self.files.credentials[operator]
+        if is_certificate_removed(credentials):
+            rejection = reject_revoked(operator)
+        elif (identity := credentials.identity).expires_at < time.time():
             rejection = reject_expired(identity)
         elif self._required_build is not None:
             rejection = reject_build(operator, get_build(), self._required_build)
@@ -238,7 +246,7 @@ class ControlClient:
         self._failover_at = self._loop.time() + timeout_s * self._generator.uniform(1, 2)
 
     def _check_timers(self) -> None:
-        """Report the event loop's lag, leave a replica without a leader, and renew certificates."""
+        """Report the event loop's lag, leave a leaderless replica, retry saves, and renew certificates."""
         assert self._connection is not None
         now = self._loop.time()
         extra_timeout_s = self._load_meter.measure_extra_timeout_s(now, len(self._sessions))
@@ -249,6 +257,9 @@ class ControlClient:
         if expects_session and now > self._failover_at and len(self.files.coordinators) > 1:
             self._leaderless_count += 1
             self._connection.close("the replica has no leader")
+        if now > self._save_retry_at:
+            self._save_retry_at = now + _SAVE_RETRY_INTERVAL_S
+            self.files.retry_policy_saves()
         if self._sessions and now > self._renewal_check_at:
             self._renewal_check_at = now + _RENEWAL_CHECK_INTERVAL_S
             self._renew_certificates(self._sessions)
@@ -320,6 +331,7 @@ class ControlClient:
         self._leaderless_count = 0
         for operator in operators:
             self._last_rejections.pop(operator, None)
+            delete_removal_markers(self.files.credentials[operator].directory)
             self._listener.on_session_opened(operator)
 
     def _apply_policy(self, policy: Policy) -> None:
@@ -350,6 +362,8 @@ class ControlClient:
             self._loop.call_later(_REGISTER_RETRY_DELAY_S, self._register, [operator], self._challenge)
             return
         self.rejections[operator] = rejection.reason
+        if Connectivity(rejection.kind, rejection.reason).is_removed:
+            save_removal_marker(self.files.credentials[operator])
         if operator == self.identity.credentials.operator and self._connection is not None:
             self._connection.close(rejection.reason)
 

@@ -1,6 +1,7 @@
 """The credentials, policy and revocations that a host process keeps on disk."""
 
 import logging
+import random
 import time
 from collections.abc import Container, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +21,8 @@ REVOCATIONS_FILE = "revocations.json"
 
 _RENEWAL_MARGIN_S = pki.CERTIFICATE_LIFETIME_S / 2
 _THREAD_COUNT = 8
+_MAX_RETRY_COUNT = 32
+"""Operators in one retry of failed saves, whose fsyncs block the event loop."""
 
 
 class MemberFiles:
@@ -63,6 +66,12 @@ class MemberFiles:
         # Serial fsyncs for a thousand co-hosted operators would exceed the heartbeat timeout.
         with ThreadPoolExecutor(_THREAD_COUNT) as executor:
             list(executor.map(self._save_policy, self.credentials))
+
+    def retry_policy_saves(self) -> None:
+        """One failure ends the call, since co-hosted operators share a disk. The next starts elsewhere."""
+        for operator in random.sample(sorted(self._unsaved), min(len(self._unsaved), _MAX_RETRY_COUNT)):
+            if not self._save_policy(operator):
+                break
 
     def is_renewal_due(self, operator: str) -> bool:
         """Return whether `operator` needs a new certificate, after retrying a failed save of the policy.

@@ -3,6 +3,7 @@
 from datetime import UTC, datetime
 
 from chanmesh.coordinator.wire import Rejected
+from chanmesh.model.connectivity import REPLACED_KEY_REASON
 from chanmesh.net.pki import Identity
 from chanmesh.versions import Build
 
@@ -13,6 +14,10 @@ def reject_revoked(operator: str) -> Rejected:
         "revoked",
         "the operator has left, or its certificate was revoked or replaced; ask for a new token",
     )
+
+
+def reject_replaced(operator: str) -> Rejected:
+    return Rejected(operator, "revoked", REPLACED_KEY_REASON)
 
 
 def reject_duplicate(operator: str) -> Rejected:

@@ -12,7 +12,7 @@ import msgspec
 from chanmesh.coordinator import admin, balancing, uplink, wire
 from chanmesh.coordinator.band_plan_file import ReplicaBandPlan
 from chanmesh.coordinator.policy import Policy
-from chanmesh.coordinator.refusals import reject_build, reject_duplicate, reject_revoked
+from chanmesh.coordinator.refusals import reject_build, reject_duplicate, reject_replaced, reject_revoked
 from chanmesh.coordinator.relay_queue import RelayQueue
 from chanmesh.coordinator.replica_revocations import ReplicaRevocations
 from chanmesh.errors import ConflictError, InputError, UndecidedError
@@ -20,7 +20,7 @@ from chanmesh.net.connection import Connection
 from chanmesh.net.pki import Identity
 from chanmesh.net.revocations import Revocation
 from chanmesh.versions import Build, get_build
-from chanmesh.wire.control import AgentMessage, LeaderMessage
+from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
 
 Result = TypeVar("Result")
 
@@ -105,6 +105,10 @@ class Router:
         self._relay_queue.acknowledge_relays(publication.relay_count)
         if publication.epoch:
             self.on_epoch(publication.epoch)
+        directory = publication.directory
+        if publication.is_snapshot:
+            directory = dict.fromkeys(self._directory, _UNKNOWN_ENTRY) | directory
+        changed_entries = self._update_directory(directory)  # `refuse_claim` reads it.
         if publication.revocations:
             self._merge_revocations(publication.revocations)
         if publication.rotation:
@@ -112,14 +116,13 @@ class Router:
             self._broadcast_revocations(self.revocations.update_signatures())
         if publication.policy is not None and publication.policy != self.policy:
             self._apply_policy(publication.policy)
-        directory = publication.directory
         if publication.is_snapshot:
-            directory = dict.fromkeys(self._directory, _UNKNOWN_ENTRY) | directory
             self.has_leader.set()
             for host in self.hosts:
                 for claim in host.claims.values():
                     self._forward_claim(host, claim)
-        self._update_directory(directory)
+        for host, items in changed_entries.items():
+            self._send_entries(host, items)
         self._open_sessions(publication.accepted)
         for attachment_id, rejection in publication.rejected:
             if (claimant := self._find_claimant(rejection.operator, attachment_id)) is not None:
@@ -199,6 +202,9 @@ class Router:
 
     def refuse_claim(self, host: Host, rejection: wire.Rejected) -> None:
         self._counters["refused_claims"] += 1
+        presence = self._directory.get(rejection.operator, _UNKNOWN_ENTRY).presence
+        if rejection.kind == "revoked" and presence is not Presence.ABSENT:
+            rejection = reject_replaced(rejection.operator)
         host.send(rejection)
 
     def relay_messages(self, host: Host, messages: list[tuple[str, AgentMessage]]) -> None:
@@ -330,7 +336,10 @@ class Router:
             self._watchers.setdefault(name, set()).add(host)
         self._send_entries(host, [(name, self._directory.get(name, _UNKNOWN_ENTRY)) for name in names])
 
-    def _update_directory(self, entries: Mapping[str, wire.DirectoryEntry]) -> None:
+    def _update_directory(
+        self, entries: Mapping[str, wire.DirectoryEntry]
+    ) -> dict[Host, list[tuple[str, wire.DirectoryEntry]]]:
+        """Return the changed entries that each host watches."""
         changes: defaultdict[Host, list[tuple[str, wire.DirectoryEntry]]] = defaultdict(list)
         for item in entries.items():
             name, entry = item
@@ -338,8 +347,7 @@ class Router:
                 self._directory[name] = entry
                 for host in self._watchers.get(name, ()):
                     changes[host].append(item)
-        for host, items in changes.items():
-            self._send_entries(host, items)
+        return changes
 
     @staticmethod
     def _send_entries(host: Host, items: list[tuple[str, wire.DirectoryEntry]]) -> None:

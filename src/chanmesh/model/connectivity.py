@@ -7,6 +7,10 @@ from msgspec import Struct
 RefusalKind = Literal["revoked", "expired", "invalid", "outdated", "too_new", "duplicate"]
 CoordinatorState = Literal["connected", "connecting", "unreachable", "no_leader", RefusalKind]
 UNKNOWN_NAME_REASON = "no agent of that name has connected to the coordinator"
+REPLACED_KEY_REASON = (
+    "this key was revoked when the operator joined with a new one; run the agent with that key, "
+    "or ask for a new token"
+)
 
 
 class Connectivity(Struct, frozen=True):
@@ -19,3 +23,8 @@ class Connectivity(Struct, frozen=True):
     """Neighbour to the address of the relay that carries the connection."""
     unreachable: dict[str, str] = {}
     """Neighbour to the reason why there is no connection."""
+
+    @property
+    def is_removed(self) -> bool:
+        """Whether the operator is out of force. It stays in force when only its key is replaced."""
+        return self.coordinator == "revoked" and self.reason != REPLACED_KEY_REASON

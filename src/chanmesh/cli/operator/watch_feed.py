@@ -1,0 +1,182 @@
+"""The input of `watch`: the feed of results, and the changes that no epoch announces.
+
+A save that stays pending, a band plan, a revocation and a lost store end no long poll. The agent's status
+shows them and costs the coordinator nothing, so it is polled while a long poll waits.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from chanmesh.client import (
+    POLL_TIMEOUT_S,
+    RETRY_INTERVAL_S,
+    SHORT_POLL_TIMEOUT_S,
+    TRANSIENT_ERRORS,
+    AgentClient,
+)
+from chanmesh.errors import UndecidedError
+from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.result import AgentStatus, InForce, Result
+
+STATUS_INTERVAL_S = 1.0
+STATUS_INTERVAL_FACTOR = 20
+"""The interval is at least this multiple of a request's duration, because a hub's status is expensive."""
+
+
+class Loss(NamedTuple):
+    """Why the agent gives no channels."""
+
+    reason: str
+    is_removed: bool = False
+    """The operator is out of force. Otherwise the channels that it was given stay in force."""
+
+
+class Observation(NamedTuple):
+    """It has a `result`, a `loss` or both."""
+
+    result: Result | None
+    loss: Loss | None
+    plan: BandPlan | None
+
+
+def _find_loss(status: AgentStatus, result: Result | None = None) -> Loss | None:
+    """`result`, if given, was read before `status`."""
+    if status.state == "revoked" and (connectivity := status.connectivity) is not None:
+        return Loss(f"the coordinator refuses this agent: {connectivity.reason}", connectivity.is_removed)
+    if status.lost_revisions is not None:
+        return Loss(
+            f"the store lacks revision {status.lost_revisions[1]}: "
+            "restore a newer backup, or replace the whole document"
+        )
+    if result is None or result.channels is not None:
+        return None
+    if result.status == "unsatisfiable" and not (status.solved_revision or status.unverified):
+        return Loss("no revision is in force, and the saved one is unsatisfiable", is_removed=True)
+    return Loss("the agent has not regained its channels since a lost store or a revocation")
+
+
+def _summarize_status(status: AgentStatus) -> tuple[object, ...]:
+    return status.saved_revision, status.band_plan, status.state == "connecting", _find_loss(status)
+
+
+def _is_pending(status: AgentStatus) -> bool:
+    return status.saved_revision > status.covered_revision
+
+
+def _mark_pending(result: Result, status: AgentStatus) -> Result:
+    """A replay has the status of its epoch, which says nothing about a revision that is pending now."""
+    if not _is_pending(status) or result.latest_epoch is None or result.assignment is None:
+        return result
+    in_force = InForce(result.revision, result.assignment)
+    return replace(
+        result, status="pending", assignment=None, in_force=in_force, saved_revision=status.saved_revision
+    )
+
+
+def _strip_epochs(result: Result) -> Result:
+    return replace(result, epoch=0, latest_epoch=None, refuted_count=0)
+
+
+def _mark_repeated(undelivered: Result, following: Result) -> Result:
+    """Return `undelivered` as a replay, unless the `following` result shows that it is still the latest."""
+    is_latest = following.latest_epoch is None and _strip_epochs(following) == _strip_epochs(undelivered)
+    return replace(undelivered, latest_epoch=None if is_latest else following.latest_epoch or following.epoch)
+
+
+class Feed:
+    """Gives `undelivered`, and then each change above its epoch or `after`, through any outage."""
+
+    def __init__(self, client: AgentClient, after: int, undelivered: Result | None) -> None:
+        self._client = client
+        self._after = undelivered.epoch if undelivered else after
+        self._undelivered = undelivered
+        self._previous: Result | None = None
+        self._timeout_s = SHORT_POLL_TIMEOUT_S
+        self._status_due_at = 0.0
+
+    async def iterate_observations(self) -> AsyncIterator[Observation]:
+        """The latest result is repeated from time to time, whatever its epoch."""
+        while not self._status_due_at:
+            try:
+                await self._refresh_status()  # Fails at once if the agent is not running.
+            except UndecidedError:
+                await asyncio.sleep(RETRY_INTERVAL_S)
+        while True:
+            if (loss := _find_loss(self._status)) is not None:
+                yield self._observe_loss(loss)
+                await self._wait_for_status_change()
+                continue
+            try:
+                result = await self._read_result()
+            except TRANSIENT_ERRORS as error:
+                # A short poll ends soon after an outage, but a slow coordinator needs a longer one.
+                is_slow = isinstance(error, UndecidedError) and self._timeout_s < POLL_TIMEOUT_S / 2
+                self._timeout_s = self._timeout_s * 2 if is_slow else SHORT_POLL_TIMEOUT_S
+                if isinstance(error, UndecidedError) and _is_pending(self._status):
+                    reason = f"revision {self._status.saved_revision} is saved, and no epoch can be confirmed"
+                    yield self._observe_loss(Loss(reason))
+                await asyncio.sleep(RETRY_INTERVAL_S)
+                continue
+            status = self._status
+            if result is None or _find_loss(status) is not None:
+                continue
+            if self._undelivered is not None:
+                repeated, self._undelivered = _mark_repeated(self._undelivered, result), None
+                yield Observation(_mark_pending(repeated, status), None, status.band_plan)
+            self._after = max(self._after, result.epoch)
+            yield Observation(_mark_pending(result, status), _find_loss(status, result), status.band_plan)
+
+    def _observe_loss(self, loss: Loss) -> Observation:
+        """Its delivery supersedes `undelivered`. Nothing from before a removal is replayed after it."""
+        self._undelivered = None
+        if loss.is_removed:
+            self._after = 0
+        return Observation(None, loss, self._status.band_plan)
+
+    async def _read_result(self) -> Result | None:
+        """Return the next result, or None if the status changes first. A new result has a newer status."""
+        summary = _summarize_status(self._status)
+        try:
+            result = await self._poll_result()
+        except UndecidedError:
+            await self._refresh_status()
+            raise
+        if result is not None:
+            if _strip_epochs(result) != self._previous or time.monotonic() >= self._status_due_at:
+                await self._refresh_status()
+            self._previous = _strip_epochs(result)
+            is_current = result.latest_epoch is None and summary == _summarize_status(self._status)
+            self._timeout_s = POLL_TIMEOUT_S if is_current else SHORT_POLL_TIMEOUT_S
+        return result
+
+    async def _poll_result(self) -> Result | None:
+        request = self._client.get_assignment(after=self._after, timeout_s=self._timeout_s)
+        if self._timeout_s == SHORT_POLL_TIMEOUT_S:
+            return await request  # A stream of saves must not interrupt every poll.
+        poll, monitor = asyncio.create_task(request), asyncio.create_task(self._wait_for_status_change())
+        try:
+            await asyncio.wait((poll, monitor), return_when=asyncio.FIRST_COMPLETED)
+            return poll.result() if poll.done() else monitor.result()
+        finally:
+            poll.cancel()
+            monitor.cancel()
+            await asyncio.gather(poll, monitor, return_exceptions=True)
+
+    async def _wait_for_status_change(self) -> None:
+        summary = _summarize_status(self._status)
+        while summary == _summarize_status(self._status):
+            await asyncio.sleep(max(self._status_due_at - time.monotonic(), RETRY_INTERVAL_S))
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                await self._refresh_status()
+        self._timeout_s = SHORT_POLL_TIMEOUT_S
+
+    async def _refresh_status(self) -> None:
+        started_at = time.monotonic()
+        self._status = await self._client.get_status()
+        interval_s = max(STATUS_INTERVAL_S, STATUS_INTERVAL_FACTOR * (time.monotonic() - started_at))
+        self._status_due_at = started_at + min(interval_s, POLL_TIMEOUT_S)
