@@ -253,3 +253,54 @@ def test_cell_limit_holds_across_tables():
     rows = range(limits.MAX_CELL_COUNT // 2)
     with pytest.raises(InputError, match="the limit is 2000"):
         merge_texts(*("cell,channels\n" + "".join(f"{name}{index},1\n" for index in rows) for name in "xy"))
+
+
+def test_size_limit_holds_for_tables(monkeypatch):
+    monkeypatch.setattr(limits, "MAX_LINK_BYTES", 300)
+    with pytest.raises(InputError, match="the constraints with birch exceed"):
+        merge_texts(f"{CONSTRAINTS},tuples\nk,forbidden,a,birch/x,{'1 2;' * 100}")
+
+
+@pytest.mark.parametrize("header", ["间隔(兆赫)", "Spacing in megahertz", "Spacing (MHz) min."])
+def test_unit_is_read_anywhere_in_a_mapped_header(header):
+    assert read_distance("2", header=header) == 160
+
+
+def merge_formatted(path, rows, number_format, comma=None):
+    """The last field of `rows` has `number_format`."""
+    workbook = openpyxl.Workbook()
+    for row in rows:
+        workbook.active.append(row)
+    workbook.active.cell(len(rows), len(rows[-1])).number_format = number_format
+    workbook.save(path / "plan.xlsx")
+    return merge_tables(SAVED, load_tables(path / "plan.xlsx"), NumberFormat(PLAN, comma=comma))
+
+
+def test_unit_as_a_currency_symbol_is_read(tmp_path):
+    rows = [("rule", "type", "cells", "distance"), ("r", "separation", "a;b", 2)]
+    assert merge_formatted(tmp_path, rows, "0\\ [$MHz-409]").rules["r"].distance == 160
+
+
+def test_grouped_number_of_a_workbook_is_no_decimal_fraction(tmp_path):
+    rows = [("rule", "type", "cells", "distance (kHz)"), ("r", "separation", "a;b", 1600)]
+    with pytest.raises(InputError, match=r"row 2.*'1,600'"):
+        merge_formatted(tmp_path, rows, "#,##0", "decimal")
+
+
+@pytest.mark.parametrize("number_format", ["0;-0;;@", "#"])
+def test_hidden_zero_is_no_channel(tmp_path, number_format):
+    rows = [("cell", "channels"), ("mast", 5, 0)]
+    assert merge_formatted(tmp_path, rows, number_format).cells["mast"].channels == (5,)
+    with pytest.raises(InputError, match=r"row 2.*'-'"):
+        merge_formatted(tmp_path, rows, '0;-0;"-"??')
+
+
+def test_ditto_marks_hide_no_row():
+    with pytest.raises(InputError, match=r"row 3.*lone quotation mark"):
+        merge_texts('cell,channels,notes\nmast,1,new\nhill,2,"\ntown,3,"\n')
+
+
+@pytest.mark.parametrize("text", ["0-1,023", "1-2,047"])
+def test_range_with_a_thousands_separator_is_no_list(text):
+    with pytest.raises(InputError, match="readings"):
+        merge_texts(f"cell;channels\nmast;{text}")

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+from click.core import ParameterSource
 
 Command = Callable[..., Any]
 
@@ -44,3 +45,16 @@ def create_timeout_option(
         metavar="SECONDS",
         help=help_text,
     )
+
+
+def list_overridden_parameters() -> set[str]:
+    """Return the connection parameters that --data-dir overrides, because they are no flags.
+
+    Without a token none is overridden, since the directory's token then shows a wrong URL or operator.
+    """
+    context = click.get_current_context()
+    flags = {
+        name for name in context.params if context.get_parameter_source(name) == ParameterSource.COMMANDLINE
+    }
+    is_overridden = "data_directory" in flags and context.params["token"] and "token" not in flags
+    return {"url", "operator", "token"} - flags if is_overridden else set()

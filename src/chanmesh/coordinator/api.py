@@ -181,7 +181,7 @@ class CooperativeApi:
 async def _parse_body(request: web.Request, body_type: type[Body]) -> Body:
     try:
         return msgspec.convert(decode_json(await read_verified_body(request), "request body"), body_type)
-    except msgspec.ValidationError as error:
+    except (msgspec.ValidationError, UnicodeError, web.RequestPayloadError) as error:
         raise InputError(f"request body: {error}") from error
 
 

@@ -16,7 +16,10 @@ def format_value(value: object) -> str:
     """Return a representation of bounded length, with control characters escaped."""
     if value is None or isinstance(value, bool):
         return {None: "null", True: "true", False: "false"}[value]
-    return _formatter.repr(list(value) if isinstance(value, tuple) else value)
+    try:
+        return _formatter.repr(list(value) if isinstance(value, tuple) else value)
+    except ValueError:  # Python converts no integer of over 4,300 digits to text.
+        return "a value with too many digits"
 
 
 def suggest_name(name: object, candidates: Iterable[str]) -> str:

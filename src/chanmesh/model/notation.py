@@ -317,7 +317,7 @@ def parse_distance(text: str, numbers: NumberFormat, is_minimum: bool) -> int:
 def _parse_offset(distance: str, direction: str, numbers: NumberFormat) -> dict[str, object]:
     """Return the fields of an offset. A sign before `distance` is a direction too."""
     text, keyword = convert_full_width(distance).strip(), convert_full_width(direction).strip().casefold()
-    sign = text[0] if text[0] in _DIRECTIONS else ""
+    sign = text[0] if text[:1] in _DIRECTIONS else ""
     if keyword and keyword not in _DIRECTIONS:
         raise InputError(f"{_describe_field('direction', direction)}; expected above, below or either")
     directions = {_DIRECTIONS[word] for word in (sign, keyword) if word}

@@ -303,7 +303,7 @@ def _parse_section(
     return parsed
 
 
-def _check_size(document: Document) -> Document:
+def check_size(document: Document) -> Document:
     """Bound the encoded size, which a series of small patches could otherwise grow without limit."""
     size = len(msgspec.json.encode(document))
     if size > limits.MAX_DOCUMENT_BYTES:
@@ -341,7 +341,7 @@ def parse_document(data: object, source: str = "") -> Document:
         declined = _parse_section(fields, "declined", partial(_parse_consent, operator=operator, cells=None))
         document = Document(operator, cells, rules, constraints, accepted, declined)
         _check_consents(document, declined)
-        return _check_size(document)
+        return check_size(document)
 
 
 def _merge_entry(entry: msgspec.Struct | None, patch: object) -> object:
@@ -433,4 +433,4 @@ def apply_patch(document: Document, patch: object) -> Document:
     if removed := {name for name in fields.get("cells", ()) if name in document.cells and name not in cells}:
         _check_removed_cells(patched, removed)
     is_small = estimate_json_bytes(patched) <= min(limits.MAX_LINK_BYTES, limits.MAX_DOCUMENT_BYTES)
-    return patched if is_small else _check_size(patched)
+    return patched if is_small else check_size(patched)

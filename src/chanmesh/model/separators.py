@@ -84,7 +84,8 @@ def _find_other_readings(text: str, is_frequency: bool) -> list[str]:
 
     def rewrite_run(match: re.Match[str], is_grouping: bool) -> str:
         run, groups = match[0], re.split("[, ]", match[0])
-        if is_ascending_list and "-" in match.string[max(match.start() - 1, 0) : match.end() + 1]:
+        is_beside_range = "-" in match.string[max(match.start() - 1, 0) : match.end() + 1]
+        if is_ascending_list and is_beside_range and not _is_one_number(groups):
             return run  # "100-110,120"
         if not is_grouping:
             return ".".join(groups) if _is_decimal(groups, is_frequency) else run

@@ -10,7 +10,7 @@ from typing import Any
 
 import click
 
-from chanmesh.cli.parameters import DIRECTORY, Command
+from chanmesh.cli.parameters import DIRECTORY, Command, list_overridden_parameters
 from chanmesh.cli.settings import add_setting
 from chanmesh.coordinator.api_client import CooperativeClient
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
@@ -53,6 +53,8 @@ def pass_client(command: Callable[..., Coroutine[Any, Any, None]]) -> Command:
     @functools.wraps(command)
     def run_command(data_directory: Path, url: str | None, token: str | None, **arguments: Any) -> None:
         directory = CooperativeDirectory(data_directory)
+        if overridden := list_overridden_parameters():
+            url, token = None if "url" in overridden else url, None
 
         async def call_command() -> None:
             api_token = token or directory.read_token()

@@ -13,7 +13,12 @@ import click
 
 from chanmesh.agent.directory import OperatorDirectory
 from chanmesh.cli.operator.output import UnboundCauses, format_waiting_for
-from chanmesh.cli.parameters import DEFAULT_DATA_DIRECTORY, Command, create_timeout_option
+from chanmesh.cli.parameters import (
+    DEFAULT_DATA_DIRECTORY,
+    Command,
+    create_timeout_option,
+    list_overridden_parameters,
+)
 from chanmesh.client import AgentClient, AgentUnreachableError
 from chanmesh.errors import ExitCode, InputError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
@@ -107,6 +112,10 @@ def pass_endpoint(command: Command) -> Command:
     def run_command(
         data_directory: Path, url: str | None, operator: str | None, token: str | None, **arguments: Any
     ) -> None:
+        if overridden := list_overridden_parameters():
+            url, token = None if "url" in overridden else url, None
+            if "operator" in overridden and not (data_directory.expanduser() / (operator or "")).is_dir():
+                operator = None
         command(find_endpoint(data_directory, url, operator, token), **arguments)
 
     return run_command

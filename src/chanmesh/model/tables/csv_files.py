@@ -53,6 +53,14 @@ def decode_csv(content: bytes, encoding: str) -> str:
         raise InputError(f"--encoding is {encoding!r}; expected a text encoding such as gbk") from None
 
 
+def _spans_rows(field: str, delimiter: str) -> bool:
+    """Return whether both quotation marks around `field` stand alone in a column, in different lines."""
+    if delimiter not in field or not ("\n" in field or "\r" in field):
+        return False
+    text = field.strip(" ")
+    return {text[0], text[-1]} <= {delimiter, "\r", "\n"}
+
+
 def read_records(text: str, delimiter: str, is_strict: bool) -> Iterator[Record]:
     """Yield the rows of `text`. With `is_strict`, a stray quotation mark is an error."""
     csv.field_size_limit(limits.MAX_DOCUMENT_BYTES)
@@ -61,6 +69,11 @@ def read_records(text: str, delimiter: str, is_strict: bool) -> Iterator[Record]
     try:
         reader = csv.reader(file, delimiter=delimiter, skipinitialspace=True, strict=is_strict)
         for number, record in enumerate(reader, 1):
+            if is_strict and any(_spans_rows(field, delimiter) for field in record):
+                raise InputError(
+                    f"row {number}: a lone quotation mark, such as a ditto mark, makes the text up to the "
+                    "next one a single value; remove both"
+                )
             fields = [unescape_text(field) for field in record]
             if any(fields):
                 yield number, fields

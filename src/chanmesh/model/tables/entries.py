@@ -16,6 +16,7 @@ from chanmesh.model.notation import CHANNEL_NUMBERS, NumberFormat
 from chanmesh.model.parsing import (
     RULE_TYPES,
     check_entry_count,
+    check_size,
     parse_cell,
     parse_constraint,
     parse_rule,
@@ -239,6 +240,12 @@ def merge_tables(
     numbers = replace(numbers, has_decimal_comma=_has_decimal_comma(tables))
     for table in tables:
         _check_multipliers(table, numbers)
+        if numbers.comma == "decimal" and table.grouped_numbers:
+            number, text = min(table.grouped_numbers.items())
+            raise InputError(
+                f"{table.source}: row {number}: the number {text!r} has thousands separators, "
+                "but --comma is decimal; format it without them"
+            )
     cells, rules, constraints = dict(document.cells), dict(document.rules), dict(document.constraints)
     sections: dict[str, Collection[str]] = {"cells": cells, "rules": rules, "constraints": constraints}
     for section in sections:
@@ -254,4 +261,4 @@ def merge_tables(
     document = msgspec.structs.replace(document, cells=cells, rules=rules, constraints=constraints)
     for table in tables:
         _check_offset_signs(table, getattr(document, table.header.section))
-    return document
+    return check_size(document)

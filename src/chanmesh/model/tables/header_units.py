@@ -9,6 +9,8 @@ from chanmesh.model.diagnostics import format_value
 from chanmesh.model.frequencies import UNIT_EXPONENTS, UNITS_BY_FOLDED_NAME, FrequencyUnit
 from chanmesh.model.notation import NumberFormat, convert_full_width
 
+_PREFIXES = {"kilo": "k", "mega": "m", "giga": "g", "千": "k", "兆": "m", "吉": "g", "千兆": "g"}
+_UNIT_WORD = re.compile(f"({'|'.join(_PREFIXES)})?(?:hertz|赫兹?)")
 _TIMES = "[x*\N{MULTIPLICATION SIGN}]"
 _UNIT = re.compile(r"(?<![a-z])[kmg]?hz(?![a-wyz])")
 _FREQUENCY = re.compile(r"(?<![a-wyz0-9])([0-9]+(?:[.,][0-9]+)?)[ _-]*([kmg]?hz)")
@@ -19,7 +21,8 @@ _FACTOR = re.compile(
 
 
 def _normalize_header(header: str) -> str:
-    return convert_full_width(header[: limits.MAX_NAME_LENGTH]).casefold()
+    text = convert_full_width(header[: limits.MAX_NAME_LENGTH]).casefold()
+    return _UNIT_WORD.sub(lambda match: f"{_PREFIXES.get(match[1], '')}hz", text)
 
 
 def find_unit(header: str) -> FrequencyUnit | None:

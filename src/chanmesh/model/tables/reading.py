@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import chain, takewhile
+from itertools import chain, takewhile, zip_longest
 from pathlib import Path
 
 from chanmesh import limits
@@ -26,7 +26,7 @@ from chanmesh.model.tables.headers import (
     has_column_names,
 )
 from chanmesh.model.tables.layouts import is_one_channel, join_channel_columns, merge_row_fields
-from chanmesh.model.tables.number_formats import UNREADABLE
+from chanmesh.model.tables.number_formats import UNREADABLE, GroupedNumber
 
 WORKBOOK_SUFFIXES = (".xlsx", ".xlsm")
 TABLE_SUFFIXES = (".csv", ".tsv", ".txt", *WORKBOOK_SUFFIXES)
@@ -52,6 +52,8 @@ class Table:
     header: Header
     rows: list[Row]
     source: str
+    grouped_numbers: dict[int, str]
+    """For each row that has one: a workbook's number with thousands separators."""
 
 
 def _map_fields(columns: Sequence[str], values: Sequence[str], delimiter: str) -> dict[str, str]:
@@ -113,9 +115,13 @@ def _build_table(
     rows: list[Row] = []
     channel_rows: dict[str, Row] = {}
     labels: set[str] = set()
+    grouped_numbers: dict[int, str] = {}
     for number, values in chain([first] if first else [], body):
         if values in header_rows:
             continue
+        for column, value in zip_longest(header.columns, values):
+            if isinstance(value, GroupedNumber) and column not in (NOTES, IGNORED):
+                grouped_numbers[number] = str(value)
         with prefix_errors(f"row {number}"):
             row = _build_row(header, values, delimiter, f"{source}: row {number}", labels)
             first_row = row
@@ -128,7 +134,7 @@ def _build_table(
                 check_entry_count(header.section, len(rows))
     for row in channel_rows.values():
         row.fields["channels"] = "\n".join(row.channel_texts)
-    return Table(header, rows, source)
+    return Table(header, rows, source, grouped_numbers)
 
 
 def parse_table(text: str, source: str, mapping: ColumnMapping = NO_MAPPING) -> Table:

@@ -1,0 +1,40 @@
+"""A malformed body gets 400 with the documented error, from both APIs."""
+
+import json
+import urllib.request
+from urllib.error import HTTPError
+
+import pytest
+
+from chanmesh.coordinator.directory_layout import CooperativeDirectory
+
+BLANK_OFFSET = {"rules": {"r": {"type": "offset", "cells": ["north", "core"], "distance": " "}}}
+
+
+def check_refusal(url, token, method, body, headers):
+    headers = {"Authorization": f"Bearer {token}", **headers}
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with pytest.raises(HTTPError) as raised:
+        opener.open(urllib.request.Request(url, body.encode(), headers, method=method))
+    assert raised.value.status == 400
+    assert json.load(raised.value)["code"] == "invalid_input"
+
+
+@pytest.mark.parametrize(
+    ("body", "content_type"),
+    [(json.dumps(BLANK_OFFSET), "json"), (f"[cells.north]\nchannels=[0x{'f' * 6000}]", "toml")],
+    ids=["blank offset", "long integer"],
+)
+def test_agent_refuses_a_malformed_body(url, body, content_type):
+    headers = {"Content-Type": f"application/{content_type}"}
+    check_refusal(f"{url}/v1/operators/alder/document", "token-of-alder", "PATCH", body, headers)
+
+
+@pytest.mark.parametrize(
+    ("body", "headers"),
+    [('{"kind": "\\ud800"}', {}), ('{"\\ud800": 1}', {}), ("no gzip", {"Content-Encoding": "gzip"})],
+)
+def test_coordinator_refuses_a_malformed_body(live, tmp_path, body, headers):
+    directory = CooperativeDirectory(tmp_path / "replica0")
+    url = f"http://{directory.read_api_address()}/v1/solve"
+    check_refusal(url, directory.read_token(), "POST", body, headers)
