@@ -6,6 +6,6 @@ Found by the `clients2` tester (a model).
 
 **Cause.** The directory supplied only what was left open, whatever each value's source.
 
-**Fix.** The flag overrides a token from the environment, with its URL and operator, in the operator's and the cooperative's commands.
+**Fix.** The flag overrides a URL and token from the environment, with their operator, in the operator's and the cooperative's commands.
 
 **Test.** `tests/product/test_data_directory_flag.py`

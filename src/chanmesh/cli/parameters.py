@@ -50,11 +50,12 @@ def create_timeout_option(
 def list_overridden_parameters() -> set[str]:
     """Return the connection parameters that --data-dir overrides, because they are no flags.
 
-    Without a token none is overridden, since the directory's token then shows a wrong URL or operator.
+    A URL or a token alone only completes the directory's, and the server refuses a pair that does not match.
     """
     context = click.get_current_context()
     flags = {
         name for name in context.params if context.get_parameter_source(name) == ParameterSource.COMMANDLINE
     }
-    is_overridden = "data_directory" in flags and context.params["token"] and "token" not in flags
+    has_server = context.params["url"] and context.params["token"]
+    is_overridden = "data_directory" in flags and has_server and "token" not in flags
     return {"url", "operator", "token"} - flags if is_overridden else set()
