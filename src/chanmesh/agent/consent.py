@@ -24,7 +24,7 @@ class Grant(NamedTuple):
     peer: str
     cell: str
     name: str = ""
-    """The accepted constraint, or "" for standing consent."""
+    """The accepted or mirrored constraint, or "" for standing consent."""
 
 
 def _find_bound_terms(own: Declaration, link: Link) -> dict[str, Constraint]:
@@ -133,46 +133,81 @@ def subtract_grants(first: Document, second: Document) -> set[Grant]:
     return grants
 
 
-def update_withdrawals(withdrawals: Set[Grant], old: Document, new: Document) -> set[Grant]:
-    """Return the grants that stay withdrawn once `new` replaces `old`. Removing a cell withdraws none."""
-    withdrawn = {grant for grant in subtract_grants(old, new) if grant.cell in new.cells}
-    return withdrawn | (set(withdrawals) - subtract_grants(new, old)) if withdrawals else withdrawn
+def _find_unbound(
+    index: DeclarationIndex, old: Document, new: Document, links: Mapping[str, Link]
+) -> dict[Grant, bool]:
+    """Return the neighbours' constraints in `links` that `old` consents to, in any way, and `new` does not.
 
-
-def _find_unbindings(
-    old_index: DeclarationIndex, new: Document, links: Mapping[str, Link], is_strict: bool
-) -> Iterator[str]:
-    old = old_index.document
-    lost = subtract_grants(old, new)
-    peers = {grant.peer for grant in lost}
+    The value says whether other terms bind instead. `index` is that of a similar document.
+    """
+    peers = {grant.peer for grant in subtract_grants(old, new)}
     for before, after in ((old.constraints, new.constraints), (old.accepted, new.accepted)):
         changed = find_changed_names(before, after).keys() & before.keys()
         peers.update(split_reference(before[key].cells[1])[0] for key in changed)
-    peers = {peer for peer in peers if peer in links and links[peer].peer.declaration.constraints}
-    reported = set()
-    if peers:
-        new_index = old_index.derive_index(new)
-        for peer in sorted(peers):
-            declared = dict(links[peer].peer.declaration.constraints)
-            kept = _find_bound_terms(new_index.get_declaration(peer), links[peer])
-            for name, terms in _find_bound_terms(old_index.get_declaration(peer), links[peer]).items():
-                if not have_same_terms(kept.get(name), terms) and kept.get(name) != declared[name]:
-                    cell = split_reference(terms.cells[1])[1]
-                    reported.add((peer, cell))
-                    suffix = " in favour of other terms" if name in kept else ""
-                    yield f"unbinds constraint {name!r} of {peer} on {cell!r}{suffix}"
-    for peer, cell, name in sorted(lost) if is_strict else ():
-        if cell in new.cells and (peer, cell) not in reported:
+    if not (peers := {peer for peer in peers if peer in links and links[peer].peer.declaration.constraints}):
+        return {}
+    old_index, new_index, unbound = index.derive_index(old), index.derive_index(new), {}
+    for peer in sorted(peers):
+        declared = dict(links[peer].peer.declaration.constraints)
+        kept = _find_bound_terms(new_index.get_declaration(peer), links[peer])
+        for name, terms in _find_bound_terms(old_index.get_declaration(peer), links[peer]).items():
+            if not have_same_terms(kept.get(name), terms) and kept.get(name) != declared[name]:
+                unbound[Grant(peer, split_reference(terms.cells[1])[1], name)] = name in kept
+    return unbound
+
+
+def find_withdrawn(
+    index: DeclarationIndex, old: Document, new: Document, links: Mapping[str, Link]
+) -> set[Grant]:
+    """Return the standing, accepted and mirrored consent of `old` that `new` lacks."""
+    grants = subtract_grants(old, new)
+    unbound = _find_unbound(index, old, new, links)
+    return grants.union(each for each in unbound if Grant(each.peer, each.cell) not in grants)
+
+
+def update_withdrawals(
+    withdrawals: Set[Grant], old: DeclarationIndex, new: Document, links: Mapping[str, Link]
+) -> set[Grant]:
+    """Return the grants that stay withdrawn once `new` replaces `old`. Removing a cell withdraws none."""
+    withdrawn = {grant for grant in find_withdrawn(old, old.document, new, links) if grant.cell in new.cells}
+    if not withdrawals:
+        return withdrawn
+    return withdrawn | (set(withdrawals) - find_withdrawn(old, new, old.document, links))
+
+
+def _find_unbindings(
+    index: DeclarationIndex,
+    new: Document,
+    links: Mapping[str, Link],
+    is_strict: bool,
+    stale_peers: Collection[str],
+) -> Iterator[str]:
+    old, reported = index.document, set()
+    for (peer, cell, name), has_other_terms in _find_unbound(index, old, new, links).items():
+        reported.add((peer, cell))
+        suffix = " in favour of other terms" if has_other_terms else ""
+        yield f"unbinds constraint {name!r} of {peer} on {cell!r}{suffix}"
+    for peer, cell, name in sorted(subtract_grants(old, new)) if is_strict or stale_peers else ():
+        if ((is_strict and cell in new.cells) or peer in stale_peers) and (peer, cell) not in reported:
             yield (
                 f"withdraws consent to constraint {name!r} of {peer} on {cell!r}"
                 if name
                 else f"removes {peer} from shared_with of {cell!r}"
             )
+    for name in sorted(find_changed_names(old.constraints, new.constraints)) if stale_peers else ():
+        if (terms := old.constraints.get(name)) is None or have_same_terms(new.constraints.get(name), terms):
+            continue
+        cell, peer = terms.cells[0], split_reference(terms.cells[1])[0]
+        is_standing = any(cell in each.cells and peer in each.cells[cell].shared_with for each in (old, new))
+        if peer in stale_peers and not is_standing and (peer, cell) not in reported:
+            yield f"may unbind a constraint of {peer} that mirrors {name!r}, which cannot be checked now"
 
 
-def _find_resharings(index: DeclarationIndex, new: Document, withdrawals: Set[Grant]) -> Iterator[str]:
+def _find_resharings(
+    index: DeclarationIndex, new: Document, links: Mapping[str, Link], withdrawals: Set[Grant]
+) -> Iterator[str]:
     old = index.document
-    added = subtract_grants(new, old)
+    added = find_withdrawn(index, new, old, links)
     pairs = {(grant.peer, grant.cell) for grant in added}
     for name in find_changed_names(old.constraints, new.constraints).keys() & new.constraints.keys():
         cell, reference = new.constraints[name].cells
@@ -195,14 +230,17 @@ def find_consent_changes(
     links: Mapping[str, Link],
     withdrawals: Collection[Grant],
     is_strict: bool,
+    stale_peers: Collection[str] = (),
 ) -> list[ConsentChange]:
     """Return the effects of replacing `old.document` by `new` that need the operator's confirmation.
 
-    With `is_strict`, every withdrawal counts, even if no constraint in `links` depends on it.
+    With `is_strict`, every withdrawal on a remaining cell counts, even if no constraint in `links` depends on
+    it. `stale_peers` may have constraints that `links` lacks, so whatever could unbind one of those counts.
     """
-    changes = [ConsentChange("unbind", message) for message in _find_unbindings(old, new, links, is_strict)]
+    unbindings = _find_unbindings(old, new, links, is_strict, stale_peers)
+    changes = [ConsentChange("unbind", message) for message in unbindings]
     if withdrawals:
         changes += [
-            ConsentChange("reshare", message) for message in _find_resharings(old, new, set(withdrawals))
+            ConsentChange("reshare", each) for each in _find_resharings(old, new, links, set(withdrawals))
         ]
     return changes

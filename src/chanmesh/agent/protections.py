@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Iterator, Mapping
 
-from chanmesh.agent.consent import subtract_grants
+from chanmesh.agent.consent import find_withdrawn
 from chanmesh.core.agent import Agent, Link
 from chanmesh.core.agent.link.state import UNKNOWN_END
 from chanmesh.model.band_plan import BandPlan, find_violations
@@ -78,12 +78,24 @@ def find_removed_cells(
         yield ConsentChange("drop", message)
 
 
-def describe_withdrawals(in_force: Document, saved: Document) -> Iterator[str]:
-    """Yield a sentence for each consent on a remaining cell that `saved` withdraws from `in_force`."""
-    for peer, cell, name in sorted(subtract_grants(in_force, saved)):
+def describe_withdrawals(core: Agent) -> Iterator[str]:
+    """Yield a sentence for each consent in force that the saved document withdraws on a remaining cell."""
+    saved = core.document
+    for peer, cell, name in sorted(
+        find_withdrawn(core.declarations, core.document_in_force, saved, core.links)
+    ):
         if cell in saved.cells:
             consent = f"consent to constraint {name!r} of {peer}" if name else f"standing consent to {peer}"
             yield f"Your {consent} on {cell!r} still holds, because its withdrawal is not in force."
+
+
+def describe_pending_acceptances(core: Agent) -> Iterator[str]:
+    """Yield a sentence for each acceptance that the saved document has, and the one in force lacks."""
+    accepted = core.document.accepted
+    for key in sorted(find_changed_names(core.document_in_force.accepted, accepted)) if core.in_force else ():
+        if key in accepted:
+            peer, name = split_reference(key)
+            yield f"Your acceptance of constraint {name!r} of {peer} is not in force."
 
 
 def describe_pending_locks(saved: Document, values: Mapping[str, int]) -> Iterator[str]:

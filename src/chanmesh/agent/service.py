@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from itertools import islice
 from pathlib import Path
 from typing import get_args
@@ -16,6 +16,7 @@ from chanmesh.agent.api.backend import Edit, Idempotency
 from chanmesh.agent.memory import estimate_growth_bytes, require_memory, translate_memory_error
 from chanmesh.agent.reads import add_durable_state, establish_read, list_durable_retunings, read_result
 from chanmesh.agent.runner import AgentRunner
+from chanmesh.agent.write_effects import load_changes, store_changes
 from chanmesh.coordinator.band_plan_file import read_band_plan
 from chanmesh.core.agent import Agent
 from chanmesh.errors import ChanmeshError, ConflictError, InputError, RevisionMismatchError, UndecidedError
@@ -37,6 +38,9 @@ WITHDRAWAL_TIMEOUT_S = 3.0
 REVOKED_READ_TIMEOUT_S = 0.1
 """No answer from the registry is expected."""
 
+REFRESH_TIMEOUT_S = 2.0
+"""How long a guard or a what-if waits for the latest links, before it takes them as unknown."""
+
 _WITHDRAWALS_KEY = "withdrawals"
 
 
@@ -50,20 +54,30 @@ def _get_committed_values(core: Agent) -> dict[str, int]:
 
 
 def _list_pending_withdrawals(core: Agent) -> list[str]:
-    return list(protections.describe_withdrawals(core.document_in_force, core.document))
+    return list(protections.describe_withdrawals(core))
 
 
-def _describe_stale_links(core: Agent) -> str:
+def _list_stale_peers(core: Agent, is_refreshed: bool) -> Collection[str]:
+    """Return the neighbours that may have a constraint in force which `core.links` lacks."""
+    if is_refreshed:
+        with contextlib.suppress(UndecidedError):
+            peers = core.links.keys() & core.get_result().unverified
+            return {peer for peer in peers if not core.links[peer].is_assumed}
+    return core.links
+
+
+def _describe_stale_links(core: Agent, is_refreshed: bool) -> str:
     """Return why `core.links` may lack a constraint or a value, or "" if they are up to date."""
+    doubt = "" if is_refreshed and core.is_ready else "the agent is not up to date with the coordinator"
     if not core.is_ready:
-        return "the agent is not up to date with the coordinator"
+        return doubt
     try:
         unverified = core.get_result().unverified
     except UndecidedError as error:
         return str(error)
     # A deferred member has no link, so nothing binds with it.
     peer = next((name for name in unverified if name in core.links), None)
-    return "" if peer is None else f"the link to {peer}, which is offline or in conflict, is not verified"
+    return doubt if peer is None else f"the link to {peer}, which is offline or in conflict, is not verified"
 
 
 class AgentService:
@@ -111,6 +125,7 @@ class AgentService:
         )
         pending = _list_pending_withdrawals(core)
         pending += protections.describe_pending_locks(core.document, _get_committed_values(core))
+        pending += protections.describe_pending_acceptances(core)
         connectivity = self._get_connectivity()
         # After a lost registry, the protocol has to take a mistyped name for that of an offline member.
         neighbours = {
@@ -129,6 +144,7 @@ class AgentService:
             consent_requests=consent.list_open_requests(core.document, status.consent_requests),
             declined=causes.get("declined", ()),
             unbound_causes=causes,
+            has_withdrawn_acceptance=any(grant.name for grant in _load_withdrawals(core)),
             last_known=None
             if state == "revoked" or is_removed or status.lost_revisions
             else status.last_known,
@@ -167,6 +183,8 @@ class AgentService:
         """Return the revision that the latest epoch puts in force, and its document. Revision 0 is empty."""
         with self._explain_refusal():
             core = await establish_read(self._runner)
+        if core.in_force is None and self.has_lost_revisions:
+            core.get_result()  # Raises `UndecidedError`, which names the lost revision.
         return (0 if core.in_force is None else core.in_force.revision), core.document_in_force
 
     async def read_assignment(
@@ -243,9 +261,21 @@ class AgentService:
                 "locked cell before the lock; read the assignment once it answers"
             ) from None
 
+    async def _refresh_links(self, timeout_s: float) -> bool:
+        """Return whether the links are those of the latest epoch. A session alone does not show that."""
+        if self.is_ready:
+            with contextlib.suppress(UndecidedError):
+                return (await establish_read(self._runner, timeout_s)).is_ready
+        return False
+
     async def _save_edit(
-        self, edit: Edit, if_match: int | None, idempotency: Idempotency | None
+        self,
+        edit: Edit,
+        if_match: int | None,
+        idempotency: Idempotency | None,
+        is_refreshed: bool | None = None,
     ) -> WriteReply:
+        """`is_refreshed` is None until the edit turns out to depend on the latest links."""
         if edit.is_replacement and self.has_lost_revisions:
             await protections.wait_for_copies(self._runner.get_core())
         core = self._runner.get_core()
@@ -253,20 +283,27 @@ class AgentService:
             idempotency is not None
             and (revision := core.revisions.find_idempotent_revision(*idempotency)) is not None
         ):
-            return WriteReply(self.operator, revision)
+            return WriteReply(self.operator, revision, changes=load_changes(core, revision))
         if if_match is not None and if_match != core.saved_revision:
             raise RevisionMismatchError(f"the saved revision is {core.saved_revision}, not {if_match}")
-        document, changes = self._check_edit(core, edit)
+        document, changes = self._check_edit(core, edit, bool(is_refreshed))
+        if is_refreshed is None and any(change.kind == "unbind" for change in changes):
+            is_refreshed = await self._refresh_links(REFRESH_TIMEOUT_S)
+            return await self._save_edit(edit, if_match, idempotency, is_refreshed)
         if any(change.kind not in (*edit.confirmed, "drop") for change in changes):
             raise ConsentChangeError([change for change in changes if change.kind not in edit.confirmed])
         withdrawals = _load_withdrawals(core)
-        updated = consent.update_withdrawals(withdrawals, core.document, document)
+        updated = consent.update_withdrawals(withdrawals, core.declarations, document, core.links)
         revision = core.save_document(document, idempotency, edit.is_replacement, edit.keeps_consent)
         if updated != withdrawals:
             core.metadata.put(_WITHDRAWALS_KEY, msgpack.encode(sorted(updated)))
+        if changes and idempotency is not None:
+            store_changes(core, revision, changes)
         return WriteReply(self.operator, revision, changes=tuple(changes))
 
-    def _check_edit(self, core: Agent, edit: Edit) -> tuple[Document, list[ConsentChange]]:
+    def _check_edit(
+        self, core: Agent, edit: Edit, is_refreshed: bool
+    ) -> tuple[Document, list[ConsentChange]]:
         """Return the valid document that `edit` makes, and its effects on consent and locks."""
         saved = core.document
         with translate_memory_error("the change"):
@@ -276,10 +313,10 @@ class AgentService:
             raise InputError(f"operator is {document.operator!r}; expected {self.operator!r}")
         if not (edit.is_replacement and self.has_lost_revisions):  # Those may list withdrawn channels.
             check_document(self.get_band_plan(), document, saved)
-        # A replacement can withdraw by omission, and an agent without a session may lack the newest links.
-        is_strict = edit.is_replacement or not core.is_ready
+        is_strict = edit.is_replacement or not is_refreshed  # A replacement can withdraw by omission.
+        stale_peers = () if self.has_lost_revisions else _list_stale_peers(core, is_refreshed)
         changes = consent.find_consent_changes(
-            core.declarations, document, core.links, _load_withdrawals(core), is_strict
+            core.declarations, document, core.links, _load_withdrawals(core), is_strict, stale_peers
         )
         changes += protections.find_dropped(saved, document)
         if edit.is_replacement:
@@ -300,12 +337,13 @@ class AgentService:
         from chanmesh.agent.what_if import answer_locally, list_disclosures  # On demand, to save memory.
 
         deadline = asyncio.get_running_loop().time() + timeout_s
+        is_refreshed = await self._refresh_links(min(REFRESH_TIMEOUT_S, timeout_s / 2))
         async with self._local_what_if_lock:
             core = self._runner.get_core()
-            document, changes = self._check_edit(core, edit)
+            document, changes = self._check_edit(core, edit, is_refreshed)
             document = apply_band_plan(document, self.get_band_plan())
             state = dict(core.links), _get_committed_values(core), core.applied_epoch, core.saved_revision
-            is_first, doubt = core.in_force is None, _describe_stale_links(core)
+            is_first, doubt = core.in_force is None, _describe_stale_links(core, is_refreshed)
             result = await asyncio.to_thread(
                 answer_locally, document, *state, doubt, is_first, core.declarations
             )

@@ -11,7 +11,7 @@ class WriteReply(Struct, frozen=True, omit_defaults=True):
     warning: str = ""
     """Set if the write replaced lost revisions, or if a lock or a withdrawal of consent is not in force."""
     changes: tuple[ConsentChange, ...] = ()
-    """The write's effects on consent, locks and shared cells. Empty in the reply to a repeat."""
+    """The write's effects on consent, locks and shared cells."""
 
 
 class ErrorReply(Struct, frozen=True, omit_defaults=True):

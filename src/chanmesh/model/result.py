@@ -142,6 +142,8 @@ class AgentStatus(Struct, frozen=True):
     band_plan_violations: tuple[str, ...] = ()
     """The first entries of the saved document that are outside `band_plan`."""
     pending_protections: tuple[str, ...] = ()
-    """A sentence for each of the first saved locks and withdrawals of consent that are not in force."""
+    """A sentence for each of the first saved locks, acceptances and withdrawals that are not in force."""
     earlier_terms: dict[str, Constraint] = {}
     """For the edited constraints in `unbound`: the accepted terms that bind in their place."""
+    has_withdrawn_acceptance: bool = False
+    """An export must then state an empty `accepted`, or a neighbour could return the entry after a loss."""

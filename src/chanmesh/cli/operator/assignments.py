@@ -82,12 +82,23 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
         return
     _, document = await client.get_document()
     await print_pending_protections(client)
-    if resource == "document" and (known := (await client.get_status()).last_known) is not None:
-        document = refresh_current_channels(document, known.assignment)
-    if is_json:
-        output.print_json(document if resource == "document" else get_section(document, resource))
-    elif resource == "document":
-        click.echo(json.dumps(msgspec.to_builtins(document), indent=2, ensure_ascii=False))
+    if resource == "document":
+        status = await client.get_status()
+        if status.last_known is not None:
+            document = refresh_current_channels(document, status.last_known.assignment)
+        data = msgspec.to_builtins(document)
+        if status.has_withdrawn_acceptance:
+            data.setdefault("accepted", {})
+        if is_json:
+            output.print_json(data)
+        else:
+            click.echo(json.dumps(data, indent=2, ensure_ascii=False))
+        if status.lost_revisions:
+            raise UndecidedError(
+                f"this document is outdated: the store lacks revision {status.lost_revisions[1]}"
+            )
+    elif is_json:
+        output.print_json(get_section(document, resource))
     elif resource == "cells":
         output.print_cells(document.cells, plan)
     else:

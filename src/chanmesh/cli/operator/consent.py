@@ -5,7 +5,13 @@ from collections.abc import Sequence
 
 import click
 
-from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, is_interactive, submit_change
+from chanmesh.cli.operator.changes import (
+    ChangeOptions,
+    add_change_options,
+    is_interactive,
+    print_pending_protections,
+    submit_change,
+)
 from chanmesh.cli.operator.connection import pass_client, refresh_local_state
 from chanmesh.cli.operator.output import format_count, format_names, print_line, print_requests
 from chanmesh.client import AgentClient
@@ -64,7 +70,15 @@ async def unshare_command(
     def edit_document(saved: Document) -> Document:
         return consent.accept_constraints(consent.unshare_cell(saved, cell, neighbours), kept)
 
-    return await submit_change(client, options, edit_document, confirmed=() if is_keeping else ("unbind",))
+    exit_code = await submit_change(
+        client, options, edit_document, confirmed=() if is_keeping else ("unbind",)
+    )
+    for item in () if is_keeping else await client.list_neighbour_constraints():
+        if item.consent == "mirrored" and item.cell == cell and item.operator in neighbours:
+            print_line(
+                f"{item.operator}/{item.name} still binds, because you declare the same terms.", is_error=True
+            )
+    return exit_code
 
 
 async def _select_constraints(
@@ -115,7 +129,13 @@ async def accept_command(
         if not is_interactive():
             raise InputError(f"nothing was saved; pass --yes to accept {subject}")
         click.confirm(f"Accept {subject}?", abort=True, err=True)
-    return await submit_change(client, options, accept_selected, confirmed=("reshare",))
+    exit_code = await submit_change(client, options, accept_selected, confirmed=("reshare",))
+    if not (options.is_dry_run or options.is_waiting):
+        status = await client.get_status()
+        # Behind another revision that is not in force, the acceptance may never take effect.
+        if status.solved_revision < status.saved_revision - 1:
+            await print_pending_protections(client)
+    return exit_code
 
 
 @click.command("decline")

@@ -1,0 +1,12 @@
+# A silent connection passed the guards
+
+**Found by** the `clients` tester (a model). In the first seconds of a partition, a patch unbound a new constraint without 409, and a what-if said `fits`.
+
+**Cause.** An open session was taken as proof that the links were current.
+
+**Fix.** A write that could unbind something, and every what-if, first reads the latest epoch. Without an answer in 2 s, every link is unknown. The guard then also
+counts a removed cell, and a removed or edited constraint, which the neighbour may have mirrored.
+
+**Cost.** One round trip to the leader for those requests. Without a coordinator, editing a constraint needs `--force`.
+
+**Test.** `tests/product/test_write_guards.py::test_silent_connection_passes_no_guard_and_no_what_if`.

@@ -1,0 +1,128 @@
+"""Every kind of consent has the same guards and warnings, and links that may be outdated pass no guard."""
+
+import json
+
+import pytest
+
+from chanmesh.agent import service
+from chanmesh.errors import UndecidedError
+from chanmesh.model.consent import ConsentChangeError
+from tests.core.cooperative import CONTRADICTION, create_separation
+from tests.product.live import poll_until
+from tests.product.test_lost_disk import delete_store
+
+CELLS = {"x": {"channels": [1, 2], "current": 1}}
+CONSENT = {
+    "standing": {"cells": {"x": CELLS["x"] | {"shared_with": ["b"]}}},
+    "accepted": {"cells": CELLS, "accepted": {"b/k": create_separation("x", "b/y")}},
+    "mirrored": {"cells": CELLS, "constraints": {"j": create_separation("x", "b/y")}},
+}
+WITHDRAWALS = {
+    "standing": {"cells": {"x": {"shared_with": None}}},
+    "accepted": {"accepted": {"b/k": None}},
+    "mirrored": {"constraints": {"j": None}},
+}
+DECLARATION = json.dumps({"constraints": {"k": create_separation("y", "a/x")}})
+
+
+def add_neighbours(live, kind):
+    b = live.add_operator("b", cells={"y": {"channels": [3], "shared_with": ["a"]}})
+    return live.add_operator("a", **CONSENT[kind]), b
+
+
+def patch_document(operator, patch, **options):
+    return operator.call_client(lambda client: client.write_document("PATCH", "document", patch, **options))
+
+
+@pytest.mark.parametrize(("kind", "patch"), [*WITHDRAWALS.items(), ("standing", {"cells": {"x": None}})])
+def test_silent_connection_passes_no_guard_and_no_what_if(live, monkeypatch, kind, patch):
+    a, b = add_neighbours(live, kind)
+    monkeypatch.setattr(service, "REFRESH_TIMEOUT_S", 0.1, raising=False)
+    monkeypatch.setattr(a.host.runners["a"].core, "receive_control", lambda update: None)
+    b.run_command("patch - --wait", stdin=DECLARATION)
+    with pytest.raises(ConsentChangeError):
+        patch_document(a, patch)
+    a.run_command(
+        "patch - --dry-run --local", 4, json.dumps({"cells": {"x": {"channels": [3], "current": 3}}})
+    )
+    assert patch_document(a, {"cells": {"z": {"channels": [9]}}}).revision == 2
+
+
+@pytest.mark.parametrize("kind", CONSENT)
+def test_unverified_link_of_a_restored_store_passes_no_guard(live, tmp_path, kind):
+    a, b = add_neighbours(live, kind)
+    a.run_command(f"backup {tmp_path}/a.backup")
+    b.run_command("patch - --wait", stdin=DECLARATION)
+    a.get_result()
+    a.stop_agent()
+    a.start_agent()  # The registry truncates the log of a.
+    a.get_result()
+    for operator in (a, b):
+        operator.stop_agent()
+    a.run_command(f"restore {tmp_path}/a.backup --force")
+    a.start_agent()
+    assert a.get_result().unverified == ("b",)
+    with pytest.raises(ConsentChangeError):
+        patch_document(a, WITHDRAWALS[kind])
+
+
+@pytest.mark.parametrize(
+    ("kind", "command"),
+    [("mirrored", "remove constraint j --force")],
+)
+def test_withdrawal_behind_a_refuted_revision_exits_with_4(live, kind, command):
+    a, b = add_neighbours(live, kind)
+    b.run_command("patch - --wait", stdin=DECLARATION)
+    a.run_command("patch - --wait --force", 3, json.dumps(CONTRADICTION))
+    assert "still holds" in a.run_command(command, 4)
+    assert len(a.read_json("status")["pending_protections"]) == 1
+
+
+@pytest.mark.parametrize("is_still_shared", [False, True])
+def test_mirrored_consent_returns_only_with_confirmation(live, is_still_shared):
+    a, b = add_neighbours(live, "mirrored")
+    b.run_command("patch - --wait", stdin=DECLARATION)
+    if is_still_shared:
+        patch_document(a, {"constraints": {"other": create_separation("x", "b/y", 2)}})
+    a.run_command("remove constraint j --force --wait")
+    mirror = {"constraints": CONSENT["mirrored"]["constraints"]}
+    with pytest.raises(ConsentChangeError, match="shares 'x' with b again"):
+        patch_document(a, mirror)
+    patch_document(a, mirror, is_forced=True)
+    poll_until(lambda: b.get_result().status == "solved")
+
+
+def test_unshare_names_the_constraints_that_stay_mirrored(live):
+    a, b = add_neighbours(live, "mirrored")
+    b.run_command("patch - --wait", stdin=DECLARATION)
+    a.run_command("share x b --wait")
+    assert "b/k still binds" in a.run_command("unshare x b --wait")
+
+
+def test_repeat_of_a_write_names_what_it_dropped_also_after_a_restart(live):
+    a = live.add_operator("a", cells={"x": {"channels": [1, 2], "locked": 1}})
+
+    def replace_document(client):
+        return client.write_document("PUT", "document", {"operator": "a", "cells": CELLS}, None, "key")
+
+    first = a.call_client(replace_document)
+    assert [change.message for change in first.changes] == ["drops the lock of 'x' on channel 1"]
+    a.stop_agent()
+    a.start_agent()
+    assert a.call_client(replace_document) == first
+
+
+def test_acceptance_behind_a_refuted_revision_is_reported(live):
+    a, b = add_neighbours(live, "mirrored")
+    b.run_command("patch - --wait", 5, json.dumps({"constraints": {"far": create_separation("y", "a/x", 2)}}))
+    a.run_command("patch - --wait --force", 3, json.dumps(CONTRADICTION))
+    assert "acceptance of constraint 'far' of b is not in force" in a.run_command("accept b")
+
+
+def test_store_that_lost_revisions_does_not_export_its_document_as_the_latest(live):
+    a = live.add_operator("a", cells=CELLS)
+    delete_store(a)
+    a.start_agent()
+    assert "lacks revision 1" in a.run_command("get document", 4)
+    with pytest.raises(UndecidedError, match="lacks revision 1"):
+        a.call_client(lambda client: client.get_document(in_force=True))
