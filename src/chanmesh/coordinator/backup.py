@@ -8,9 +8,12 @@ import zlib
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from chanmesh.coordinator.administration import Administration
+from chanmesh.coordinator.membership import Membership
 from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Registry
+from chanmesh.coordinator.rotation import Rotation
 from chanmesh.coordinator.tables import (
     CORE_PREFIX,
     INVITATION_TABLE,
@@ -23,10 +26,11 @@ from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.errors import ChanmeshError, ConflictError, InputError
 from chanmesh.files import create_temporary_file, publish_file, resolve_output_path
 from chanmesh.migration.registry import convert_registry
-from chanmesh.net.pki import Authority
+from chanmesh.net.pki import Authority, parse_cooperative_id
 
 _RESTORE_ADDRESS = "restore.invalid:1"
 """Published as the leader's address during a restore. The name is reserved and never resolves."""
+_ROTATION_KEY = "rotation/latest"
 _SIGNATURE = b"\x84\xaeformat_version"
 """The start of a decompressed backup, so that another large archive is refused without reading it."""
 
@@ -84,22 +88,47 @@ def _decode_backup(source: Path | io.BytesIO, name: str) -> Backup:
 
 
 def read_backup(path: Path, authority: Authority) -> Backup:
+    """Return the verified backup, with the rotations that `authority` has had since."""
     backup = _decode_backup(path, str(path))
     if backup.authority_hash != authority.cooperative_id:
         raise InputError(f"{path}: the backup belongs to another cooperative")
     try:
-        _load_rows(backup.rows, authority)
+        rotation = _load_rows(backup.rows, authority).rotation.latest
     except (ChanmeshError, msgspec.DecodeError, KeyError, ValueError, TypeError) as error:
         raise InputError(f"{path}: this release cannot load the backup: {error}") from error
-    return backup
+    return replace(backup, rows=backup.rows | {_ROTATION_KEY: msgspec.msgpack.encode(rotation)})
 
 
-def _load_rows(rows: dict[str, bytes], authority: Authority) -> None:
+def _load_rows(rows: dict[str, bytes], authority: Authority) -> Administration:
     """Load `rows` as a leader does, without writing anything."""
     core_rows = select_core_rows(rows)
     converted = core_rows | convert_registry(core_rows)[0]
     Leader({key: row for key, row in converted.items() if row is not None}, 0.0)
-    Administration(rows, {}, authority)
+    return Administration(rows, {}, authority)
+
+
+def _select_newer_rows(backup: Backup, replaced: dict[str, bytes]) -> dict[str, bytes | None]:
+    """Return the writes that keep the later members, revocations and rotation of the `replaced` registry."""
+    writes: dict[str, bytes | None] = {}
+    try:
+        rotation = msgspec.msgpack.decode(replaced[_ROTATION_KEY], type=Rotation)
+        if parse_cooperative_id(rotation.certificate_pem) != backup.authority_hash:
+            return {}
+        newer = Membership(replaced, {})
+    except (KeyError, ValueError, msgspec.DecodeError):
+        return {}  # It is empty or damaged.
+    restored_row = backup.rows.get(_ROTATION_KEY)
+    if not restored_row or rotation.progress > msgspec.msgpack.decode(restored_row, type=Rotation).progress:
+        writes[_ROTATION_KEY] = replaced[_ROTATION_KEY]
+    membership = Membership(backup.rows, writes)
+    membership.complete_removals(lambda _: False)
+    for name, member in newer.members.items():
+        restored = membership.members.get(name)
+        lowest = restored.generation + 1 if restored else membership.revocations.get(name, 0)
+        if member.generation >= lowest:
+            membership.members[name] = member
+    membership.merge_revocations(newer.revocations, newer.removals)
+    return writes
 
 
 async def restore_backup(backup: Backup, registry: Registry) -> None:
@@ -112,8 +141,10 @@ async def restore_backup(backup: Backup, registry: Registry) -> None:
         raise ConflictError(f"the replica at {lease} is leading; stop every replica before a restore")
     renewal = asyncio.create_task(lease.keep_alive())
     try:
-        writes: dict[str, bytes | None] = dict.fromkeys(await lease.read_rows())
+        replaced = await lease.read_rows()
+        writes: dict[str, bytes | None] = dict.fromkeys(replaced)
         writes |= {key: row for key, row in backup.rows.items() if not key.startswith(f"{INVITATION_TABLE}/")}
+        writes |= _select_newer_rows(backup, replaced)
         writes[CORE_PREFIX + RESTORED_KEY] = b""
         await lease.commit(writes)
     finally:

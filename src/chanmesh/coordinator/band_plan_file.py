@@ -66,6 +66,7 @@ class ReplicaBandPlan:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._is_unsaved = False
         self.latest = VersionedBandPlan()
         try:
             self.latest = _decode_file(path.read_bytes())
@@ -76,8 +77,16 @@ class ReplicaBandPlan:
 
     def save_if_newer(self, published: VersionedBandPlan) -> None:
         if published.version > self.latest.version:
-            self.latest = published
-            try:
-                write_private_file(self._path, msgspec.json.encode(published) + b"\n")
-            except OSError as error:
+            self.latest, self._is_unsaved = published, True
+            if (error := self.save_changes()) is not None:
                 logger.error("cannot save the copy of the band plan", extra={"error": str(error)})
+
+    def save_changes(self) -> OSError | None:
+        """Return the error of a failed write, which the next call repeats."""
+        if self._is_unsaved:
+            try:
+                write_private_file(self._path, msgspec.json.encode(self.latest) + b"\n")
+            except OSError as error:
+                return error
+            self._is_unsaved = False
+        return None

@@ -3,6 +3,7 @@
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
+from enum import Enum, auto
 from pathlib import Path
 
 from chanmesh.errors import InputError
@@ -16,6 +17,19 @@ from chanmesh.net.pki import (
 )
 
 _INIT_HINT = "create it with `chanmesh cooperative init`"
+_MOVABLE = b" replica"
+
+
+class Origin(Enum):
+    """What a directory shows about the cooperative's first start."""
+
+    NEW = auto()
+    """It is where `init` or `add-replica` created it before that start, and has used no registry."""
+    MOVED_REPLICA = auto()
+    """The same for the output of `add-replica`, on its own machine."""
+    UNKNOWN = auto()
+    """It is a copy from before that start, such as the offline one, or an earlier release created it."""
+    STARTED = auto()
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,6 +77,11 @@ class CooperativeDirectory:
         return self.path / "created"
 
     @property
+    def first_start_path(self) -> Path:
+        """Exists until the replica has used a registry. It holds the original directory's change time."""
+        return self.path / "never-started"
+
+    @property
     def etcd_marker_path(self) -> Path:
         """Exists once the directory was used with etcd."""
         return self.path / "uses-etcd"
@@ -78,6 +97,7 @@ class CooperativeDirectory:
         authority = Authority.create()
         write_private_file(self.token_path, secrets.token_urlsafe(32).encode() + b"\n")
         write_coordinators(self.path, addresses)
+        write_private_file(self.first_start_path, b"%d" % self.create_change_time())
         authority.save(self.path)
         return authority
 
@@ -88,8 +108,30 @@ class CooperativeDirectory:
         copy._create_directory()
         for name in (self.token_path.name, COORDINATORS_FILE):
             write_private_file(path / name, (self.path / name).read_bytes())
+        if self.first_start_path.exists():
+            is_original = self.read_origin() is Origin.NEW
+            write_private_file(
+                copy.first_start_path, b"%d" % copy.create_change_time() + _MOVABLE if is_original else b""
+            )
+        elif self.change_time_path.exists():
+            copy.create_change_time()
         authority.save(path)
         return copy
+
+    def create_change_time(self) -> int:
+        """Return the change time of `change_time_path`, after creating that file if there is none."""
+        if not self.change_time_path.exists():
+            write_private_file(self.change_time_path, b"")
+        return self.change_time_path.stat().st_ctime_ns
+
+    def read_origin(self) -> Origin:
+        try:
+            content = self.first_start_path.read_bytes()
+        except FileNotFoundError:
+            return Origin.STARTED if self.change_time_path.exists() else Origin.UNKNOWN
+        if content.removesuffix(_MOVABLE) == b"%d" % self.create_change_time():
+            return Origin.NEW
+        return Origin.MOVED_REPLICA if content.endswith(_MOVABLE) else Origin.UNKNOWN
 
     def load_authority(self) -> Authority:
         return Authority.load(self.path)

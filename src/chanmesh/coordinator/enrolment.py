@@ -102,7 +102,7 @@ async def join_cooperative(token: Token, path: Path, timeout_s: float = 30.0) ->
 
     async def enrol_at(address: str) -> bytes:
         # This connection is unverified. It carries no secret, and its answer is checked against the token.
-        offered_pem = await _exchange_frames(address, TlsContext(None), wire.FetchAuthority())
+        offered_pem = await fetch_authority(address)
         pinned_pem = _select_pinned_certificates(offered_pem, token)
         if stored_id not in (None, pki.parse_cooperative_id(pinned_pem)):
             raise InputError(f"{path} belongs to another cooperative than the token")
@@ -135,6 +135,11 @@ async def leave_cooperative(path: Path, timeout_s: float = 30.0) -> None:
     await _try_replicas(
         coordinators, lambda address: _exchange_frames(address, context, wire.Leave()), timeout_s
     )
+
+
+async def fetch_authority(address: str) -> bytes:
+    """Return the certificates that the replica at `address` claims to trust, oldest first and unverified."""
+    return await _exchange_frames(address, TlsContext(None), wire.FetchAuthority())
 
 
 async def _exchange_frames(address: str, context: TlsContext, request: wire.HostFrame) -> bytes:

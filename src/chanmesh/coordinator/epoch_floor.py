@@ -3,6 +3,9 @@
 A coordinator cannot tell that all its files are an old copy, but its clock has still advanced. The floor
 counts the milliseconds since the cooperative was created, and a leader decides at most one epoch in each.
 The floor therefore exceeds the epochs of all earlier terms, including those that the disks have lost.
+
+A clock that was ahead leaves the epochs above that floor, and the offset that records this can be lost with
+the registry. One that is known to be behind therefore continues from a much higher *recovery floor*.
 """
 
 from collections.abc import Mapping
@@ -13,6 +16,10 @@ MAX_EPOCHS_PER_S = 1_000
 
 _CLOCK_CORRECTION_MARGIN = 1_000_000
 """A clock that went back does not measure the lost time, so the floor also skips this many epochs."""
+_RECOVERY_BASE = 10**12
+"""Exceeds the ordinary floor of a clock that is 31 years ahead."""
+_RECOVERY_EPOCHS_PER_S = 1_000_000
+"""Puts each recovery above the earlier ones. The numbers stay below 2^53 for 285 years."""
 
 
 class EpochFloor:
@@ -26,7 +33,19 @@ class EpochFloor:
 
     def advance_past(self, epoch: int, now: float) -> int:
         """Return the floor at `now`. If it is not above `epoch`, first store an offset for later terms."""
-        elapsed_count = int(max(now - self._created_at, 0) * MAX_EPOCHS_PER_S) + 1
+        elapsed_count = self._count_elapsed(now, MAX_EPOCHS_PER_S)
         if elapsed_count + self._table.get("offset", 0) <= epoch:
             self._table["offset"] = epoch + _CLOCK_CORRECTION_MARGIN - elapsed_count
         return elapsed_count + self._table.get("offset", 0)
+
+    def get_recovery_floor(self, now: float) -> int:
+        return _RECOVERY_BASE + self._count_elapsed(now, _RECOVERY_EPOCHS_PER_S)
+
+    def continue_from(self, epoch: int, now: float) -> int:
+        """Like `advance_past`, without a margin: a recovery has jumped to `epoch`, and no time is lost."""
+        offset = epoch + 1 - self._count_elapsed(now, MAX_EPOCHS_PER_S)
+        self._table["offset"] = max(offset, self._table.get("offset", 0))
+        return self.advance_past(epoch, now)
+
+    def _count_elapsed(self, now: float, epochs_per_s: int) -> int:
+        return int(max(now - self._created_at, 0) * epochs_per_s) + 1

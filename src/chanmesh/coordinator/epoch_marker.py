@@ -10,7 +10,7 @@ set. A copied directory therefore counts as behind. Only a snapshot of the file 
 import logging
 import os
 
-from chanmesh.coordinator.directory_layout import CooperativeDirectory
+from chanmesh.coordinator.directory_layout import CooperativeDirectory, Origin
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.files import write_private_file
 from chanmesh.migration.registry import read_stored_epoch
@@ -18,15 +18,17 @@ from chanmesh.migration.registry import read_stored_epoch
 logger = logging.getLogger(__name__)
 
 _MAX_NEW_REGISTRY_AGE_S = 86_400
-"""The empty registry of an older cooperative counts as lost, even without the file."""
+"""The empty registry of an older cooperative counts as lost, unless the directory is known to be new."""
 
 
 class EpochMarker:
     def __init__(self, directory: CooperativeDirectory) -> None:
         self._path = directory.epoch_marker_path
-        if not directory.change_time_path.exists():
-            write_private_file(directory.change_time_path, b"")
-        self._change_time = directory.change_time_path.stat().st_ctime_ns
+        self._first_start_path = directory.first_start_path
+        self._origin = directory.read_origin()
+        if self._origin is Origin.UNKNOWN and not self._first_start_path.exists():
+            write_private_file(self._first_start_path, b"")  # This start may fail before it uses a registry.
+        self._change_time = directory.create_change_time()
         try:
             self._epoch, *change_time = map(int, self._path.read_bytes().split())
             status = self._path.stat()
@@ -35,12 +37,18 @@ class EpochMarker:
             self._is_copy = is_copy and bool(change_time) and not directory.etcd_marker_path.exists()
         except (OSError, ValueError):
             self._epoch, self._is_copy = 0, False
-        self._saved_epoch = self._epoch
+        self._saved_epoch: int | None = self._epoch
+        self._has_committed = False
+
+    def is_first_start(self, cooperative_age_s: float) -> bool:
+        """Return whether an empty registry may number its epochs from 1."""
+        return self._origin is Origin.NEW and cooperative_age_s <= _MAX_NEW_REGISTRY_AGE_S
 
     def mark_if_behind(self, stored: dict[str, bytes], cooperative_age_s: float) -> None:
         """Mark the core's rows `stored` as restored if they lack an epoch that this replica has seen."""
         stored_epoch = read_stored_epoch(stored)
-        is_lost = not stored and cooperative_age_s > _MAX_NEW_REGISTRY_AGE_S
+        is_old = self._origin is Origin.UNKNOWN and cooperative_age_s > _MAX_NEW_REGISTRY_AGE_S
+        is_lost = not stored and (is_old or self._origin is Origin.STARTED)
         if stored_epoch < self._epoch or is_lost or self._is_copy:
             fields = {
                 "registry_epoch": stored_epoch,
@@ -51,7 +59,10 @@ class EpochMarker:
             stored[RESTORED_KEY] = b"%d" % self._epoch
 
     def record_commit(self, epoch: int) -> None:
-        self._epoch, self._is_copy = max(self._epoch, epoch), False
+        self._epoch, self._is_copy, self._origin = max(self._epoch, epoch), False, Origin.STARTED
+        if not self._has_committed:  # Even before any epoch, the registry can hold invitations.
+            self._saved_epoch, self._has_committed = None, True
+            self.save()
 
     def save(self) -> None:
         if self._epoch == self._saved_epoch:
@@ -60,6 +71,8 @@ class EpochMarker:
             # A fixed width lets one write replace the number, with no truncation that a crash could expose.
             with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
                 file.write(b"%020d %020d\n" % (self._epoch, self._change_time))
+            self._first_start_path.unlink(missing_ok=True)
         except OSError as error:
             logger.error("cannot save the epoch marker", extra={"error": str(error)})
-        self._saved_epoch = self._epoch
+        else:
+            self._saved_epoch = self._epoch

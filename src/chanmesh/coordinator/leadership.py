@@ -23,7 +23,7 @@ from chanmesh.coordinator.membership import MembershipChanges
 from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.refusals import reject_duplicate, reject_revoked
 from chanmesh.coordinator.registry.interface import Lease
-from chanmesh.coordinator.tables import CORE_PREFIX
+from chanmesh.coordinator.tables import CORE_PREFIX, select_core_rows
 from chanmesh.coordinator.trends import TrendTable
 from chanmesh.coordinator.wire import DirectoryEntry, Rejected
 from chanmesh.core.io import LeaderOutput
@@ -74,14 +74,13 @@ class Leadership:
         self._is_nightly_enabled = is_nightly_enabled
         self._counters = counters
         self._writes: dict[str, bytes | None] = {}
-        core_rows = {
-            key[len(CORE_PREFIX) :]: row for key, row in stored.items() if key.startswith(CORE_PREFIX)
-        }
+        core_rows = select_core_rows(stored)
         converted, removed = convert_registry(core_rows)
         core_rows = {key: row for key, row in {**core_rows, **converted}.items() if row is not None}
         self._converted_rows = converted
         """They are committed with the core's first writes."""
-        epoch_marker.mark_if_behind(core_rows, time.time() - authority.created_at)
+        age_s = time.time() - authority.created_at
+        epoch_marker.mark_if_behind(core_rows, age_s)
         self._epoch_floor = EpochFloor(stored, self._writes, authority.created_at)
         self._minimum_epoch = self._epoch_floor.advance_past(read_stored_epoch(core_rows), time.time())
         self._started_at = time.monotonic()
@@ -90,11 +89,23 @@ class Leadership:
             self._started_at,
             minimum_epoch=self._minimum_epoch,
             wall_clock=time.time,
+            get_recovery_floor=lambda: self._epoch_floor.get_recovery_floor(time.time()),
         )
+        if not epoch_marker.is_first_start(age_s):
+            self._core.skip_to_minimum_epoch()
         for operator in removed:
             self._core.remove_member(operator)
         self._administration = administration = Administration(stored, self._writes, authority)
         self._membership, self._schedule = administration.membership, administration.schedule
+        self._membership.get_epoch = lambda: self._core.epoch
+        self._membership.has_core_record = self._core.has_record
+        self._membership.complete_removals(lambda name: self._core.get_presence(name) is Presence.ABSENT)
+        self._apply_removals()
+        for name, removal in self._membership.removals.items():
+            self._core.set_removal(name, removal.epoch, not removal.has_valid_key, is_new=False)
+        self._recovery_count = 0
+        if self._core.counters["new_history_count"]:
+            self._membership.delete_inherited_invitations()
         self._policy = administration.build_policy()
         self._detached = set(self._membership.members)
         """Includes every member without a session."""
@@ -180,6 +191,8 @@ class Leadership:
         self._handle_events()
         self._core.set_band_plan_version(self._administration.band_plan.version)
         output = self._core.step(now)
+        if self._recovery_count != self._core.counters["new_history_count"]:
+            self._handle_recovery()
         self._prepare_publications(output)
         core_writes, self._converted_rows = self._converted_rows | output.writes, {}
         writes = {CORE_PREFIX + key: value for key, value in core_writes.items()} | self._writes
@@ -216,6 +229,13 @@ class Leadership:
                 link.publication = uplink.Publication()
                 link.downlink.publish(publication)
         return min(self._maintenance_at, self._maintenance_at if output.wake_at is None else output.wake_at)
+
+    def _handle_recovery(self) -> None:
+        """This step's epoch announces that the registry is behind."""
+        self._recovery_count = self._core.counters["new_history_count"]
+        self._membership.delete_inherited_invitations()
+        self._minimum_epoch = self._epoch_floor.continue_from(self._core.epoch, time.time())
+        self._started_at = time.monotonic()
 
     def _run_maintenance(self, now: float) -> None:
         self._maintenance_at = now + _MAINTENANCE_INTERVAL_S
@@ -270,15 +290,16 @@ class Leadership:
                     self._handle_call(link, event)
                 case uplink.Refusal(operator, _, build):
                     self._administration.health.record_refusal(operator, build, time.time())
-                case uplink.Hello(address, revocations, build, band_plan):
+                case uplink.Hello(address, revocations, build, band_plan, removals, member_names):
                     link.address, link.build, link.publication.is_snapshot = address, build, True
                     self._links.append(link)
                     self._record_replicas()
                     self._administration.merge_band_plan(band_plan)
-                    self._membership.merge_revocations(revocations)
+                    self._membership.add_member_names(member_names)
+                    self._membership.merge_revocations(revocations, removals)
                     self._end_revoked_sessions()
-                case uplink.Revocations(generations):
-                    self._membership.merge_revocations(generations)
+                case uplink.Revocations(generations, removals):
+                    self._membership.merge_revocations(generations, removals)
                     self._end_revoked_sessions()
                 case uplink.ConnectionRequest(_, receiver):
                     if receiver in self._routes:
@@ -320,6 +341,13 @@ class Leadership:
             operator = changes.removed.pop()
             self._core.remove_member(operator)
             logger.info("member removed", extra={"operator": operator})
+        self._apply_removals()
+
+    def _apply_removals(self) -> None:
+        unapplied = self._membership.changes.unapplied_removals
+        while unapplied:
+            removal = self._membership.removals[operator := unapplied.popitem()[0]]
+            self._core.set_removal(operator, removal.epoch, not removal.has_valid_key)
 
     def _remove_link(self, link: ReplicaLink) -> None:
         if link in self._links:
@@ -399,6 +427,10 @@ class Leadership:
             publication.directory = dict(self._directory) if publication.is_snapshot else directory
             publication.revocations = (
                 dict(membership.revocations) if publication.is_snapshot else changes.revocations
+            )
+            publication.removals = dict(membership.removals) if publication.is_snapshot else changes.removals
+            publication.member_names = (
+                list(membership.member_names) if publication.is_snapshot else changes.member_names
             )
         get_route = self._routes.get
         for item in output.messages:

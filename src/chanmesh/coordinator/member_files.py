@@ -33,6 +33,10 @@ class MemberFiles:
         for entry in credentials:
             if self.credentials.setdefault(entry.operator, entry) is not entry:
                 raise InputError(f"{entry.directory}: operator {entry.operator!r} appears twice")
+        self.revocations = RevocationList()
+        self._has_unsaved_revocations = False
+        for entry in credentials:
+            self._load_revocations(entry)
         primary = self.choose_primary(()) or credentials[0]
         self.identity = pki.HostIdentity(primary)
         self.coordinators = tuple(coordinators or pki.read_coordinators(primary.directory))
@@ -40,17 +44,19 @@ class MemberFiles:
         self._policy = Policy()
         self._unsaved: set[str] = set()
         """Operators whose files may differ from `_policy`."""
-        self.revocations = RevocationList()
-        for entry in credentials:
-            self._load_revocations(entry)
 
     def choose_primary(self, refused: Container[str]) -> pki.Credentials | None:
-        """Return the first credentials that are usable in TLS, apart from the operators in `refused`."""
-        now = time.time()
-        for operator, credentials in self.credentials.items():
-            if operator not in refused and credentials.identity.expires_at > now:
-                return credentials
-        return None
+        """Return the credentials that are the most usable in TLS, apart from the operators in `refused`.
+
+        A replica refuses a retired authority's certificate in the handshake, which names no operator.
+        """
+        now, is_revoked = time.time(), self.revocations.is_revoked
+        entries = (entry for operator, entry in self.credentials.items() if operator not in refused)
+        return max(
+            (entry for entry in entries if entry.identity.expires_at > now),
+            key=lambda entry: (not is_revoked(entry.identity), entry.identity.issuer_number),
+            default=None,
+        )
 
     def apply_policy(self, policy: Policy) -> None:
         self._policy = policy
@@ -87,7 +93,13 @@ class MemberFiles:
 
     def save_certificate(self, operator: str, certificate: bytes) -> bool:
         """Return whether the renewed `certificate` was saved and is now in use."""
-        credentials = self.credentials[operator]
+        credentials, expires_at = self.credentials[operator], pki.parse_identity(certificate).expires_at
+        if expires_at < min(credentials.identity.expires_at, time.time() + _RENEWAL_MARGIN_S):
+            fields = {"operator": operator, "expires_at": expires_at}
+            logger.error(
+                "the renewed certificate expires before the present one; check the clocks", extra=fields
+            )
+            return False
         try:
             credentials.replace_certificate(certificate)
         except OSError as error:
@@ -99,13 +111,17 @@ class MemberFiles:
         return True
 
     def save_revocations(self, entries: Mapping[str, Revocation]) -> None:
-        """Merge `entries`. Co-hosted operators share one file."""
-        if self.revocations.merge_entries(entries):
+        """Merge `entries`, and repeat a failed write. Co-hosted operators share one file."""
+        if self.revocations.merge_entries(entries) or self._has_unsaved_revocations:
             path = self.identity.credentials.directory / REVOCATIONS_FILE
             try:
                 write_private_file(path, msgspec.json.encode(self.revocations.entries))
             except OSError as error:
-                logger.error("cannot save the revocations", extra={"error": str(error)})
+                if not self._has_unsaved_revocations:
+                    logger.error("cannot save the revocations", extra={"error": str(error)})
+                self._has_unsaved_revocations = True
+            else:
+                self._has_unsaved_revocations = False
 
     def _save_policy(self, operator: str) -> bool:
         """Write the files of `operator` that differ from the policy, and return whether all are current."""

@@ -1,6 +1,7 @@
 """A coordinator replica: it serves hosts, and either leads or relays to the replica that does."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections import Counter
@@ -12,12 +13,13 @@ import msgspec
 from chanmesh.coordinator.band_plan_file import ReplicaBandPlan
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.endpoints import Endpoints
+from chanmesh.coordinator.enrolment import fetch_authority
 from chanmesh.coordinator.epoch_marker import EpochMarker
 from chanmesh.coordinator.leadership import Leadership, ReplicaLink
 from chanmesh.coordinator.registry.interface import Lease, Registry, RegistryError
 from chanmesh.coordinator.replica_links import LeaderAddress, follow_leader
 from chanmesh.coordinator.replica_revocations import ReplicaRevocations
-from chanmesh.coordinator.rotation import Rotation, apply_rotation
+from chanmesh.coordinator.rotation import Rotation, apply_rotation, is_retired_authority
 from chanmesh.coordinator.router import Router
 from chanmesh.core.leader import Leader
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
@@ -29,6 +31,8 @@ logger = logging.getLogger(__name__)
 
 _ELECTION_INTERVAL_S = 0.2
 _WARNING_INTERVAL_S = 10.0
+_MAINTENANCE_INTERVAL_S = 1.0
+_FETCH_TIMEOUT_S = 3.0
 _CERTIFICATE_REISSUE_INTERVAL_S = 30 * pki.DAY_S
 
 
@@ -68,6 +72,8 @@ class Replica:
         self._following: tuple[str, asyncio.Task[None]] | None = None
         self._tasks: list[asyncio.Task[None]] = []
         self._warned_at = -_WARNING_INTERVAL_S
+        self._reissue_at = 0.0
+        """On the wall clock, like the certificates' expiry, so that a corrected clock renews them."""
 
     async def start(self) -> None:
         options = self._options
@@ -82,7 +88,7 @@ class Replica:
         coroutines = (
             self._run_elections(),
             self.endpoints.hosts.verify_registrations(),
-            self._reissue_certificates(),
+            self._maintain_files(),
         )
         self._tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
 
@@ -98,9 +104,10 @@ class Replica:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._stop_following()
         self.endpoints.close()
+        self.router.save_copies()
 
     def _issue_certificates(self) -> None:
-        authority, directory = self.authority, self.directory
+        authority, directory, issued_at = self.authority, self.directory, time.time()
         # With the newest issuer, a replica that missed the end of a rotation can still learn of it.
         for context, path, issuer in (
             (self.endpoints.tls_context, directory.identity_path, authority.current),
@@ -110,6 +117,7 @@ class Replica:
             authority.issue_identity_file(path, pki.Role.COORDINATOR, "replica", names, issuer=issuer)
             context.load_identity(path)
             context.load_authorities(authority.certificate_pem)
+        self._reissue_at = issued_at + _CERTIFICATE_REISSUE_INTERVAL_S
 
     def _save_epoch(self, epoch: int) -> None:
         self._epoch_marker.record_commit(epoch)
@@ -125,10 +133,15 @@ class Replica:
             self._failure = IncompatibleReplicaError(f"cannot adopt the certificate authority: {error}")
             raise self._failure from error
 
-    async def _reissue_certificates(self) -> None:
+    async def _maintain_files(self) -> None:
         while True:
-            await asyncio.sleep(_CERTIFICATE_REISSUE_INTERVAL_S)
-            self._issue_certificates()
+            await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
+            self.router.save_copies()
+            if time.time() >= self._reissue_at:
+                try:
+                    self._issue_certificates()
+                except OSError as error:
+                    self._log_warning("cannot renew the replica's certificate", error)
 
     async def _run_elections(self) -> None:
         is_first_outcome = True
@@ -203,7 +216,17 @@ class Replica:
             self.router,
             self._log_warning,
             lambda: self._depose_leader(lease_value),
+            lambda: self._depose_if_retired(lease_value),
         )
+
+    async def _depose_if_retired(self, lease_value: str) -> None:
+        """A replica that missed a rotation can lead on an old or empty registry, and nobody can reach it."""
+        with contextlib.suppress(OSError, ValueError, ChanmeshError):
+            async with asyncio.timeout(_FETCH_TIMEOUT_S):
+                offered_pem = await fetch_authority(LeaderAddress.decode(lease_value).address)
+            if is_retired_authority(offered_pem, self.authority):
+                logger.warning("deposing a leader whose authority is retired", extra={"leader": lease_value})
+                await self._depose_leader(lease_value)
 
     async def _depose_leader(self, lease_value: str) -> None:
         """End the lease of a process that has exited. On failure the lease expires instead."""

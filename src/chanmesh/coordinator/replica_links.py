@@ -96,10 +96,12 @@ async def follow_leader(
     router: Router,
     log_warning: Callable[[str, Exception], None],
     on_leader_exit: Callable[[], Awaitable[None]],
+    on_tls_error: Callable[[], Awaitable[None]],
 ) -> None:
     """Keep `router` connected to `leader` until cancelled.
 
     `on_leader_exit` is called if the leader has answered and its port then refuses connections.
+    `on_tls_error` is called if its certificate is not trusted.
     """
 
     def publish_frame(data: bytes) -> None:
@@ -114,6 +116,8 @@ async def follow_leader(
             if has_answered and isinstance(error, ConnectionRefusedError):
                 has_answered = False
                 await on_leader_exit()
+            elif "certificate verify failed" in str(error):
+                await on_tls_error()
         else:
             is_closed = asyncio.Event()
             try:

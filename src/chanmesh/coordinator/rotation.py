@@ -15,7 +15,7 @@ deletes it there, so that the old key no longer leads to the new one.
 import logging
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
@@ -45,6 +45,11 @@ class Rotation(Struct, frozen=True):
     @property
     def expires_at(self) -> float:
         return x509.load_pem_x509_certificate(self.certificate_pem).not_valid_after_utc.timestamp()
+
+    @property
+    def progress(self) -> tuple[int, int]:
+        """Greater for a later phase or rotation."""
+        return self.number, get_args(Phase).index(self.phase)
 
     @property
     def trusted_pem(self) -> bytes:
@@ -116,8 +121,12 @@ def apply_rotation(rotation: Rotation, authority: pki.Authority, directory: Path
     target = next(
         (item for item in authority.issuers if item.certificate_pem == rotation.certificate_pem), None
     )
-    if target is None and rotation.previous_pem == current.certificate_pem:
-        key_pem = pki.encode_key(pki.decode_key(rotation.encrypted_key, _derive_password(current)))
+    # It is the successor if this replica has missed the end of the last rotation.
+    previous = next(
+        (item for item in authority.issuers if item.certificate_pem == rotation.previous_pem), None
+    )
+    if target is None and previous is not None:
+        key_pem = pki.encode_key(pki.decode_key(rotation.encrypted_key, _derive_password(previous)))
         target = pki.Issuer.decode(key_pem + rotation.certificate_pem)
     if target is None:
         raise IncompatibleReplicaError(
@@ -127,7 +136,7 @@ def apply_rotation(rotation: Rotation, authority: pki.Authority, directory: Path
     updated = (
         pki.Authority(target)
         if rotation.phase == "finished" or target is current
-        else pki.Authority(current, target)
+        else pki.Authority(previous or current, target)
     )
     has_changed = (updated.current, updated.successor) != (current, successor)
     if has_changed:
@@ -136,6 +145,12 @@ def apply_rotation(rotation: Rotation, authority: pki.Authority, directory: Path
         logger.info("authority saved", extra={"number": rotation.number, "phase": rotation.phase})
     authority.member_issuer = authority.current if rotation.phase == "announced" else target
     return has_changed
+
+
+def is_retired_authority(authority_pem: bytes, authority: pki.Authority) -> bool:
+    """Return whether the first certificate in `authority_pem` precedes those that `authority` trusts."""
+    is_own = pki.parse_cooperative_id(authority_pem) == authority.cooperative_id
+    return is_own and pki.parse_authority_number(authority_pem) < authority.current.number
 
 
 def _derive_password(issuer: pki.Issuer) -> bytes:

@@ -18,7 +18,7 @@ from chanmesh.coordinator.replica_revocations import ReplicaRevocations
 from chanmesh.errors import ConflictError, InputError, UndecidedError
 from chanmesh.net.connection import Connection
 from chanmesh.net.pki import Identity
-from chanmesh.net.revocations import Revocation
+from chanmesh.net.revocations import RemovalRecord, Revocation
 from chanmesh.versions import Build, get_build
 from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
 
@@ -82,9 +82,14 @@ class Router:
 
     def open_uplink(self, address: str, send_event: Callable[[uplink.Event], None]) -> None:
         self._send_event = send_event
-        send_event(
-            uplink.Hello(address, self.revocations.get_generations(), get_build(), self._band_plan.latest)
-        )
+        copy, band_plan = self.revocations, self._band_plan.latest
+        generations, removals, names = copy.get_generations(), copy.get_removals(), list(copy.member_names)
+        send_event(uplink.Hello(address, generations, get_build(), band_plan, removals, names))
+
+    def save_copies(self) -> None:
+        """Write the copies that outlive the registry, if they have changed or their last write has failed."""
+        self.revocations.save_changes()
+        self._band_plan.save_changes()
 
     def close_uplink(self) -> None:
         """End all sessions. The directory stays, so a change of leader marks nobody offline."""
@@ -109,8 +114,9 @@ class Router:
         if publication.is_snapshot:
             directory = dict.fromkeys(self._directory, _UNKNOWN_ENTRY) | directory
         changed_entries = self._update_directory(directory)  # `refuse_claim` reads it.
-        if publication.revocations:
-            self._merge_revocations(publication.revocations)
+        self.revocations.add_member_names(publication.member_names)
+        if publication.revocations or publication.removals:
+            self._merge_revocations(publication.revocations, publication.removals)
         if publication.rotation:
             self.on_rotation(publication.rotation)
             self._broadcast_revocations(self.revocations.update_signatures())
@@ -188,10 +194,12 @@ class Router:
     def merge_member_revocations(self, host: Host, entries: Mapping[str, Revocation]) -> None:
         """Adopt those of `entries` that this replica lacks. `host` gets the whole list with its session."""
         host.has_stale_revocations = True
-        if generations := self.revocations.verify_new_entries(entries):
-            self._merge_revocations(generations)
+        generations = self.revocations.verify_new_entries(entries)
+        removals = self.revocations.verify_new_removals(entries)
+        if generations or removals:
+            self._merge_revocations(generations, removals)
             if self._send_event is not None:
-                self._send_event(uplink.Revocations(generations))
+                self._send_event(uplink.Revocations(generations, removals))
 
     def request_connection(self, host: Host, peer: str) -> None:
         if host.sessions:
@@ -302,8 +310,10 @@ class Router:
         self.refuse_claim(host, reject_revoked(host.identity.name))
         host.connection.close("the certificate was revoked")
 
-    def _merge_revocations(self, generations: Mapping[str, int]) -> None:
-        if raised := self.revocations.raise_generations(generations):
+    def _merge_revocations(
+        self, generations: Mapping[str, int], removals: Mapping[str, RemovalRecord]
+    ) -> None:
+        if raised := self.revocations.raise_generations(generations, removals):
             for host in self.hosts:
                 if self.revocations.is_revoked(host.identity):
                     self._disconnect_revoked_host(host)

@@ -11,6 +11,7 @@ CORE_PREFIX = "core/"
 """The rows of `core.Leader`, which are opaque here."""
 INVITATION_TABLE = "invitation"
 MEMBER_TABLE = "member"
+REMOVAL_TABLE = "removal"
 REVOCATION_TABLE = "revocation"
 
 

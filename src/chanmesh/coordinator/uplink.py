@@ -11,6 +11,7 @@ from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.wire import DirectoryEntry, Rejected
 from chanmesh.model.connectivity import RefusalKind
 from chanmesh.net.pki import Identity
+from chanmesh.net.revocations import RemovalRecord
 from chanmesh.versions import Build
 from chanmesh.wire.control import AgentMessage, LeaderMessage
 
@@ -23,7 +24,9 @@ class Hello(Struct, array_like=True, tag=0):
     """The replica's own copy, which restores revocations that the registry has lost."""
     build: Build
     band_plan: VersionedBandPlan
-    """The same for the band plan."""
+    removals: dict[str, RemovalRecord] = {}
+    member_names: list[str] = []
+    """These three are its copies too."""
 
 
 class Attach(Struct, frozen=True, array_like=True, tag=1, gc=False):
@@ -81,6 +84,7 @@ class Revocations(Struct, array_like=True, tag=7):
     """Revocations that the replica lacked and a member has returned."""
 
     generations: dict[str, int]
+    removals: dict[str, RemovalRecord] = {}
 
 
 Event = Hello | Attach | Detach | Relay | Call | ConnectionRequest | Refusal | Revocations
@@ -118,6 +122,9 @@ class Publication(Struct, array_like=True):
     replies: list[Reply] = []
     epoch: int = 0
     """The latest committed epoch, for the replica's `EpochMarker`. Sent once a second."""
+    removals: dict[str, RemovalRecord] = {}
+    member_names: list[str] = []
+    """These two are applied with `revocations`, and are complete in a snapshot."""
 
 
 class Downlink(Protocol):

@@ -75,7 +75,7 @@ class Mesh:
         self._revocations = revocations
         self._listener = listener
         self._options = options
-        self._relay_client = RelayClient(identity, listener.list_relays)
+        self._relay_client = RelayClient(identity, listener.list_relays, revocations.is_revoked)
         self._environment = ConnectorEnvironment(
             identity, options, self._identify_peer, self._check_build, self._relay_client
         )
@@ -202,6 +202,7 @@ class Mesh:
             connection = host.connection
             if connection and self._revocations.is_revoked(pki.parse_identity(connection.peer_certificate)):
                 host.disconnect("the peer's certificate was revoked")
+        self._relay_client.close_revoked_links()
 
     def set_feature_level(self, level: int) -> None:
         """Refuse hosts that do not support `level` from now on."""

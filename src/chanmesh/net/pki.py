@@ -129,6 +129,10 @@ def _parse_issuer_number(name: x509.Name) -> int:
     return int(attributes[0].value) if attributes else 1
 
 
+def parse_authority_number(authority_pem: bytes) -> int:
+    return _parse_issuer_number(x509.load_pem_x509_certificate(authority_pem).subject)
+
+
 def split_certificates(pem: bytes) -> list[bytes]:
     """Return the PEM form of each certificate in `pem`. Raise ValueError if it has none."""
     return [item.public_bytes(serialization.Encoding.PEM) for item in x509.load_pem_x509_certificates(pem)]

@@ -15,6 +15,7 @@ from enum import Enum, auto
 from math import inf
 
 from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.core.leader.removals import record_linked_member
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import MemberSession
 from chanmesh.core.leader.tables import LeaderTables
@@ -98,6 +99,10 @@ class RegistryRecovery:
         )
         if record.state_epoch and is_held and sync.standing is record.standing is _CURRENT:
             registry.confirm_member(operator)
+        if sync.applied_epoch >= record.report_epoch and record.standing is not _UNREPORTED:
+            for peer, digest in sync.link_digests.items():
+                if digest and record_linked_member(registry, peer, record.held_epoch):
+                    self._sessions.republish((peer,))
         session = self._sessions.sessions[operator]
         if is_new_session and record.state_epoch and sync.voted_peers != ():
             # This store has passed the check for each term of which it has reported an epoch.
@@ -109,6 +114,14 @@ class RegistryRecovery:
             self._released.add(operator)
         if session.unchecked_epoch or sync.summary or sync.link_digests or operator in self._digests:
             self._pending[operator] = None
+
+    def recheck_links(self, peer: str) -> None:
+        """Compare the unmatched links to `peer` again, because its removal has changed."""
+        for operator, (_, digests) in self._digests.items():
+            if peer in digests:
+                self._pending[operator] = None
+                if digests[peer]:
+                    record_linked_member(self._registry, peer, self._registry.get_record(operator).held_epoch)
 
     def step(self, now: float) -> float:
         """Handle the reports and digests of the pending members. Return when to step again."""
@@ -172,7 +185,8 @@ class RegistryRecovery:
         standing = registry.get_standing(operator)
         was_unreported = standing is _UNREPORTED or (standing is _LOST and not record.state_epoch)
         # A restored record can hold a state that a later history revoked, or undid before it was applied.
-        is_later = max(state_epoch, summary.held_epoch) > record.state_epoch
+        first_epoch = max(record.state_epoch + 1, registry.removal_epochs.get(operator, 0))
+        is_later = max(state_epoch, summary.held_epoch) >= first_epoch
         is_equal = (state_epoch, summary.in_force) == (record.state_epoch, record.in_force)
         is_newer = was_unreported and is_later and not is_equal and bool(state_epoch or record.state_epoch)
         is_held = state_epoch > 0 and (is_newer or is_equal)

@@ -49,6 +49,10 @@ class RegistryState:
             self._append_entry(key.partition("/")[0], entry)
         self._resets = Table(transaction, "reset/", int, list[str])
         self._reset_epochs = {name: epoch for epoch, names in self._resets.items() for name in names}
+        self.removed: set[str] = set()
+        """The names whose removal is current."""
+        self.removal_epochs: dict[str, int] = {}
+        """A member's states from before this epoch are out of force. The driver stores these two."""
         self._neighbours = Table(transaction, "neighbours/", str, Raw)
         """The encoded names, which take a tenth of the memory and are read only in a recovery."""
         self.exclusions = Table(transaction, "exclusions/", str, dict[str, bytes])
@@ -90,7 +94,7 @@ class RegistryState:
         if (record := self.records.get(operator)) is not None:
             return record.standing
         is_known = self.get_reset_epoch(operator) >= self.header.base_epoch
-        return Standing.CURRENT if is_known else Standing.UNREPORTED
+        return Standing.CURRENT if is_known or operator in self.removed else Standing.UNREPORTED
 
     def get_reset_epoch(self, operator: str) -> int:
         return self._reset_epochs.get(operator, 0)
@@ -132,9 +136,9 @@ class RegistryState:
         epochs = sorted(takewhile(lambda each: each > epoch, reversed(self._resets)))
         return tuple((each, operator) for each in epochs for operator in self._resets[each])
 
-    def is_possible_epoch(self, epoch: int) -> bool:
+    def is_possible_epoch(self, epoch: int, recovery_floor: int) -> bool:
         """Return whether any history can have reached `epoch`. A new one would continue from it."""
-        return epoch <= max(self.header.epoch, self._minimum_epoch) + MAX_EPOCH_LEAD
+        return epoch <= max(self.header.epoch, self._minimum_epoch, recovery_floor) + MAX_EPOCH_LEAD
 
     def has_decided(self, epoch: int) -> bool:
         """Return False if `epoch` is a number that this history has not reached or has skipped."""
@@ -143,7 +147,7 @@ class RegistryState:
 
     def find_term_start(self, epoch: int) -> int:
         """Return the first epoch after `epoch` that follows skipped numbers, as after a rollback, or 0."""
-        index = bisect_left(self._skipped, epoch, key=lambda bounds: bounds[1])
+        index = bisect_left(self._skipped, max(epoch, self.header.first_epoch), key=lambda bounds: bounds[1])
         return self._skipped[index][1] + 1 if index < len(self._skipped) else 0
 
     def select_unconfirmed(self, names: Iterable[str]) -> list[str]:
@@ -171,6 +175,11 @@ class RegistryState:
     @property
     def has_open_epoch(self) -> bool:
         return self._open_epoch is not None
+
+    def skip_to_minimum_epoch(self) -> None:
+        if self._is_new:
+            self._is_new = False
+            self.update_header(first_epoch=self._minimum_epoch)
 
     def open_epoch(self) -> EpochSummary:
         """Return this step's epoch, which the first call creates."""
@@ -258,17 +267,17 @@ class RegistryState:
         else:
             self.exclusions.remove(operator)
 
-    def remove_member(self, operator: str) -> None:
+    def remove_member(self, operator: str, is_announced: bool = True) -> None:
         """Announce a reset also for a member without a record, whose neighbours may hold links."""
         self.confirm_member(operator)
         if operator not in self.records and self._reset_epochs.get(operator, -1) >= self.header.base_epoch:
             return
         if operator in self.refuted:
             self.set_refuted(operator, NO_REVISION, {})
-        if self.header.epoch or self.has_open_epoch:
+        if is_announced and (self.header.epoch or self.has_open_epoch):
             self._add_reset(operator)
         self._open_entries.pop(operator, None)
-        if (record := self.get_record(operator)).volatile_epoch:
+        if (record := self.get_record(operator)).volatile_epoch and is_announced:
             self.open_entry(operator).complete_after = record.truncated_epoch
         else:
             self.truncate_log(operator, self.header.epoch)

@@ -31,6 +31,8 @@ class RegistryHeader(Struct):
     is_cold_due: bool = False
     is_nightly_due: bool = False
     global_attempt: AttemptId | None = None
+    first_epoch: int = 0
+    """Where the first leader started, if not at 1. The numbers that it skipped hide no lost epoch."""
 
 
 class MemberRecord(Struct, frozen=True, array_like=True, gc=False):

@@ -23,6 +23,7 @@ from chanmesh.core.leader.nightly import NightlyRun
 from chanmesh.core.leader.proofs import ProofTable
 from chanmesh.core.leader.recovery import RegistryRecovery
 from chanmesh.core.leader.registry_state import RegistryState
+from chanmesh.core.leader.removals import drop_removed_record
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.solves import SolveScheduler
@@ -38,7 +39,7 @@ from chanmesh.core.leader.updates import iterate_updates
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import ConflictError
-from chanmesh.wire.control import AgentMessage, ChangeState, Outcome, Presence, Rechecked, Sync
+from chanmesh.wire.control import AgentMessage, ChangeState, Outcome, Presence, Rechecked, Standing, Sync
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND
 
 MAINTENANCE_INTERVAL_S = 0.5
@@ -55,8 +56,13 @@ class Leader:
         options: LeaderOptions = DEFAULT_LEADER_OPTIONS,
         minimum_epoch: int = 0,
         wall_clock: Callable[[], float] = lambda: 0.0,
+        get_recovery_floor: Callable[[], int] = lambda: 0,
     ) -> None:
-        """`minimum_epoch` exceeds every epoch of an earlier term, also in a lost history."""
+        """`minimum_epoch` exceeds every epoch of an earlier term, also in a lost history.
+
+        A recovery continues above `get_recovery_floor()`, in case a wrong clock has broken that rule.
+        """
+        self._get_recovery_floor = get_recovery_floor
         self.counters: Counter[str] = Counter()
         self._options = options
         rows = MemoryRows(stored)
@@ -111,6 +117,27 @@ class Leader:
         self._changes.drop_change(operator, state_epoch=0)
         self._registry.remove_member(operator)
 
+    def set_removal(self, operator: str, epoch: int, is_current: bool, is_new: bool = True) -> None:
+        """A removal, perhaps in a lost history, has ended the states of `operator` from before `epoch`.
+
+        With `is_current`, no readmission is known. Each term starts by repeating them all without `is_new`.
+        """
+        registry, record = self._registry, self._registry.get_record(operator)
+        registry.removal_epochs[operator] = epoch
+        (registry.removed.add if is_current else registry.removed.discard)(operator)
+        has_state = record.state_epoch > 0 or record.standing is Standing.LOST
+        if is_current and has_state and record.standing is not Standing.UNREPORTED:
+            self._start_recovery(epoch)
+        if is_current and is_new:
+            self._events = [(operator, None), *(event for event in self._events if event[0] != operator)]
+            registry.confirm_member(operator)
+        drop_removed_record(self._tables, operator, is_new)
+        self._recovery.recheck_links(operator)
+
+    def skip_to_minimum_epoch(self) -> None:
+        """An empty registry may have replaced a lost one, so its epochs must not start at 1."""
+        self._registry.skip_to_minimum_epoch()
+
     def set_band_plan_version(self, version: int) -> None:
         self._sessions.band_plan_version = version
 
@@ -142,6 +169,10 @@ class Leader:
     @property
     def epoch(self) -> int:
         return self._registry.header.epoch
+
+    def has_record(self, operator: str) -> bool:
+        """Return whether `operator` has reported, or a neighbour's link shows that it is a member."""
+        return operator in self._registry.records
 
     def get_presence(self, operator: str) -> Presence:
         return self._sessions.get_presence(operator)
@@ -234,7 +265,8 @@ class Leader:
 
     def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
         sessions, registry = self._sessions, self._registry
-        if not registry.is_possible_epoch(sync.applied_epoch) or sync.saved.number > MAX_REVISION_NUMBER:
+        is_possible = registry.is_possible_epoch(sync.applied_epoch, self._get_recovery_floor())
+        if not is_possible or sync.saved.number > MAX_REVISION_NUMBER:
             self.counters["bad_message_count"] += 1
             return
         previous = sessions.sessions.get(operator)
@@ -271,7 +303,7 @@ class Leader:
 
     def _start_recovery(self, highest_epoch: int) -> None:
         self.counters["new_history_count"] += 1
-        self._recovery.start_recovery(highest_epoch)
+        self._recovery.start_recovery(max(highest_epoch, self._get_recovery_floor()))
         for attempt in list(self._attempts.open.values()):
             self._attempts.close_attempt(attempt, Outcome.ABORTED)
         for number in list(self._proofs.proofs):
@@ -279,6 +311,8 @@ class Leader:
         if not self._was_cold_requested:
             self._registry.update_header(is_cold_due=False)
         self._nightly = None
+        for operator in self._registry.removal_epochs:
+            drop_removed_record(self._tables, operator, is_new=False)
         for operator in filterfalse(self._registry.is_in_force, self._removed):
             self._registry.remove_member(operator)
         self._sessions.add_recipients(self._sessions.sessions, is_broadcast=True)

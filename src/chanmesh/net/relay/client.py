@@ -43,12 +43,19 @@ def rank_relays(relays: Sequence[Relay], host_id: bytes, peer_id: bytes) -> list
 class _RelayLink:
     """The connection to one relay, which all circuits through that relay share."""
 
-    def __init__(self, relay: Relay, identity: pki.HostIdentity, generator: random.Random) -> None:
+    def __init__(
+        self,
+        relay: Relay,
+        identity: pki.HostIdentity,
+        is_revoked: Callable[[pki.Identity], bool],
+        generator: random.Random,
+    ) -> None:
         self.connection: Connection | None = None
         self.error = ""
         self.circuits: dict[int, Circuit] = {}
         self._relay = relay
         self._identity = identity
+        self._is_revoked = is_revoked
         self._generator = generator
         self._loop = asyncio.get_running_loop()
         self._connect_task: asyncio.Task[None] | None = None
@@ -87,6 +94,10 @@ class _RelayLink:
         if self.connection is not None:
             self.connection.close()
 
+    def close_if_revoked(self) -> None:
+        if self.connection is not None and self._has_revoked_certificate(self.connection.peer_certificate):
+            self.connection.close("the relay's certificate was revoked")
+
     async def _connect(self) -> None:
         address, host_id = self._relay
         server_name = None if host_id else pki.COORDINATOR_SERVER_NAME
@@ -108,6 +119,12 @@ class _RelayLink:
     def _check_certificate(self, certificate: bytes) -> None:
         if self._relay.host_id and pki.parse_identity(certificate).public_key != self._relay.host_id:
             raise pki.CertificateError("the relay has another key than the directory's")
+        if self._has_revoked_certificate(certificate):
+            raise pki.CertificateError("the relay's certificate was revoked")
+
+    def _has_revoked_certificate(self, certificate: bytes) -> bool:
+        """Only a dedicated relay is a member."""
+        return bool(self._relay.host_id) and self._is_revoked(pki.parse_identity(certificate))
 
     def _handle_frame(self, frame: bytes) -> None:
         frame_type, circuit_id, payload = frames.decode_frame(frame)
@@ -133,9 +150,15 @@ class _RelayLink:
 
 
 class RelayClient:
-    def __init__(self, identity: pki.HostIdentity, list_relays: Callable[[], Sequence[Relay]]) -> None:
+    def __init__(
+        self,
+        identity: pki.HostIdentity,
+        list_relays: Callable[[], Sequence[Relay]],
+        is_revoked: Callable[[pki.Identity], bool] = lambda _: False,
+    ) -> None:
         self._identity = identity
         self._list_relays = list_relays
+        self._is_revoked = is_revoked
         self._links: dict[Relay, _RelayLink] = {}
         self._generator = random.Random()
 
@@ -187,6 +210,10 @@ class RelayClient:
             if link.connection is not None and not link.circuits:
                 self._links.pop(relay).close()
 
+    def close_revoked_links(self) -> None:
+        for link in list(self._links.values()):
+            link.close_if_revoked()
+
     def close_links(self) -> None:
         while self._links:
             self._links.popitem()[1].close()
@@ -194,7 +221,7 @@ class RelayClient:
     def _choose_link(self, peer_id: bytes, excluded: Container[_RelayLink]) -> _RelayLink | None:
         for relay in rank_relays(self._list_relays(), self._identity.host_id, peer_id):
             if relay not in self._links:
-                self._links[relay] = _RelayLink(relay, self._identity, self._generator)
+                self._links[relay] = _RelayLink(relay, self._identity, self._is_revoked, self._generator)
             link = self._links[relay]
             if link not in excluded and not link.is_backing_off:
                 return link

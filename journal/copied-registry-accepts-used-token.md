@@ -1,0 +1,9 @@
+# A registry that was detected as a copy accepted a used token
+
+**Found by** the `tools` tester (a model). The real member was then refused as revoked.
+
+**Cause.** As in [used-token-after-directory-restore](used-token-after-directory-restore.md).
+
+**Fix.** The same.
+
+**Test.** `tests/coordinator/test_lost_membership.py::test_copied_directory_refuses_a_used_token`.
