@@ -198,7 +198,8 @@ async def test_enrolment_after_a_lost_disk_revokes_the_old_key(tmp_path):
         await join_cooperative(token, tmp_path / "new")
         await wait_until(lambda: old_host.client.rejections)
         await cooperative.connect_host(pki.Credentials.load(tmp_path / "new"))
-        await leave_cooperative(tmp_path / "alder")
+        with pytest.raises(ChanmeshError, match="still a member"):
+            await leave_cooperative(tmp_path / "alder")
         assert await cooperative.get_member_states() == {"alder": "online"}
 
 
@@ -293,6 +294,8 @@ async def test_old_disk_relearns_a_revocation_from_a_member(tmp_path, is_token_r
         await join_cooperative(token, tmp_path / "cedar")
         await cooperative.client.revoke_member("cedar")
         await (await cooperative.connect_host(cooperative.provision("alder"))).client.close()
+        if is_token_reused:  # Only a rollback that goes unnoticed keeps the invitation.
+            (tmp_path / "disk-copy" / "last-epoch").unlink()
         await cooperative.restore_disk()
         if is_token_reused:
             await join_cooperative(token, tmp_path / "cedar")
