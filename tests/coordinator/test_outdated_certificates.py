@@ -58,7 +58,10 @@ async def test_leader_with_a_retired_authority_is_deposed(tmp_path, etcd):
 def test_replica_that_missed_a_finish_follows_the_next_start(tmp_path):
     first = pki.Issuer.create(pki.AUTHORITY_NAME)
     second = pki.Issuer.create(pki.AUTHORITY_NAME, first)
-    record, authority = rotation.RotationRecord({}, {}, pki.Authority(second), 0), pki.Authority(first, second)
+    record, authority = (
+        rotation.RotationRecord({}, {}, pki.Authority(second), 0),
+        pki.Authority(first, second),
+    )
     record.start_rotation(0)
     assert rotation.apply_rotation(record.latest, authority, tmp_path)
     assert [issuer.number for issuer in pki.Authority.load(tmp_path).issuers] == [2, 3]
