@@ -112,6 +112,23 @@ def test_save_without_a_coordinator_ends_enforcement(live, alder):
         wait_for_event(is_enforced=False, status="unconfirmed", assignment={"x": 1}, changes={})
 
 
+@pytest.mark.parametrize("status", ["pending", "unsatisfiable"])
+def test_unbound_constraint_is_delivered_whatever_the_saved_revision(
+    alder, birch, save_blocked_change, status
+):
+    if status == "pending":
+        save_blocked_change()
+    else:
+        alder.run_command("add rule never x --type forbidden --tuples '1;2' --force --wait", exit_code=3)
+    with run_watch(alder):
+        wait_for_event(status=status, unenforced=[])
+        birch.run_command("unshare v alder --wait")
+        wait_for_event(status=status, unenforced=["xv"], is_latest=True)
+        birch.run_command("accept alder xv --wait")
+        wait_for_event(status=status, unenforced=[], is_latest=True)
+    assert not any(event["is_enforced"] for event in read_events())
+
+
 def test_failed_change_is_repeated_before_any_earlier_epoch(alder, birch, save_blocked_change):
     birch.run_command("unshare v alder --wait")
     save_blocked_change()

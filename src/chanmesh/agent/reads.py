@@ -73,7 +73,9 @@ async def read_result(
     With only `after`, wait for the next result of the feed. At `timeout_s`, a wait returns the latest result.
     """
     result = await _find_result(runner, epoch, after, revision, timeout_s)
-    core = runner.core
+    core = runner.get_core()
+    if result.status == "pending" and (stored := core.history.find_result(result.epoch)) is not None:
+        result = replace(result, unbound=stored.unbound, excluded=stored.excluded)
     await runner.wait_for_durable_epoch(result.epoch)
     if runner.core is core:
         return result

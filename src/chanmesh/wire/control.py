@@ -329,6 +329,8 @@ class LogEntry(Struct, array_like=True, gc=False):
     """From that one of those epochs on, no disk has given a result, so the results list `unconfirmed`."""
     differing_links: list[str] = []
     """The neighbours that hold another link than the member, which is therefore unverified."""
+    refuted_count: int = 0
+    """That of the epoch. The leader's timeline may no longer have it when the member returns."""
 
 
 ALL_MEMBERS = ""

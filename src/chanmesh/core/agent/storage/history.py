@@ -7,8 +7,9 @@ from sys import intern
 from msgspec import Struct
 from msgspec.structs import replace
 
+from chanmesh.core.agent.storage.verdict_history import VerdictHistory
 from chanmesh.core.io import format_number
-from chanmesh.core.timeline import UNKNOWN, UNSATISFIABLE, VerdictTimeline
+from chanmesh.core.timeline import UNKNOWN, UNSATISFIABLE
 from chanmesh.core.transaction import Transaction
 from chanmesh.model.result import InForce, Result, Retuning
 from chanmesh.model.retuning import Move
@@ -27,6 +28,11 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     moves: tuple[Move, ...] | None = None
     """None in an entry of format 1."""
     time: float | None = None
+    refuted_count: int | None = 0
+    """That of `epoch`, for when its verdict is not on record. Releases before 0.6.0 leave it at 0.
+
+    None if no log entry shows that `epoch` was decided.
+    """
 
     @property
     def in_force(self) -> InForce | None:
@@ -44,14 +50,15 @@ class History:
         self._transaction = transaction
         self._length = length
         self._entries = [entry.intern_names() for _, entry in transaction.load_all("history/", Entry)]
-        self._timeline = VerdictTimeline(transaction.load("timeline", list[tuple[int, int]]) or ())
+        self._verdicts = VerdictHistory(transaction)
 
     def append(self, entry: Entry) -> None:
         entries = self._entries
         while entries and entries[-1].epoch >= entry.epoch:
             self._transaction.delete(f"history/{format_number(entries.pop().epoch)}")
         last = entries[-1] if entries else Entry(0)
-        if not entry.moves and replace(last, epoch=entry.epoch, moves=entry.moves, time=entry.time) == entry:
+        last = replace(last, epoch=entry.epoch, time=entry.time, refuted_count=entry.refuted_count)
+        if not entry.moves and replace(last, moves=entry.moves) == entry:
             return
         entries.append(entry := entry.intern_names())
         self._transaction.put(f"history/{format_number(entry.epoch)}", entry)
@@ -63,23 +70,24 @@ class History:
         index = bisect_right(self._entries, epoch, key=lambda entry: entry.epoch)
         first = self._entries[index - 1] if index else Entry(epoch)
         if first.epoch < epoch:
-            first = replace(first, epoch=epoch, moves=(), time=None)
+            first = replace(first, epoch=epoch, moves=(), time=None, refuted_count=None)
         return [first, *self._entries[index:]]
 
     def add_verdicts(self, changes: Iterable[tuple[int, int]]) -> None:
-        if sum(self._timeline.set_verdict(epoch, verdict) for epoch, verdict in changes):
-            self._transaction.put("timeline", self._timeline.changes)
+        self._verdicts.add_changes(changes, self._entries[0].epoch if self._entries else None)
 
     @property
     def unbound_count(self) -> int:
         return len(self._entries[-1].unbound) if self._entries else 0
 
     def get_refuted_count(self, epoch: int) -> int:
-        return max(self._timeline.get_verdict(epoch), 0)
+        return max(self._verdicts.get_verdict(epoch), 0)
 
     def find_result(self, epoch: int) -> Result | None:
         index = bisect_right(self._entries, epoch, key=lambda entry: entry.epoch)
-        entry, verdict = self._entries[index - 1] if index else Entry(0), self._timeline.get_verdict(epoch)
+        entry, verdict = self._entries[index - 1] if index else Entry(0), self._verdicts.get_verdict(epoch)
+        if verdict == UNKNOWN and epoch == entry.epoch and entry.refuted_count is not None:
+            verdict = max(entry.refuted_count, bool(entry.refuted_revision) + bool(entry.excluded))
         revision = entry.refuted_revision or entry.revision
         if verdict == UNKNOWN or not revision:
             return None
@@ -87,15 +95,19 @@ class History:
         if verdict == UNSATISFIABLE:
             solved = (each.in_force for each in self._entries[index - 1 :: -1] if each.values)
             return replace(result, in_force=next(solved, None))
-        result = replace(result, unverified=entry.unverified, refuted_count=verdict)
+        result = replace(
+            result,
+            unbound=entry.unbound,
+            excluded=entry.excluded,
+            unverified=entry.unverified,
+            refuted_count=verdict,
+        )
         if entry.refuted_revision:
             return replace(result, in_force=entry.in_force)
         if entry.values is None:
             return None
         status = "incomplete" if entry.unbound or entry.excluded or entry.unverified else "solved"
-        return replace(
-            result, status=status, assignment=entry.values, unbound=entry.unbound, excluded=entry.excluded
-        )
+        return replace(result, status=status, assignment=entry.values)
 
     def find_next_result(self, after_epoch: int) -> Result | None:
         """Return the first result above `after_epoch` that differs from the one before it."""

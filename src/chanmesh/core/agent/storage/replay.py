@@ -116,7 +116,7 @@ class LogReplayer:
         if entry.unknown_epoch:  # A delayed sync of an earlier start may have caused it.
             self._revise_results(max(entry.unknown_epoch, header.applied_epoch + 1), entry.listed_epoch)
         if header.standing is not Standing.UNREPORTED:
-            self._record_result(entry.epoch, tuple(moves))
+            self._record_result(entry.epoch, tuple(moves), entry.refuted_count)
 
     def _revise_results(self, unknown_epoch: int, listed_epoch: int) -> None:
         """Drop the results from `unknown_epoch` on. From `listed_epoch` on, they list `unconfirmed`."""
@@ -188,7 +188,7 @@ class LogReplayer:
                 for bound in iterate_violated(build_end(link.own.declaration, values), link.peer):
                     yield bound.name if bound.is_own else f"{peer}/{bound.name}"
 
-    def _record_result(self, epoch: int, moves: tuple[Move, ...]) -> None:
+    def _record_result(self, epoch: int, moves: tuple[Move, ...], refuted_count: int) -> None:
         committed, header = self._committed, self._committed.header
         if committed.is_in_force:
             lists = (committed.list_unbound(), committed.list_excluded(), committed.list_unverified())
@@ -198,4 +198,4 @@ class LogReplayer:
             )
         else:
             entry = Entry(epoch, refuted_revision=header.refuted.number)
-        self._history.append(entry)
+        self._history.append(replace(entry, refuted_count=refuted_count))
