@@ -10,6 +10,7 @@ from itertools import chain
 
 from chanmesh.backoff import Backoff
 from chanmesh.core.leader.attempts import OpenAttempt
+from chanmesh.core.leader.combinations import CombinationFinder
 from chanmesh.core.leader.merges import iterate_merges
 from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.core.options import MAX_RETRY_COUNT
@@ -102,12 +103,28 @@ class JointScheduler:
         dependencies = self._proofs.list_dependencies()
         owners = list(dependencies)
         self._update_dependencies(dependencies)
-        yield from ((AttemptKind.CHANGE, cycle) for cycle in find_cycles(dependencies))
+        finder = CombinationFinder(self._proofs.proofs.values() if owners else ())
+        for cycle in find_cycles(dependencies):
+            yield from ((AttemptKind.CHANGE, each) for each in self._split_cycle(cycle, finder))
         for owner in owners:
             group = tuple(sorted(_iterate_postorder(dependencies, owner, set(dependencies))))
             blockers = {name for each in group for name in dependencies[each]}.difference(group)
             if len(group) > 1 and set(map(self._sessions.get_presence, blockers)) - {Presence.ONLINE}:
-                yield AttemptKind.RELAXED, group
+                if self._is_contradictory(group):
+                    group = finder.find_combination(owner, set(group).__contains__)
+                if len(group) > 1:
+                    yield AttemptKind.RELAXED, group
+
+    def _split_cycle(self, cycle: tuple[str, ...], finder: CombinationFinder) -> Iterator[tuple[str, ...]]:
+        """Yield `cycle` and, if it is contradictory or blocked, the parts that may commit without the rest."""
+        yield cycle
+        if cycle in self._blockers or self._is_contradictory(cycle):
+            unassigned = set(cycle)
+            for owner in filter(unassigned.__contains__, cycle):
+                if len(part := finder.find_combination(owner, unassigned.__contains__)) > 1:
+                    yield part
+                # The other members of a blocked part may not need `owner`.
+                unassigned.difference_update(part if part and part not in self._blockers else (owner,))
 
     def _update_dependencies(self, dependencies: dict[str, list[str]]) -> None:
         """Add the blockers of changes and of joint attempts, and remove the unavailable operators."""

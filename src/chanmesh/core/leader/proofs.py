@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from chanmesh import limits
 from chanmesh.core.leader import verdicts
 from chanmesh.core.leader.audits import RepeatedAudit
+from chanmesh.core.leader.combinations import CombinationFinder
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import SessionTable
@@ -58,10 +59,11 @@ class ProofTable:
     def is_contradictory(self, operators: Collection[str]) -> bool:
         """Return whether a proof holds on the saved revisions of `operators` and the others' in force."""
         unrefuted = set(operators).difference(self._registry.refuted)
+        numbers = {number for name in unrefuted for number in self._by_member.get(name, ())}
         return any(
             unrefuted.issuperset(verdicts.list_owners(proof))
             and unrefuted.isdisjoint(verdicts.list_relaxations(proof))
-            for proof in self.proofs.values()
+            for proof in map(self.proofs.__getitem__, numbers)
         )
 
     def build_proof(self, attempt: AttemptId, digests: Mapping[str, bytes], depth: int) -> ProofRecord:
@@ -155,13 +157,19 @@ class ProofTable:
             self._registry.set_refuted(owner, revision, merged)
 
     def find_refuted(self) -> dict[str, Revision]:
-        """A new refutation waits until the owner's neighbours can be told what it leaves out."""
+        """A new refutation waits until the owner's neighbours can be told what it leaves out.
+
+        A proof with several owners may stand because of one of them. An owner that may still commit together
+        with other saved revisions is therefore not refuted.
+        """
         failing = {
             name: each
             for name, each in verdicts.find_failing_alone(self.proofs.values()).items()
             if self._registry.refuted.get(name) == each or self._find_exclusions(name, each) is not None
         }
-        return verdicts.find_refuted(self.proofs.values(), failing)
+        refuted = verdicts.find_refuted(self.proofs.values(), failing)
+        remaining = CombinationFinder(self.proofs.values()).remove_combinable(refuted)
+        return {name: revision for name, revision in refuted.items() if name in remaining}
 
     def _find_exclusions(self, owner: str, revision: Revision) -> dict[str, bytes] | None:
         """They are the difference of the saved revision from the one that `owner` believes to be in force."""
