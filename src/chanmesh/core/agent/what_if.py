@@ -20,6 +20,8 @@ MAX_OPEN_COUNT = 2
 @dataclass(eq=False, slots=True)
 class WhatIf:
     document: Document
+    saved_document: Document
+    """The one that `document` is an edit of. A later save may withdraw what `document` still shares."""
     attempt: AttemptState | None = None
     retry_count: int = 0
     result: WhatIfResult | None = None
@@ -37,7 +39,7 @@ class WhatIfTable:
     def add_what_if(self, document: Document) -> WhatIf:
         if len(self._what_ifs) >= MAX_OPEN_COUNT:
             raise ConflictError(f"{MAX_OPEN_COUNT} what-ifs are asking the neighbours already")
-        self._what_ifs.append(WhatIf(document))
+        self._what_ifs.append(WhatIf(document, self._context.revisions.saved_document))
         self._context.has_event = True
         return self._what_ifs[-1]
 
@@ -50,11 +52,23 @@ class WhatIfTable:
     def start_attempts(self, now: float) -> None:
         committed = self._context.committed
         for what_if in self._what_ifs:
+            if (
+                what_if.result is None
+                and what_if.saved_document is not self._context.revisions.saved_document
+            ):
+                self._end_outdated(what_if)
             is_open = what_if.attempt is not None and what_if.attempt.id.number in self._attempts.open
             if what_if.result is None and not is_open and committed.is_in_force:
                 index = committed.get_index(self._context.revisions.saved).derive_index(what_if.document)
                 arguments = (committed.header.in_force, what_if.retry_count, now, index)
                 what_if.attempt = self._attempts.start_attempt(AttemptKind.WHAT_IF, *arguments)
+
+    def _end_outdated(self, what_if: WhatIf) -> None:
+        reason = f"revision {self._context.revisions.saved.number} was saved during the search"
+        what_if.result = WhatIfResult("undecided", reason=reason)
+        self.finished_count += 1
+        if what_if.attempt is not None:
+            self._attempts.leave_attempt(what_if.attempt.id.number)
 
     def reuse_answer(self) -> None:
         """Start a save from the channels with which its document `fits`. Another search may miss them."""
