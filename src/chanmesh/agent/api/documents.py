@@ -8,7 +8,13 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from chanmesh.agent.api.backend import Backend, Edit
-from chanmesh.agent.api.requests import check_query, parse_flag, parse_timeout, read_write_request
+from chanmesh.agent.api.requests import (
+    check_query,
+    parse_counter,
+    parse_flag,
+    parse_timeout,
+    read_write_request,
+)
 from chanmesh.agent.memory import require_channel_memory
 from chanmesh.errors import ConflictError, InputError, RevisionMismatchError
 from chanmesh.model import consent
@@ -66,10 +72,14 @@ def _parse_what_if(operator: str, plan: BandPlan | None, data: object) -> Edit:
 
 
 async def _write_document(
-    request: web.Request, operator: str, service: Backend, parse_edit: Callable[[object], Edit] | Edit
+    request: web.Request,
+    operator: str,
+    service: Backend,
+    parse_edit: Callable[[object], Edit] | Edit,
+    parameters: tuple[str, ...] = (),
 ) -> web.Response:
     """Save the edit that `parse_edit` makes of the body. A ready `Edit` needs no body."""
-    check_query(request, ("force",))
+    check_query(request, ("force", *parameters))
     is_forced = parse_flag(request, "force")
     write = await read_write_request(request)
     edit = parse_edit if isinstance(parse_edit, Edit) else await write.parse_body(parse_edit)
@@ -106,12 +116,15 @@ async def decide_consent(request: web.Request, operator: str, service: Backend) 
 
 
 async def revert_document(request: web.Request, operator: str, service: Backend) -> web.Response:
+    expected = parse_counter("revision", request.query.get("revision"))
     _, observed = await service.get_document()
     revision, document = await service.get_document_in_force()
 
     def restore_document(saved: Document) -> Document:
         if not revision:
             raise ConflictError("no revision is in force, so there is none to return to; edit the document")
+        if expected not in (None, revision):
+            raise RevisionMismatchError(f"the revision in force is {revision}, not {expected}")
         if saved is not observed and saved != observed:
             raise RevisionMismatchError("another change was saved during the request; repeat it")
         return document

@@ -118,6 +118,8 @@ def _describe_writes() -> dict[str, Json]:
         _describe_parameter("query", "in_force", _FLAG, "Read the revision in force, not the saved one.")
     ]
     patch_body = _describe_body({"type": "object"}, "application/merge-patch+json")
+    revert = describe_write("revertDocument", "Save the document in force again")
+    expected = _describe_parameter("query", "revision", _COUNTER, "Fail unless this revision is in force.")
     decision_body = _describe_body(_refer_to(ConsentDecision))
     return {
         "document": {
@@ -130,7 +132,7 @@ def _describe_writes() -> dict[str, Json]:
             "patch": describe_write("patchDocument", "Apply a JSON Merge Patch", patch_body),
         },
         "consent": {"post": describe_write("decideConsent", "Accept or decline constraints", decision_body)},
-        "revert": {"post": describe_write("revertDocument", "Save the document in force again")},
+        "revert": {"post": {**revert, "parameters": [*parameters, expected]}},
     }
 
 

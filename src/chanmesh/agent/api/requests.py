@@ -51,7 +51,7 @@ class WriteRequest:
             return await asyncio.to_thread(lambda: parse(decode(self.body)))
 
 
-def _parse_counter(name: str, text: str | None) -> int | None:
+def parse_counter(name: str, text: str | None) -> int | None:
     if text is not None and not _COUNTER.fullmatch(text):
         raise InputError(f"{name} is {format_value(text)}; expected a non-negative integer")
     return None if text is None else int(text)
@@ -85,7 +85,7 @@ def parse_timeout(request: web.Request) -> float | None:
 def parse_assignment_query(request: web.Request) -> AssignmentQuery:
     check_query(request, _ASSIGNMENT_PARAMETERS)
     query = request.query
-    epoch, after, revision = (_parse_counter(name, query.get(name)) for name in _ASSIGNMENT_PARAMETERS[:3])
+    epoch, after, revision = (parse_counter(name, query.get(name)) for name in _ASSIGNMENT_PARAMETERS[:3])
     is_poll = after is not None or revision is not None
     if is_poll and epoch is not None:
         raise InputError("epoch cannot be combined with after or revision")
@@ -110,7 +110,7 @@ async def _read_body(request: web.Request) -> bytes:
 
 async def read_write_request(request: web.Request) -> WriteRequest:
     entity_tag = request.headers.get("If-Match", "*")
-    if_match = None if entity_tag == "*" else _parse_counter("If-Match", entity_tag.strip('"'))
+    if_match = None if entity_tag == "*" else parse_counter("If-Match", entity_tag.strip('"'))
     key = request.headers.get("Idempotency-Key")
     if key is not None and not (
         0 < len(key) <= limits.MAX_IDEMPOTENCY_KEY_LENGTH and key.isascii() and key.isprintable()

@@ -19,7 +19,7 @@ export function saveChange(session, change, handleSave) {
       if (error.body?.code !== "consent_change") throw error;
       const effects = error.body.changes.map(({ message }) => `This change ${message}.`);
       if (!confirm(`${effects.join("\n")}\n\nSave it?`)) return null;
-      reply = await send("?force=true");
+      reply = await send(`${resource.includes("?") ? "&" : "?"}force=true`);
     }
     handleSave?.();
     if (reply.body.warning) showNotice(reply.body.warning, true);

@@ -47,7 +47,8 @@ function describeAgent(status) {
 }
 
 function createRevertButton(session, savedRevision, revisionInForce) {
-  const change = { description: "Reverting", method: "POST", resource: "revert", revision: savedRevision };
+  const resource = `revert?revision=${revisionInForce}`;
+  const change = { description: "Reverting", method: "POST", resource, revision: savedRevision };
   // A local what-if names the locks and decisions that the revision in force lacks.
   const confirmRevert = async (client) => {
     const inForce = await client.readResource("document?in_force=true", LARGE_REQUEST);
