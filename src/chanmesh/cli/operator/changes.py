@@ -2,7 +2,7 @@
 
 import functools
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -28,7 +28,7 @@ from chanmesh.cli.operator.verdicts import (
 )
 from chanmesh.cli.parameters import Command, add_json_option
 from chanmesh.client import POLL_TIMEOUT_S, AgentClient
-from chanmesh.errors import ExitCode, RevisionMismatchError
+from chanmesh.errors import ExitCode, RevisionMismatchError, UndecidedError
 from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError, describe_recovery
 from chanmesh.model.document import Document
 from chanmesh.model.editing import Patch, create_patch, get_section
@@ -235,18 +235,21 @@ async def submit_change(
     is_replacement: bool = False,
     confirmed: tuple[ChangeKind, ...] = (),
     keeps_consent: bool = False,
+    refresh_input: Callable[[], Awaitable[bool]] | None = None,
 ) -> ExitCode:
     """Save `edit` of the current document. If another client writes in between, edit its revision instead.
 
     A replacement is saved even if it changes nothing: an agent that lost its disk waits for one.
     `confirmed` are the kinds of consent change that the command itself asks for. With `keeps_consent`, a
     replacement leaves `accepted` to the agent, which also recovers the entries of a lost disk.
+    After a save with a warning, `refresh_input` returns whether `edit` was outdated and has to be repeated.
     """
     consent_changes: tuple[ConsentChange, ...] = ()
+    if_revision = options.if_revision
     for attempt_number in range(1, MAX_WRITE_ATTEMPT_COUNT + 1):
         revision, old = await client.get_document()
-        if options.if_revision not in (None, revision):
-            raise RevisionMismatchError(f"the saved revision is {revision}, not {options.if_revision}")
+        if if_revision not in (None, revision):
+            raise RevisionMismatchError(f"the saved revision is {revision}, not {if_revision}")
         new = edit(old)
         change = _Change(revision, old, new, create_patch(old, new), is_replacement, keeps_consent)
         if options.is_dry_run:
@@ -256,6 +259,11 @@ async def submit_change(
             if is_saving:
                 reply = await _save_change(client, change, options, confirmed)
                 revision, consent_changes = reply.revision, reply.changes
+                if reply.warning and refresh_input is not None and await refresh_input():
+                    if attempt_number == MAX_WRITE_ATTEMPT_COUNT:
+                        raise UndecidedError(f"revision {revision} is saved. {reply.warning}")
+                    if_revision = None if if_revision is None else revision
+                    continue
             break
         except RevisionMismatchError:
             if attempt_number == MAX_WRITE_ATTEMPT_COUNT:

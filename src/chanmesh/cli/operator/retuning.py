@@ -7,6 +7,7 @@ import click
 from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, submit_change
 from chanmesh.cli.operator.connection import pass_client
 from chanmesh.cli.operator.files import add_comma_option
+from chanmesh.cli.operator.output import print_line
 from chanmesh.cli.parameters import Command
 from chanmesh.client import AgentClient
 from chanmesh.errors import ExitCode, InputError
@@ -78,7 +79,7 @@ async def set_command(
 @pass_client
 async def lock_command(client: AgentClient, cells: tuple[str, ...], options: ChangeOptions) -> ExitCode:
     """Keep cells on their channels in force. A change that needs to move one is unsatisfiable."""
-    in_force = (await client.get_assignment()).channels or {}
+    in_force = dict((await client.get_assignment()).channels or {})
 
     def edit_document(saved: Document) -> Document:
         channels = find_start_values(saved, in_force)
@@ -88,7 +89,18 @@ async def lock_command(client: AgentClient, cells: tuple[str, ...], options: Cha
                 raise InputError(f"cell {cell!r} has no channel yet; use `chanmesh set --locked CHANNEL`")
         return editing.update_cells(saved, {cell: {"locked": channels[cell]} for cell in cells})
 
-    return await submit_change(client, options, edit_document)
+    async def refresh_channels() -> bool:
+        """Return whether a cell was retuned between the last read and the lock."""
+        channels = (await client.get_assignment()).channels or {}
+        moved = {
+            cell: channels[cell] for cell in cells if channels.get(cell) not in (None, in_force.get(cell))
+        }
+        for cell, channel in moved.items():
+            print_line(f"{cell!r} has just moved to channel {channel}, and is locked there.", is_error=True)
+        in_force.update(moved)
+        return bool(moved)
+
+    return await submit_change(client, options, edit_document, refresh_input=refresh_channels)
 
 
 @click.command("unlock")
