@@ -245,10 +245,19 @@ def _list_channels(entry: Cell | Rule) -> Iterable[int]:
     return chain.from_iterable(entry.tuples) if isinstance(entry, Allowed | Forbidden) else ()
 
 
-def find_violations(plan: BandPlan, document: Document, previous: Document | None = None) -> Iterator[str]:
+def _collect_known_channels(entry: Cell | Rule, old: Cell | Rule | None) -> set[int | None]:
+    known: set[int | None] = set() if old is None else set(_list_channels(old))
+    if isinstance(entry, Cell) and isinstance(old, Cell) and entry.locked != old.locked:
+        known.discard(entry.locked)
+    return known
+
+
+def find_violations(
+    plan: BandPlan, document: Document, previous: Document | None = None, in_force: Document | None = None
+) -> Iterator[str]:
     """Yield a message for each entry of `document` that names a channel outside `plan`.
 
-    A channel that the entry names in `previous` too is skipped, unless the entry newly locks it.
+    A channel that the entry names in `previous` or `in_force` too is skipped, unless the entry newly locks it.
     """
     valid_channels: set[int] = set()
     for section in ("cells", "rules", "constraints"):
@@ -257,10 +266,9 @@ def find_violations(plan: BandPlan, document: Document, previous: Document | Non
         for name in find_changed_names(old_entries, entries):
             if (entry := entries.get(name)) is None:
                 continue
-            old = old_entries.get(name)
-            known: set[int | None] = set() if old is None else set(_list_channels(old))
-            if isinstance(entry, Cell) and isinstance(old, Cell) and entry.locked != old.locked:
-                known.discard(entry.locked)
+            known = _collect_known_channels(entry, old_entries.get(name))
+            if in_force is not None:
+                known |= _collect_known_channels(entry, getattr(in_force, section).get(name))
             try:
                 for channel in _list_channels(entry):
                     if channel not in valid_channels and channel not in known:
@@ -270,10 +278,15 @@ def find_violations(plan: BandPlan, document: Document, previous: Document | Non
                 yield f"{section}.{name}: {error}"
 
 
-def check_document(plan: BandPlan | None, document: Document, previous: Document | None = None) -> None:
-    """Raise `InputError` if `document` names a channel outside `plan` where `previous` does not.
+def check_document(
+    plan: BandPlan | None,
+    document: Document,
+    previous: Document | None = None,
+    in_force: Document | None = None,
+) -> None:
+    """Raise `InputError` if `document` names a channel outside `plan` where neither other document does.
 
-    So an edit of an entry that predates `plan` passes.
+    So an edit of an entry that predates `plan` passes, and so does a return to the document in force.
     """
-    if plan is not None and (message := next(find_violations(plan, document, previous), None)):
+    if plan is not None and (message := next(find_violations(plan, document, previous, in_force), None)):
         raise InputError(message)
