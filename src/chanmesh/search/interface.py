@@ -76,6 +76,8 @@ class SearchOutput:
     """When to step again without new input. `now` continues a bounded slice of local solving."""
     is_batching: bool = False
     """Input needs no step before `wake_at`, which is a tick. That saves a step for each frame."""
+    needs_retry: bool = False
+    """A nogood has shown that an operator in `AttemptContext.offline` searches with other agents."""
 
 
 class Search(Protocol):

@@ -13,6 +13,7 @@ from chanmesh.search.abt.store import NogoodStore, StoredNogood
 from chanmesh.search.abt.subscriptions import Publisher, Subscriber
 from chanmesh.search.interface import AttemptContext
 from chanmesh.search.options import MAX_CACHE_SIZE, PEERS_PER_NOGOOD_QUOTA
+from chanmesh.search.priority import UNKNOWN_PRIORITY
 from chanmesh.search.problem import Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.wire.fields import TOKEN_BYTES, Nogood, SealedTerm
@@ -106,8 +107,10 @@ class NogoodExchange:
         for name, priority in item.priorities.items():
             if name == scope.operator:
                 scope.raise_priority(priority)
-            else:
-                scope.learn_priority(name, priority)
+            elif scope.learn_priority(name, priority) in scope.offline_peers and priority != UNKNOWN_PRIORITY:
+                # Its literals may name tentative channels, which a resolvent would take for the fixed ones.
+                self._outbox.output.needs_retry |= sender is not None
+                return False
         if nogood.id in store.nogoods:
             return False
         if any(len(term) != 1 or len(term[0][1]) != TOKEN_BYTES for term in nogood.terms):

@@ -309,6 +309,8 @@ class AttemptState:
             self._request_abort(result.refutation.offline)
         elif result.refutation is not None:
             self.empty_nogood_id = result.refutation.nogood_id
+        elif result.needs_retry:
+            self._request_abort()
         if result.items or (has_moved and not is_consistent) or result.wake_at == now:
             self.report_progress(now)
 
