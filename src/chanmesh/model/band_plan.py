@@ -257,7 +257,7 @@ def find_violations(
 ) -> Iterator[str]:
     """Yield a message for each entry of `document` that names a channel outside `plan`.
 
-    A channel that the entry names in `previous` or `in_force` too is skipped, unless the entry newly locks it.
+    A channel that the entry names in `previous` or `in_force` is skipped, unless the entry newly locks it.
     """
     valid_channels: set[int] = set()
     for section in ("cells", "rules", "constraints"):

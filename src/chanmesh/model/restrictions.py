@@ -67,9 +67,17 @@ class Restrictions:
         )
 
     def restrict_document(
-        self, revision: Hashable, document: Document, saved: Document, values: Mapping[str, int]
+        self,
+        revision: Hashable,
+        document: Document,
+        saved: Document,
+        values: Mapping[str, int],
+        keeps_withdrawn: bool = True,
     ) -> Document:
-        """Return `document`, restricted. `values` is empty unless `revision` is in force."""
+        """Restrict `document`. `values` is empty unless `revision` is in force, or regains a lost state.
+
+        With `keeps_withdrawn`, a cell may stay on its channel in `values` although the plan lacks it.
+        """
         locks = {} if saved is document else find_held_locks(saved, values)
         cells = {
             name: replace(cell, locked=channel)
@@ -78,7 +86,7 @@ class Restrictions:
         }
         if self.plan is None and not cells:
             return document
-        key = (self.plan, cells, held := self.find_withdrawn(values))
+        key = (self.plan, cells, held := self.find_withdrawn(values) if keeps_withdrawn else {})
         known = self._results.get(revision)
         if known is None or known[0] is not document or known[1] != key:
             locked = replace(document, cells=derive_dict(document.cells, cells)) if cells else document

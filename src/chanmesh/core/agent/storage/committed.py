@@ -104,10 +104,13 @@ class CommittedState:
         document, index = self._revisions.find_document(revision), self._indexes.get(revision)
         assert document is not None, f"revision {revision.number} has no document"
         # Completing the revision in force changes only its `deferred`.
-        is_held = revision.number == self.header.in_force.number and self.header.standing is not Standing.LOST
-        values = self.header.values if is_held else {}
+        is_held = revision.number == self.header.in_force.number
+        # The last known channels of a lost state still show which locks were held.
+        is_lost = self.header.standing is Standing.LOST or not self.header.state_epoch
+        values = self.header.values if is_held or is_lost else {}
+        keeps_withdrawn = is_held and self.header.standing is not Standing.LOST
         saved = self._revisions.saved_document
-        document = self.restrictions.restrict_document(revision, document, saved, values)
+        document = self.restrictions.restrict_document(revision, document, saved, values, keeps_withdrawn)
         if index is None or index.document is not document:
             base = next(reversed(self._indexes.values()), None)
             index = DeclarationIndex(document, self.header.secret, base, revision.suspended)
