@@ -6,7 +6,7 @@ from selenium.webdriver.support.wait import WebDriverWait
 
 from chanmesh.cli.operator.connection import find_endpoint
 from tests.core.cooperative import create_separation
-from tests.product.browser import answer_dialog, browser, press_button, wait_for_text  # noqa: F401
+from tests.product.browser import answer_dialog, browser, press_button, shared_browser, wait_for_text  # noqa: F401
 from tests.product.test_page import open_page
 
 

@@ -10,7 +10,9 @@ from math import inf
 from chanmesh.backoff import Backoff
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
+from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.withdrawal import has_withdrawn_grant
 from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT, scale_timeout
 from chanmesh.wire.control import MAX_WAITING_FOR_COUNT, ChangeState, Closure, Outcome, ProofNotice, Revision
 from chanmesh.wire.peer import AttemptKind
@@ -47,13 +49,17 @@ def _get_pause_end(attempt: AttemptState, now: float) -> float:
 
 
 class ChangeScheduler:
-    def __init__(self, context: AgentContext, attempts: AttemptTable) -> None:
+    def __init__(
+        self, context: AgentContext, attempts: AttemptTable, completions: CompletionSelector
+    ) -> None:
         self._context = context
+        self._completions = completions
         self._attempts = attempts
         self._change = _Change(context.revisions.saved)
         self._verdict: ChangeState | None = None
         self._owned: list[ProofNotice] = []
         self._repair_number, self._repair_count, self._repair_at = -1, 0, -inf
+        self._repair_index = 0
         self._repair_blockers: tuple[str, ...] = ()
         self._relaxes_repair = False
         """A blocked repair alternates with a relaxed one, which finds a contradiction among the others."""
@@ -86,10 +92,11 @@ class ChangeScheduler:
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
         change, outcome = self._change, closure.outcome
         if attempt.id.number == self._repair_number:
+            self._completions.on_repair_closed(attempt.id.number)
             self._repair_blockers = closure.waiting_for
             self._relaxes_repair = bool(closure.waiting_for) and attempt.id.kind is AttemptKind.CHANGE
             if outcome is Outcome.SOLVED:
-                self._repair_count, self._repair_at = 0, -inf
+                self._repair_count, self._repair_index, self._repair_at = 0, 0, -inf
                 self.request_retry(now)  # It may have suspended a link that the saved revision has.
             elif closure.waiting_for:
                 self._repair_at = max(self._repair_at, self._watch_blockers(attempt, closure, now))
@@ -135,11 +142,13 @@ class ChangeScheduler:
         if peer not in peers.unreachable or peers.is_absent(peer) or peers.is_stateless(peer):
             if peer in self.waiting_for:
                 self.request_retry(now + _PRESENCE_DELAY_S)
-            if peer in committed.unverified or peer in self._repair_blockers or not committed.is_in_force:
+            awaited = (committed.unverified, self._repair_blockers, committed.header.in_force.deferred)
+            if any(peer in each for each in awaited) or not committed.is_in_force:
                 self.delay_repair(now)
 
     def request_retry(self, retry_at: float) -> None:
         self._change.retry_at = min(self._change.retry_at, retry_at)
+        self._completions.request_retry()
 
     def delay_repair(self, now: float) -> None:
         self._repair_at, self._relaxes_repair = now + _REPAIR_DELAY_S, False
@@ -160,7 +169,20 @@ class ChangeScheduler:
 
     def schedule_attempts(self, now: float) -> float:
         """Start and withdraw the own attempts. Return when to call again."""
+        self._leave_withdrawn_grants()
         return min(self._schedule_repair(now), self._schedule_change(now))
+
+    def _leave_withdrawn_grants(self) -> None:
+        """Leave the attempts that would share a cell or give consent after a later save has withdrawn it."""
+        committed, saved = self._context.committed, self._context.revisions.saved
+        for attempt in list(self._attempts.open.values()):
+            if attempt.revision.number < saved.number and attempt.revision.is_newer_than(
+                committed.header.in_force if committed.is_in_force else committed.select_repair_revision()
+            ):
+                indexes = (attempt.index, committed.index, committed.get_index(saved))
+                peers = attempt.index.find_changed_peers(indexes[-1])
+                if any(has_withdrawn_grant(peer, committed.links.get(peer), *indexes) for peer in peers):
+                    self._attempts.leave_attempt(attempt.id.number)
 
     def _schedule_change(self, now: float) -> float:
         change, options, attempts = self._change, self._context.options, self._withdraw_outdated(now)
@@ -222,7 +244,7 @@ class ChangeScheduler:
         return sorted(remaining, key=lambda attempt: attempt.started_at)
 
     def _schedule_repair(self, now: float) -> float:
-        """Start an attempt at the revision in force, which only verifies links or regains a lost state."""
+        """Start an attempt at the revision in force, which repairs or adds links or regains a lost state."""
         if self._repair_number in self._attempts.open or (revision := self._select_repair()) is None:
             return inf
         if now < self._repair_at:
@@ -230,6 +252,7 @@ class ChangeScheduler:
         kind = AttemptKind.RELAXED if self._relaxes_repair else AttemptKind.CHANGE
         repair = self._attempts.start_attempt(kind, revision, min(self._repair_count, MAX_RETRY_COUNT), now)
         self._repair_number, self._repair_count = repair.id.number, self._repair_count + 1
+        self._repair_index += kind is AttemptKind.CHANGE
         self._repair_at = now + _BLOCKED_BACKOFF.get_delay_s(self._repair_count)
         return inf
 
@@ -242,12 +265,28 @@ class ChangeScheduler:
             is_refuted = any(notice.attempt == self._repair_number for notice in self._owned)
             is_due = held.number and self._change.revision.is_newer_than(held) and not is_refuted
             return held if is_due else None
-        if (in_force := committed.header.in_force).deferred and self.state not in (_QUEUED, _SEARCHING):
-            # A name without a state binds nothing, so it need not wait for the saved revision.
+        revisions = []
+        if (in_force := committed.header.in_force).deferred:
             peers.watch_peers(in_force.deferred)
-            if (revision := in_force.include_peers(filter(peers.is_absent, in_force.deferred))) != in_force:
+            # A name without a state binds nothing, so it need not wait for the saved revision.
+            revision = in_force.include_peers(filter(peers.is_absent, in_force.deferred))
+            if revision != in_force and self.state not in (_QUEUED, _SEARCHING):
                 return revision
-        is_due = any(
-            peer in peers.presence and peer not in peers.unreachable for peer in committed.unverified
-        )
-        return committed.select_repair_revision() if is_due else None
+            revisions = self._list_completions()
+        if any(peer in peers.presence and peer not in peers.unreachable for peer in committed.unverified):
+            revisions.append(committed.select_repair_revision())
+        # They take turns, because one may be blocked. A relaxed repair repeats the blocked one.
+        return revisions[(self._repair_index - self._relaxes_repair) % len(revisions)] if revisions else None
+
+    def _list_completions(self) -> list[Revision]:
+        """Return the extensions of the revision in force that the saved revision's attempts do not try."""
+        if (
+            self.state is _CANCELLED
+            and self._change.revision == self._context.committed.header.in_force.whole
+        ):
+            return []
+        completions = self._completions.list_completions()
+        if (saved := self._attempts.select_saved()) not in completions:
+            return completions
+        has_failed = self._verdict or self._change.block_count
+        return [each for each in completions if each != saved] if has_failed else []

@@ -16,6 +16,7 @@ from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.audit.unsat_core import build_explanation
 from chanmesh.core.agent.change import ChangeScheduler
+from chanmesh.core.agent.completion import CompletionSelector
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.link.copies import build_copy
@@ -74,7 +75,8 @@ class Agent:
         self._replayer = LogReplayer(context, recovery)
         self.attempts = attempts = AttemptTable(context)
         self._auditor = Auditor(context, attempts)
-        self._change = ChangeScheduler(context, attempts)
+        self._completions = CompletionSelector(context, self._auditor)
+        self._change = ChangeScheduler(context, attempts, self._completions)
         self.what_ifs = WhatIfTable(context, attempts)
         self.session = LeaderSession(context, attempts, self._auditor, self._change, recovery)
         self._read_deadline = -inf
@@ -133,10 +135,18 @@ class Agent:
     @property
     def document_in_force(self) -> Document:
         """It has its entries for deferred members, which are unbound, unless those are refuted."""
-        header = self._committed.header
-        is_whole = header.refuted.number != header.in_force.number
-        revision = header.in_force.whole if is_whole else header.in_force
+        revision = self._completions.select_unrefuted()
         return self.revisions.find_document(revision) or Document(self.operator, {})
+
+    def list_voted_documents(self) -> list[Document]:
+        """Return the superseded documents whose votes may still commit. The answer to a read settles that."""
+        numbers = {each.revision.number for each in self._committed.candidates.values()}
+        first, documents = self._committed.header.in_force.number, self.revisions.rows.documents
+        return [
+            documents[each]
+            for each in sorted(numbers & documents.keys())
+            if first < each < self.saved_revision
+        ]
 
     @property
     def has_unconfirmed_lock(self) -> bool:

@@ -76,8 +76,7 @@ class CommitRule:
         record = registry.get_record(operator)
         is_overtaken = bool(record.state_epoch) and vote.revision.number < record.refuted.number
         is_outdated = is_overtaken or not vote.revision.is_newer_than(record.in_force)
-        absent = (peer for peer, link in vote.links.items() if link.skip_reason is SkipReason.ABSENT)
-        is_kept = vote.revision == record.in_force.include_peers(absent)
+        is_kept = vote.revision == record.in_force.include_peers(vote.links.keys() - vote.revision.deferred)
         is_kept = is_kept or vote.revision.is_suspension_of(record.in_force)
         if vote.summary and (vote.summary.in_force != vote.revision or (is_outdated and not is_kept)):
             return False

@@ -116,7 +116,7 @@ class JointScheduler:
                     yield AttemptKind.RELAXED, group
 
     def _split_cycle(self, cycle: tuple[str, ...], finder: CombinationFinder) -> Iterator[tuple[str, ...]]:
-        """Yield `cycle` and, if it is contradictory or blocked, the parts that may commit without the rest."""
+        """Yield `cycle` and, if it is contradictory or blocked, the parts that may commit alone."""
         yield cycle
         if cycle in self._blockers or self._is_contradictory(cycle):
             unassigned = set(cycle)

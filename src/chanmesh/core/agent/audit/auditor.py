@@ -163,13 +163,24 @@ class Auditor:
         return [proof for proof in self.proofs.values() if proof.notice or proof.result]
 
     def _list_owned(self) -> list[Proof]:
+        return self._list_proofs_against(self._context.revisions.saved)
+
+    def _list_proofs_against(self, revision: Revision) -> list[Proof]:
         committed = self._context.committed
         return [
             proof
             for proof in self._list_reported()
             if not (committed.header.state_epoch and self._is_contained(proof, committed.held_revision))
-            and self._is_contained(proof, self._context.revisions.saved)
+            and self._is_contained(proof, revision)
         ]
+
+    def is_owned(self, proof: Proof) -> bool:
+        return proof in self._list_owned()
+
+    def list_cores_against(self, revision: Revision) -> list[UnsatCore]:
+        """Return the cores of the accepted proofs that `revision` fails alone."""
+        proofs = self._list_proofs_against(revision)
+        return [each.core for each in proofs if each.notice and not each.notice.is_joint]
 
     def _is_contained(self, proof: Proof, revision: Revision) -> bool:
         committed, document = self._context.committed, self._context.revisions.find_document(revision)

@@ -1,0 +1,77 @@
+"""Selects the deferred members to which the revision in force can be extended (`link.deferral`).
+
+The saved revision may be blocked or refuted for a reason that does not concern a member that has returned.
+"""
+
+from collections.abc import Iterator
+
+from chanmesh.core.agent.audit.auditor import Auditor
+from chanmesh.core.agent.audit.unsat_core import UnsatCore
+from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.withdrawal import has_withdrawn_grant
+from chanmesh.wire.control import NO_REVISION, Presence, Revision
+
+
+class CompletionSelector:
+    def __init__(self, context: AgentContext, auditor: Auditor) -> None:
+        self._context = context
+        self._auditor = auditor
+        self._failed: tuple[Revision, frozenset[str]] = (NO_REVISION, frozenset())
+        """A revision in force, and the deferred members in the proofs against its completions.
+
+        The leader keeps no proof that the saved revision does not contain.
+        """
+        self._paused: list[tuple[object, UnsatCore]] = []
+        """Those proofs, each with the state for which it is not searched for again."""
+
+    def request_retry(self) -> None:
+        self._paused = []
+
+    def _get_state(self) -> object:
+        committed = self._context.committed
+        links = [committed.links.get(peer) for peer in committed.header.in_force.deferred]
+        return committed.header.in_force, self._context.revisions.saved, links
+
+    def on_repair_closed(self, number: int) -> None:
+        proof = self._auditor.proofs.get(number) if self._context.committed.header.in_force.deferred else None
+        if proof is not None and not self._auditor.is_owned(proof):
+            peers = self._get_failed_peers().union(proof.core.constraints)
+            self._failed = (self._context.committed.header.in_force.whole, peers)
+            self._paused.append((self._get_state(), proof.core))
+
+    def _get_failed_peers(self) -> frozenset[str]:
+        revision, peers = self._failed
+        return peers if revision == self._context.committed.header.in_force.whole else frozenset()
+
+    def select_unrefuted(self) -> Revision:
+        """Return the revision in force with the deferred members that no proof against it names."""
+        in_force = self._context.committed.header.in_force
+        cores = self._auditor.list_cores_against(in_force.whole) if in_force.deferred else ()
+        refuted = self._get_failed_peers().union(in_force.suspended, *(core.constraints for core in cores))
+        return in_force.include_peers(set(in_force.deferred) - refuted)
+
+    def list_completions(self) -> list[Revision]:
+        """Return the revision in force with all returned members, and then with each, since one may fail."""
+        in_force, peers = self._context.committed.header.in_force, tuple(self._iterate_returned())
+        groups = [peers] * (len(peers) > 1) + [(peer,) for peer in peers]
+        cores = self._auditor.list_cores_against(in_force.include_peers(peers)) if peers else []
+        self._paused = [each for each in self._paused if each[0] == self._get_state()]
+        cores += [core for _, core in self._paused]
+        refuted = [names for core in cores if (names := core.constraints.keys() & in_force.deferred)]
+        return [
+            in_force.include_peers(group)
+            for group in groups
+            if not any(names.issubset(group) for names in refuted)
+        ]
+
+    def _iterate_returned(self) -> Iterator[str]:
+        context, committed = self._context, self._context.committed
+        whole, saved = map(committed.get_index, (committed.header.in_force.whole, context.revisions.saved))
+        for peer in committed.header.in_force.deferred:
+            is_online = context.peers.presence.get(peer) is Presence.ONLINE
+            if (
+                is_online
+                and peer not in context.peers.unreachable
+                and not has_withdrawn_grant(peer, committed.links.get(peer), whole, committed.index, saved)
+            ):
+                yield peer

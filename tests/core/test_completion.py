@@ -1,0 +1,76 @@
+"""The revision in force binds a deferred member that returns, whatever the state of the saved revision."""
+
+import pytest
+
+from tests.core.cooperative import CONTRADICTION, Cooperative, create_document, create_separation
+
+NEEDS_HUB = {"cells": {"u": {"channels": [6]}}}
+
+
+def defer_members(channels_by_member):
+    """a/x = 1 differs from the offline members, and a/u = 5 from the offline h/x = 6."""
+    members = [create_document(name, channels, "a") for name, channels in channels_by_member.items()]
+    cooperative = Cooperative(create_document("h", [6], "a"), *members)
+    cooperative.set_channels("h", [6, 7])
+    for name in channels_by_member:
+        cooperative.stop_agent(name)
+    document = create_document("a", [1], differs_from=channels_by_member)
+    document["cells"]["u"] = {"channels": [5]}
+    document["constraints"]["h"] = create_separation("u", "h/x")
+    cooperative.add_member(document)
+    assert cooperative.wait_for_commit("a", 2)
+    cooperative.stop_agent("h")
+    return cooperative
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("patch", [NEEDS_HUB, CONTRADICTION], ids=["blocked", "refuted"])
+def test_deferred_constraint_binds_behind_a_later_revision(patch, is_restarted):
+    cooperative = defer_members({"b": [2]})
+    cooperative.patch_document("a", patch)
+    cooperative.run_for(10)
+    if is_restarted:
+        cooperative.stop_agent("a")
+    for operator in "ba" if is_restarted else "b":
+        cooperative.start_agent(operator)
+    assert cooperative.agents["a"].agent.get_status().unbound == ()
+    cooperative.set_channels("b", [1])
+    assert not cooperative.wait_for_commit("b", 10)
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("patch", [None, NEEDS_HUB])
+def test_contradiction_with_one_deferred_member_does_not_keep_another_unbound(patch):
+    cooperative = defer_members({"b": [1], "c": [2]})
+    cooperative.start_agent("b")
+    if patch:
+        cooperative.patch_document("a", patch)
+    cooperative.start_agent("c")
+    cooperative.run_for(120)
+    assert cooperative.agents["a"].agent.get_status().unbound == ("b",)
+    assert cooperative.sum_counters()["proof_count"] == 1
+    cooperative.check_promises()
+
+
+def test_deferred_cell_is_not_shared_after_its_withdrawal():
+    cooperative = defer_members({"b": [2]})
+    cooperative.patch_document("a", NEEDS_HUB | {"constraints": {"b": None}})
+    cooperative.start_agent("b")
+    cooperative.run_for(30)
+    assert not cooperative.agents["b"].agent.links["a"].peer.values
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize(
+    "patch",
+    [{"cells": {"v": {"channels": [9]}}}, {"cells": {"x": {"channels": [3]}, "u": {"channels": [6]}}}],
+    ids=["keeps the contradiction", "ends it and is blocked"],
+)
+def test_document_in_force_lacks_only_the_refuted_deferred_constraint(patch):
+    cooperative = defer_members({"b": [1], "c": [2]})
+    cooperative.patch_document("a", patch)
+    cooperative.run_for(1)
+    cooperative.start_agent("b")
+    cooperative.patch_document("a", {"cells": {"w": {"channels": [9]}}})
+    cooperative.run_for(10)
+    assert set(cooperative.agents["a"].agent.document_in_force.constraints) == {"c", "h"}
