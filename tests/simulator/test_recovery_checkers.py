@@ -9,7 +9,7 @@ from chanmesh.core.agent import Agent
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.change import ChangeScheduler
 from chanmesh.core.agent.recovery import StoreRecovery
-from chanmesh.core.leader import commit, verdicts
+from chanmesh.core.leader import combinations, commit, verdicts
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.model import restrictions
@@ -52,6 +52,7 @@ def refute_every_owner_of_a_joint_proof(monkeypatch):
         return {name: proof.members[name][1] for proof in proofs for name in verdicts.list_owners(proof)}
 
     monkeypatch.setattr(verdicts, "find_failing_alone", find_owners)
+    monkeypatch.setattr(combinations.CombinationFinder, "remove_combinable", lambda _, owners: set(owners))
 
 
 def omit_the_channels_of_a_refuted_owner(monkeypatch):
