@@ -14,7 +14,7 @@ from collections.abc import Collection, Iterator, Mapping
 
 from chanmesh.core.leader.recovery import may_skip_link
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.wire.control import SkipReason, Standing, Vote
+from chanmesh.wire.control import Standing, Vote
 
 STATE_KEY = ""
 """Stands for an operator's own state, beside the neighbours' names that stand for its links."""
