@@ -82,6 +82,9 @@ class MemoryBackend:
     async def get_document(self):
         return self.revision, self.document
 
+    def is_repeat(self, idempotency):
+        return idempotency[0] in self._idempotent_writes
+
     async def get_document_in_force(self):
         return self.in_force
 

@@ -1,13 +1,18 @@
 """`revert` saves the document in force, and no other than the one that its client named."""
 
 # ruff: noqa: F811
+import pytest
 from selenium.webdriver.support.expected_conditions import alert_is_present
 from selenium.webdriver.support.wait import WebDriverWait
 
+from chanmesh.agent.service import AgentService
 from chanmesh.cli.operator.connection import find_endpoint
+from chanmesh.errors import UndecidedError
 from tests.core.cooperative import create_separation
 from tests.product.browser import answer_dialog, browser, press_button, shared_browser, wait_for_text  # noqa: F401
+from tests.product.live import poll_until
 from tests.product.test_page import open_page
+from tests.product.test_withdrawal import WITHOUT_NINE, operators, publish_plan  # noqa: F401
 
 
 def test_page_refuses_to_revert_once_the_pending_revision_has_committed(browser, live):
@@ -27,3 +32,27 @@ def test_page_refuses_to_revert_once_the_pending_revision_has_committed(browser,
     answer_dialog(browser)
     wait_for_text(browser, "#notices", "Reverting")
     assert alder.read_json("status")["saved_revision"] == 2
+
+
+@pytest.mark.parametrize("interface", ["command", "client"])
+def test_revert_keeps_a_channel_that_the_band_plan_has_withdrawn(live, operators, interface):
+    alder, _ = operators
+    publish_plan(live, WITHOUT_NINE)
+    poll_until(lambda: alder.call_client(lambda client: client.get_band_plan()))
+    alder.run_command("add cell x --channels 2 --current 2 --replace --wait", exit_code=3)
+    if interface == "command":
+        alder.run_command("revert")
+    else:
+        alder.call_client(lambda client: client.revert_document())
+    assert alder.read_json("get --wait")["assignment"] == {"x": 1}
+    assert alder.read_json("get document")["cells"]["x"]["channels"] == [1, 9]
+
+
+def test_repeated_revert_needs_no_coordinator(operators, monkeypatch):
+    async def fail_read(_):
+        raise UndecidedError("no coordinator has answered")
+
+    alder, _ = operators
+    assert alder.call_client(lambda client: client.revert_document(idempotency_key="first")) == 2
+    monkeypatch.setattr(AgentService, "get_document_in_force", fail_read)
+    assert alder.call_client(lambda client: client.revert_document(idempotency_key="first")) == 2

@@ -79,10 +79,13 @@ def find_removed_cells(
 
 
 def describe_withdrawals(core: Agent) -> Iterator[str]:
-    """Yield a sentence for each consent in force that the saved document withdraws on a remaining cell."""
-    saved = core.document
+    """Yield a sentence for each consent in force that the saved document withdraws on a remaining cell.
+
+    A vote that the leader may have committed counts as in force.
+    """
+    saved, documents = core.document, (core.document_in_force, *core.list_voted_documents())
     for peer, cell, name in sorted(
-        find_withdrawn(core.declarations, core.document_in_force, saved, core.links)
+        {grant for each in documents for grant in find_withdrawn(core.declarations, each, saved, core.links)}
     ):
         if cell in saved.cells:
             consent = f"consent to constraint {name!r} of {peer}" if name else f"standing consent to {peer}"

@@ -231,7 +231,7 @@ class AgentService:
     async def edit_document(
         self, edit: Edit, if_match: int | None = None, idempotency: Idempotency | None = None
     ) -> WriteReply:
-        """Return once the new revision is durable. The reply says if a withdrawal is not in force yet."""
+        """Return once the new revision is durable. The reply warns of a pending withdrawal or lock."""
         runner = self._runner
         earlier = _list_pending_withdrawals(runner.get_core())
         try:
@@ -249,7 +249,13 @@ class AgentService:
             with contextlib.suppress(ChanmeshError, TimeoutError):
                 async with asyncio.timeout(WITHDRAWAL_TIMEOUT_S):
                     await read_result(runner, None, None, reply.revision, None)
-        return replace(reply, warning=" ".join(_list_pending_withdrawals(core)[:MAX_LISTED_VIOLATION_COUNT]))
+        core = runner.core or core
+        pending = _list_pending_withdrawals(core)
+        pending += protections.describe_pending_locks(core.document, _get_committed_values(core))
+        return replace(reply, warning=" ".join(pending[:MAX_LISTED_VIOLATION_COUNT]))
+
+    def is_repeat(self, idempotency: Idempotency) -> bool:
+        return self._runner.get_core().revisions.find_idempotent_revision(*idempotency) is not None
 
     async def _confirm_locks(self, revision: int) -> None:
         """Wait until the leader has withdrawn or committed the votes that would move a locked cell."""
@@ -312,7 +318,7 @@ class AgentService:
         if document.operator != self.operator:
             raise InputError(f"operator is {document.operator!r}; expected {self.operator!r}")
         if not (edit.is_replacement and self.has_lost_revisions):  # Those may list withdrawn channels.
-            check_document(self.get_band_plan(), document, saved)
+            check_document(self.get_band_plan(), document, saved, core.document_in_force)
         is_strict = edit.is_replacement or not is_refreshed  # A replacement can withdraw by omission.
         stale_peers = () if self.has_lost_revisions else _list_stale_peers(core, is_refreshed)
         changes = consent.find_consent_changes(
@@ -332,17 +338,30 @@ class AgentService:
     ) -> WhatIfResult:
         """Return what saving `edit` would do. Without `is_local`, it may ask the neighbours.
 
-        Only with `is_disclosing` may that show them more than the saved document does.
+        Only with `is_disclosing` may that show them more than the saved document does. After a concurrent
+        save, it starts again from the new document.
         """
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_s
+        while (result := await self._answer_what_if(edit, is_local, deadline, is_disclosing)) is None:
+            if loop.time() >= deadline:
+                return WhatIfResult("undecided", reason="another change was saved during the search")
+        return result
+
+    async def _answer_what_if(
+        self, edit: Edit, is_local: bool, deadline: float, is_disclosing: bool
+    ) -> WhatIfResult | None:
+        """Return None if a save has outdated the document before the neighbours answered."""
         from chanmesh.agent.what_if import answer_locally, list_disclosures  # On demand, to save memory.
 
-        deadline = asyncio.get_running_loop().time() + timeout_s
+        timeout_s = deadline - asyncio.get_running_loop().time()
         is_refreshed = await self._refresh_links(min(REFRESH_TIMEOUT_S, timeout_s / 2))
         async with self._local_what_if_lock:
             core = self._runner.get_core()
             document, changes = self._check_edit(core, edit, is_refreshed)
             document = apply_band_plan(document, self.get_band_plan())
-            state = dict(core.links), _get_committed_values(core), core.applied_epoch, core.saved_revision
+            revision = core.saved_revision
+            state = dict(core.links), _get_committed_values(core), core.applied_epoch, revision
             is_first, doubt = core.in_force is None, _describe_stale_links(core, is_refreshed)
             result = await asyncio.to_thread(
                 answer_locally, document, *state, doubt, is_first, core.declarations
@@ -351,7 +370,11 @@ class AgentService:
             disclosures = list_disclosures(self._runner.get_core().declarations, document)
             result = replace(result, disclosures=disclosures)
         if result.status == "undecided" and not (is_local or result.disclosures):
+            if self._runner.get_core().saved_revision != revision:
+                return None
             answer = await self._ask_neighbours(document, deadline)
+            if answer.status == "undecided" and core.saved_revision != revision:
+                return None
             result = replace(answer, unbound=result.unbound, requests=result.requests)
         return replace(result, consent_changes=tuple(changes))
 

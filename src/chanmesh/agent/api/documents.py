@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from chanmesh.agent.api.backend import Backend, Edit
 from chanmesh.agent.api.requests import (
+    WriteRequest,
     check_query,
     parse_counter,
     parse_flag,
@@ -72,17 +73,16 @@ def _parse_what_if(operator: str, plan: BandPlan | None, data: object) -> Edit:
 
 
 async def _write_document(
-    request: web.Request,
-    operator: str,
-    service: Backend,
-    parse_edit: Callable[[object], Edit] | Edit,
-    parameters: tuple[str, ...] = (),
+    request: web.Request, operator: str, service: Backend, parse_edit: Callable[[object], Edit]
 ) -> web.Response:
-    """Save the edit that `parse_edit` makes of the body. A ready `Edit` needs no body."""
-    check_query(request, ("force", *parameters))
+    """Save the edit that `parse_edit` makes of the body."""
+    check_query(request, ("force",))
     is_forced = parse_flag(request, "force")
     write = await read_write_request(request)
-    edit = parse_edit if isinstance(parse_edit, Edit) else await write.parse_body(parse_edit)
+    return await _save_edit(service, write, await write.parse_body(parse_edit), is_forced)
+
+
+async def _save_edit(service: Backend, write: WriteRequest, edit: Edit, is_forced: bool) -> web.Response:
     if is_forced:
         edit = edit._replace(confirmed=consent.CHANGE_KINDS)
     is_recovery = edit.is_replacement and service.has_lost_revisions
@@ -116,7 +116,12 @@ async def decide_consent(request: web.Request, operator: str, service: Backend) 
 
 
 async def revert_document(request: web.Request, operator: str, service: Backend) -> web.Response:
+    check_query(request, ("force", "revision"))
+    is_forced = parse_flag(request, "force")
     expected = parse_counter("revision", request.query.get("revision"))
+    write = await read_write_request(request)
+    if write.idempotency and service.is_repeat(write.idempotency):  # It needs no coordinator.
+        return await _save_edit(service, write, Edit(lambda saved: saved), is_forced)
     _, observed = await service.get_document()
     revision, document = await service.get_document_in_force()
 
@@ -130,7 +135,7 @@ async def revert_document(request: web.Request, operator: str, service: Backend)
         return document
 
     # A constraint that only the saved revision consents to has not bound in any epoch.
-    return await _write_document(request, operator, service, Edit(restore_document, confirmed=("unbind",)))
+    return await _save_edit(service, write, Edit(restore_document, confirmed=("unbind",)), is_forced)
 
 
 async def run_what_if(request: web.Request, operator: str, service: Backend) -> web.Response:

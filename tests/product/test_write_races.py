@@ -1,0 +1,57 @@
+"""Locks, withdrawals and what-ifs that race with another change, between real agents."""
+
+# ruff: noqa: F811
+import asyncio
+
+from chanmesh.agent import service
+from chanmesh.client import AgentClient
+from chanmesh.core.agent import Agent
+from chanmesh.core.agent.leader_session import LeaderSession
+from chanmesh.model.parsing import apply_patch
+from tests.product.test_withdrawal import operators  # noqa: F401
+
+
+def run_before_first_call(monkeypatch, owner, name, action):
+    original = getattr(owner, name)
+
+    async def call_after_action(*arguments, **keywords):
+        monkeypatch.setattr(owner, name, original)
+        await asyncio.to_thread(action)
+        return await original(*arguments, **keywords)
+
+    monkeypatch.setattr(owner, name, call_after_action)
+
+
+def test_cell_that_moves_before_its_lock_is_locked_on_its_new_channel(operators, monkeypatch):
+    alder, birch = operators
+    line = "add cell y --channels 1 --replace --wait"
+    run_before_first_call(monkeypatch, AgentClient, "write_document", lambda: birch.run_command(line))
+    output = alder.run_command("lock x")
+    assert alder.read_json("get document")["cells"]["x"]["locked"] == 9
+    assert "moved to channel 9" in output
+    assert alder.read_json("get --wait")["assignment"] == {"x": 9}
+
+
+def test_withdrawal_is_pending_while_the_vote_for_the_share_may_commit(operators, monkeypatch):
+    alder, _ = operators
+    alder.run_command("add cell secret --channels 7 --wait")
+    monkeypatch.setattr(LeaderSession, "check_update", lambda *_: False)
+    monkeypatch.setattr(service, "WITHDRAWAL_TIMEOUT_S", 0.1)
+    alder.run_command("share secret birch")
+    assert "withdrawal is not in force" in alder.run_command("unshare secret birch", exit_code=4)
+
+
+def test_what_if_is_answered_for_the_document_of_a_concurrent_save(operators, monkeypatch):
+    alder, birch = operators
+    start_what_if = Agent.start_what_if
+
+    def save_after_start(core, document):
+        monkeypatch.setattr(Agent, "start_what_if", start_what_if)
+        what_if = start_what_if(core, document)
+        core.save_document(apply_patch(core.document, {"cells": {"z": {"channels": [5]}}}))
+        return what_if
+
+    monkeypatch.setattr(Agent, "start_what_if", save_after_start)
+    answer = birch.read_json("add cell y --channels 1 --replace --dry-run")["what_if"]
+    assert (answer["status"], answer["assignment"]) == ("retunes_neighbours", {"y": 1, "z": 5})
+    assert alder.get_result().channels == {"x": 1}
