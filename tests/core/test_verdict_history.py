@@ -30,7 +30,7 @@ def test_verdicts_before_the_history_are_deleted():
     assert sum(key.startswith("timeline") for key, row in transaction.take_writes().items() if row) <= 2
 
 
-@pytest.mark.parametrize("standing_count", [0])
+@pytest.mark.parametrize("standing_count", [0, 1])
 def test_retuning_of_an_offline_agent_outlasts_the_timeline_of_the_leader(monkeypatch, standing_count):
     monkeypatch.setattr("chanmesh.core.timeline.MAX_CHANGE_COUNT", 4)
     cooperative = Cooperative(*({"operator": name, "cells": {"x": {"channels": [1]}}} for name in "abc"))

@@ -300,6 +300,7 @@ class RegistryState:
         summary, entries = self.open_epoch(), self._open_entries
         self._open_epoch, self._open_entries = None, {}
         for operator, entry in entries.items():
+            entry.refuted_count = len(self.refuted)
             if entry.exclusions and 2 * len(encode(entry)) > self._options.max_log_bytes:
                 # Each recovery brings the exclusions again, so they must not be what makes it necessary.
                 entry.exclusions = {owner: sealed and b"" for owner, sealed in entry.exclusions.items()}
