@@ -1,4 +1,4 @@
-"""The saved revisions that are not in force. Those that last are stored, so that a new leader knows them."""
+"""The saved revisions that are not in force. They are stored, so that a new leader knows them."""
 
 from collections.abc import Callable, Mapping, Sequence
 from operator import attrgetter
@@ -50,6 +50,8 @@ class ChangeTable:
         if revision.is_newer_than(known):
             saved_at = change.saved_at if change else self._wall_clock()
             self.pending[operator] = PendingChange(revision, saved_at)
+            if not self._registry.header.is_held:
+                self._stored.put(operator, self.pending[operator])
 
     def on_committed(self, operator: str, revision: Revision) -> None:
         if not (saved := self.get_saved(operator)).is_newer_than(revision):

@@ -13,6 +13,8 @@ from chanmesh.wire.peer import AttemptId, AttemptKind
 
 BACKLOG_REPORT_DURATION_S = 25.0
 """Over two intervals between an agent's progress reports."""
+COMPLETION_TIMEOUT_S = 4.0
+"""How long an attempt waits for the older members that have deferred its initiator."""
 
 
 class AttemptDecider:
@@ -133,7 +135,10 @@ class AttemptDecider:
                 self._attempts.close_attempt(attempt, Outcome.SOLVED, (), len(moved))
                 continue
             conflicting = list_conflicting(self._attempts, attempt, votes)
-            if (delayed_until := find_delay(attempt, conflicting, now)) is not None:
+            delayed_until = self._find_completion_delay(attempt, votes, now) or find_delay(
+                attempt, conflicting, now
+            )
+            if delayed_until is not None:
                 self._attempts.undecided[attempt] = None
                 wake_at = min(wake_at, delayed_until)
                 continue
@@ -141,6 +146,24 @@ class AttemptDecider:
             for other in [each for each in conflicting if each.is_settled]:
                 self._counters["reservation_count"] += record_conflict(other, self._options, now)
         return wake_at
+
+    def _find_completion_delay(
+        self, attempt: OpenAttempt, votes: Mapping[str, Vote], now: float
+    ) -> float | None:
+        """Return until when an initiator lets an online member with older channels complete their link first.
+
+        Otherwise the initiator could take those channels, and that member's completion would be refuted.
+        """
+        registry, deadline = self._registry, attempt.opened_at + COMPLETION_TIMEOUT_S
+        for operator in votes.keys() & attempt.id.initiators if now < deadline else ():
+            record = registry.get_record(operator)
+            for peer in votes[operator].links.keys() & registry.list_members_deferring(operator):
+                other = registry.get_record(peer)
+                is_later = peer in record.in_force.deferred and other.state_epoch < record.state_epoch
+                is_due = peer not in attempt.id.initiators and self._sessions.get_presence(peer).is_connected
+                if is_due and (is_later or not record.state_epoch):
+                    return deadline
+        return None
 
     def _is_current(self, attempt: OpenAttempt, votes: Mapping[str, Vote], now: float) -> bool:
         sessions, plan_version = self._sessions.sessions, self._sessions.band_plan_version

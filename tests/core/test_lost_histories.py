@@ -1,0 +1,166 @@
+"""What members are told after the registry went back, alone or with a disk."""
+
+import pytest
+
+from chanmesh.core.leader.rows import RESTORED_KEY
+from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair
+from tests.core.test_diverged_histories import create_contradiction
+from tests.core.test_silent_rollback import create_cooperative, retune_and_stop
+
+RESTORED = {RESTORED_KEY: b""}
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def find_result(cooperative, operator, epoch):
+    return cooperative.agents[operator].agent.history.find_result(epoch)
+
+
+def fill_disk(cooperative, operator):
+    """Fail every write of `operator`, and make it notice that."""
+    cooperative.agents[operator].disk_full_until = float("inf")
+    cooperative.cluster.leader.request_solve(is_cold=False)
+    cooperative.run_for(5)
+    cooperative.read_latest(operator)
+
+
+@pytest.mark.parametrize("is_incumbent_offline", [False, True])
+def test_newcomer_with_a_saved_document_takes_no_channel_after_a_restore(is_incumbent_offline):
+    cooperative = Cooperative(create_document("b", [2]))
+    cooperative.replace_registry(cooperative.cluster.registry | RESTORED)
+    cooperative.run_for(10)
+    cooperative.patch_document("b", {"cells": {"x": {"shared_with": ["n"]}}})
+    cooperative.run_for(5)
+    cooperative.misreport_presence("b", "n")  # b is the last to hear that both are online.
+    if is_incumbent_offline:
+        cooperative.stop_agent("b")
+    cooperative.add_member(create_document("n", [2], "b", "b"))
+    cooperative.run_for(3)
+    if is_incumbent_offline:
+        cooperative.start_agent("b")
+    cooperative.misreport_presence("b", "n", None)
+    cooperative.run_for(10)
+    assert cooperative.list_refuted() == "n"
+    cooperative.check_promises()
+
+
+def test_restarted_member_is_not_answered_before_its_restarted_neighbour():
+    cooperative = create_cooperative()
+    cooperative.patch_document("m", {"cells": {"x": {"shared_with": ["other"]}}})
+    cooperative.read_statuses()
+    for operator in cooperative.agents:
+        cooperative.stop_agent(operator)
+    cooperative.replace_leader()
+    drivers = [cooperative.agents[operator] for operator in "mn"]
+    for driver in drivers:
+        driver.start()
+    assert cooperative.run_until(lambda: drivers[1].agent.is_ready, 10)
+    assert cooperative.run_until(lambda: drivers[0].agent.is_ready, 0.05)
+
+
+@pytest.mark.parametrize(
+    "leader_count", [1, pytest.param(2, marks=mark_open_bug("an earlier leader's epochs are 404"))]
+)
+def test_member_that_lists_an_offline_neighbour_has_the_first_epochs_of_a_new_leader(leader_count):
+    cooperative = create_cooperative()
+    for operator in "mn":
+        cooperative.stop_agent(operator)
+    epochs = []
+    for _ in range(leader_count):
+        cooperative.replace_leader()
+        epochs.append(cooperative.read_latest("other").epoch)
+    cooperative.start_agent("n")
+    result = find_result(cooperative, "n", epochs[0])
+    assert result and (result.assignment, result.unverified) == ({"x": 2}, ("m",))
+    cooperative.check_promises()
+
+
+def test_old_disk_that_replaces_a_full_one_is_checked_for_a_rollback():
+    cooperative = create_cooperative()
+    snapshot, old_disk = dict(cooperative.cluster.registry), dict(cooperative.agents["n"].store.rows)
+    retune_and_stop(cooperative, "m", 2)
+    cooperative.replace_registry(snapshot)
+    cooperative.run_for(3)
+    fill_disk(cooperative, "n")
+    cooperative.stop_agent("n", old_disk)
+    cooperative.agents["n"].disk_full_until = 0.0
+    cooperative.start_agent("n")
+    cooperative.check_promises()
+
+
+@mark_open_bug("no channels satisfy both recovered revisions")
+def test_two_recovered_states_do_not_keep_conflicting_channels():
+    cooperative = create_contradiction("a", "b")
+    assert cooperative.read_latest("a").channels != cooperative.read_latest("b").channels
+
+
+@mark_open_bug("no disk holds an epoch that an agent gave from memory")
+def test_epoch_that_a_full_disk_reported_outlasts_a_lost_registry():
+    cooperative = create_pair()
+    fill_disk(cooperative, "a")
+    result = cooperative.read_latest("a") or cooperative.read_latest("a")  # A failed write ends a read.
+    cooperative.stop_agent("a")
+    cooperative.agents["a"].disk_full_until = 0.0
+    cooperative.replace_registry(RESTORED)
+    cooperative.start_agent("a")
+    cooperative.run_for(10)
+    assert find_result(cooperative, "a", result.epoch) == result
+
+
+@mark_open_bug("only the disk and the registry held the revision's number")
+def test_revision_numbers_continue_after_a_lost_disk_and_registry():
+    cooperative = create_pair()
+    cooperative.patch_document("a", {"cells": {"private": {"channels": [9]}}})
+    last_revision = cooperative.read_latest("a").saved_revision or cooperative.read_latest("a").revision
+    cooperative.stop_agent("a", {})
+    cooperative.replace_registry(RESTORED)
+    cooperative.start_agent("a")
+    cooperative.run_for(10)
+    cooperative.clients.supply_lost_document("a")
+    cooperative.run_for(10)
+    assert cooperative.read_latest("a").revision > last_revision
+
+
+@mark_open_bug("no other process has heard of the revision")
+def test_revision_that_was_saved_in_a_partition_is_named_after_its_disk_is_lost():
+    cooperative = create_pair()
+    backup = cooperative.agents["a"].store.rows | RESTORED
+    messages = cooperative.hold_messages("a", LEADER)
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(2)
+    cooperative.stop_agent("a", backup)
+    messages.discard()
+    cooperative.start_agent("a")
+    assert cooperative.agents["a"].agent.get_status().lost_revisions == (2, 2)
+
+
+def test_revision_that_the_leader_has_heard_of_is_named_after_a_failover_and_a_lost_disk():
+    cooperative = create_pair()
+    backup = cooperative.agents["a"].store.rows | RESTORED
+    cooperative.stop_agent("b")
+    cooperative.set_channels("a", [2])
+    cooperative.run_for(0.1)
+    cooperative.cluster.leader.crash()
+    cooperative.stop_agent("a", backup)
+    cooperative.cluster.elect_leader()
+    cooperative.start_agent("a")
+    cooperative.run_for(5)
+    assert cooperative.agents["a"].agent.get_status().lost_revisions == (2, 2)
+
+
+@pytest.mark.parametrize(
+    "marker",
+    [RESTORED, pytest.param({}, marks=mark_open_bug("a snapshot looks like a change of leader"))],
+    ids=["restore", "snapshot"],
+)
+def test_old_registry_commits_no_cell_onto_the_channel_of_an_offline_member(marker):
+    cooperative = create_cooperative()
+    snapshot, updates = dict(cooperative.cluster.registry), cooperative.hold_messages(LEADER, "n")
+    retune_and_stop(cooperative, "m", 3)
+    cooperative.replace_registry(snapshot | marker)
+    updates.discard()
+    cooperative.set_channels("n", [3])
+    cooperative.run_for(10)
+    assert cooperative.read_latest("n").channels == {"x": 2}
