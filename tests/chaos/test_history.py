@@ -500,7 +500,7 @@ def test_reported_epoch_must_stay_readable(history):
     history["full_disk"] = Fault(4, "full-disk", ("process",), full_disks=("a",))
     assert_violation(history, "P2", "epoch 2 was reported")
     history["registry_loss"] = Fault(10.5, "registry_loss", is_registry_lost=True)
-    assert check_history(history.values()).violations == []
+    assert_violation(history, "P2", "epoch 2 was reported")
 
 
 @pytest.mark.parametrize(("after", "is_skipping"), [(1, True), (2, False)])

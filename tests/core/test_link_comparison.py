@@ -73,6 +73,7 @@ def test_link_to_a_name_without_a_state_is_dropped():
     replace_row(cooperative, "a", "link/b", old_link)
     result = cooperative.read_latest("a")
     assert (result.unbound, result.unverified) == (("b",), ())
+    assert not cooperative.agents["a"].agent.links
 
 
 def test_link_that_changed_between_the_two_reports_does_not_differ():

@@ -5,6 +5,7 @@ import pytest
 from chanmesh.core.leader.rows import RESTORED_KEY
 from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair
 from tests.core.test_diverged_histories import create_contradiction
+from tests.core.test_replaced_stores import fill_disk
 from tests.core.test_silent_rollback import create_cooperative, retune_and_stop
 
 RESTORED = {RESTORED_KEY: b""}
@@ -16,14 +17,6 @@ def mark_open_bug(reason):
 
 def find_result(cooperative, operator, epoch):
     return cooperative.agents[operator].agent.history.find_result(epoch)
-
-
-def fill_disk(cooperative, operator):
-    """Fail every write of `operator`, and make it notice that."""
-    cooperative.agents[operator].disk_full_until = float("inf")
-    cooperative.cluster.leader.request_solve(is_cold=False)
-    cooperative.run_for(5)
-    cooperative.read_latest(operator)
 
 
 @pytest.mark.parametrize("is_incumbent_offline", [False, True])
@@ -84,6 +77,7 @@ def test_old_disk_that_replaces_a_full_one_is_checked_for_a_rollback():
     cooperative.replace_registry(snapshot)
     cooperative.run_for(3)
     fill_disk(cooperative, "n")
+    cooperative.run_for(1)
     cooperative.stop_agent("n", old_disk)
     cooperative.agents["n"].disk_full_until = 0.0
     cooperative.start_agent("n")
@@ -100,7 +94,9 @@ def test_two_recovered_states_do_not_keep_conflicting_channels():
 def test_epoch_that_a_full_disk_reported_outlasts_a_lost_registry():
     cooperative = create_pair()
     fill_disk(cooperative, "a")
-    result = cooperative.read_latest("a") or cooperative.read_latest("a")  # A failed write ends a read.
+    cooperative.set_channels("b", [3])
+    cooperative.wait_for_commit("b", 5)
+    result = cooperative.read_latest("a")
     cooperative.stop_agent("a")
     cooperative.agents["a"].disk_full_until = 0.0
     cooperative.replace_registry(RESTORED)

@@ -32,15 +32,32 @@ def assert_lists_m(cooperative, channel):
     assert (result.status, result.assignment, result.unverified) == ("incomplete", {"x": channel}, ("m",))
 
 
+@pytest.mark.parametrize(
+    "channel",
+    [
+        4,
+        pytest.param(
+            3, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="m has channel 3")
+        ),
+    ],
+)
+def test_change_beside_a_member_that_moved_in_a_lost_epoch_keeps_the_promises(channel):
+    retune_n_after_a_lost_move_of_m(channel).check_promises()
+
+
 def test_change_beside_a_member_that_moved_in_a_lost_epoch_lists_it():
+    assert_lists_m(retune_n_after_a_lost_move_of_m(3), 3)
+
+
+def retune_n_after_a_lost_move_of_m(channel):
     cooperative = create_cooperative()
     snapshot, updates = dict(cooperative.cluster.registry), cooperative.hold_messages(LEADER, "n")
     retune_and_stop(cooperative, "m", 3)
     cooperative.replace_registry(snapshot)
     updates.discard()
-    cooperative.set_channels("n", [3])
-    assert_lists_m(cooperative, 3)
-    cooperative.check_promises()
+    cooperative.set_channels("n", [channel])
+    cooperative.run_for(5)
+    return cooperative
 
 
 @pytest.mark.parametrize("has_old_disk", [False, True], ids=["stored vote", "old disk"])

@@ -1,6 +1,5 @@
 """Checks what each reply owes to earlier writes and replies (P2, P4, P12), and the answers to what-ifs."""
 
-import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from functools import cache
@@ -10,14 +9,10 @@ from chanmesh.checkers.refuted import get_in_force
 from chanmesh.testing.history.format import (
     AssignmentRead,
     DocumentRead,
-    Fault,
     Violation,
     WhatIf,
 )
 from chanmesh.testing.history.index import HistoryIndex
-
-WRITE_RETRY_S = 5.0
-"""The longest time after a repair until an agent tries its disk again."""
 
 
 def check_durability(history: HistoryIndex) -> Iterator[Violation]:
@@ -88,13 +83,7 @@ def check_retained_channels(history: HistoryIndex) -> Iterator[Violation]:
 
 
 def check_retained_results(history: HistoryIndex) -> Iterator[Violation]:
-    """A reported epoch stays readable, unless the disk was lost, or it was full and the registry was lost."""
-    faults = [event for event in history.events if isinstance(event, Fault)]
-    full_disks = [
-        (fault, next((each.at for each in faults[index + 1 :] if each.targets == fault.targets), math.inf))
-        for index, fault in enumerate(faults)
-        if fault.full_disks
-    ]
+    """A reported epoch stays readable, unless the disk was lost."""
     for read in history.events:
         if not isinstance(read, AssignmentRead) or read.outcome != "refused":
             continue
@@ -104,14 +93,6 @@ def check_retained_results(history: HistoryIndex) -> Iterator[Violation]:
             and report.saved
             and report.completed_at < read.invoked_at
             and not history.logs[read.operator].has_lost_disk(report.invoked_at, read.completed_at)
-            and not any(
-                read.operator in fault.full_disks
-                and fault.at <= report.completed_at <= repaired_at + WRITE_RETRY_S
-                and history.has_lost_registry(
-                    history.get_earliest_decision(report.result["epoch"]), read.completed_at
-                )
-                for fault, repaired_at in full_disks
-            )
         ):
             yield Violation(
                 "P2",

@@ -82,9 +82,7 @@ class Clients:
                 self._cluster.counters["refused_read_count"] += 1
                 return
             revision = acknowledged.number if acknowledged else 0
-            self._recorder.record_read(
-                Read(started_at, scheduler.now, result, revision, driver.epoch_on_full_disk)
-            )
+            self._recorder.record_read(Read(started_at, scheduler.now, result, revision))
             if on_result is not None:
                 on_result(result)
 

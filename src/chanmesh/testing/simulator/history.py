@@ -82,8 +82,6 @@ class Read(NamedTuple):
     result: Result
     acknowledged_revision: int
     """The operator's last acknowledged revision when the read started, or 0 if its disk lost that."""
-    durable_epoch: int | None = None
-    """The last epoch on the agent's disk, if its last write failed."""
 
 
 class Refusal(NamedTuple):

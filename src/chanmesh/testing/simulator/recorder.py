@@ -111,9 +111,7 @@ class Recorder(Observer):
         self.history.reads.append(read)
         if read.result.status != "pending":
             self.record_result(read.result)
-            key = (read.result.operator, read.result.epoch)
-            if read.durable_epoch is None or key not in self._reported:
-                self._reported[key] = read
+            self._reported[read.result.operator, read.result.epoch] = read
 
     def read_past_epochs(self, driver: AgentDriver, unapplied_keys: Iterable[str] = ()) -> None:
         keys = {key for key in (*driver.store.rows, *unapplied_keys) if key.startswith("history/")}

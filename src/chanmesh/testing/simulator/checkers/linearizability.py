@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from chanmesh.checkers.problem import build_problem
 from chanmesh.testing.simulator.checkers.refutation import has_contradiction_in_force
-from chanmesh.testing.simulator.history import Epoch, History, Read
+from chanmesh.testing.simulator.history import Epoch, History
 
 
 def check_linearizability(history: History) -> Iterator[str]:
@@ -15,18 +15,8 @@ def check_linearizability(history: History) -> Iterator[str]:
     yield from _check_uncovered_reads(history)
     yield from _check_reported_revisions(history)
     for time, read in history.refusals:
-        if not _may_forget_epoch(history, read, time):
+        if not history.was_disk_lost(read.result.operator, read.ended_at, time):
             yield f"{read.result} was reported at {read.ended_at} s, and was unknown at {time} s"
-
-
-def _may_forget_epoch(history: History, read: Read, time: float) -> bool:
-    """An agent with a full disk replays the epoch from its log, unless the registry loses it."""
-    operator, durable_epoch = read.result.operator, read.durable_epoch
-    if durable_epoch is None or durable_epoch >= read.result.epoch:
-        return history.was_disk_lost(operator, read.ended_at, time)
-    return history.was_registry_lost(read.started_at, time) or history.was_disk_lost(
-        operator, read.ended_at, time
-    )
 
 
 def _check_reported_revisions(history: History) -> Iterator[str]:

@@ -31,8 +31,6 @@ def check_protection(history: History) -> Iterator[str]:
 def _check_unverified_moves(history: History) -> Iterator[str]:
     """`unverified` excuses no new conflict between two intact disks, which both hold their link."""
     for previous, epoch in pairwise(history.epochs):
-        if any(each.time < epoch.time for each in history.rollbacks):
-            return
         intact = [name for name in history.saves if not history.was_disk_lost(name, 0.0, epoch.time)]
         for neighbour in epoch.committed.keys() & intact:
             for result in history.results.get((neighbour, epoch.number), ())[:1]:
