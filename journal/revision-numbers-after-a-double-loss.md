@@ -1,0 +1,11 @@
+# Revision numbers restart after a lost disk and registry (open)
+
+**Found** by a model ([checker-review.md](checker-review.md)).
+
+**Cause.** Those two hold the only copies. A restored registry gives the numbers up to its backup, now also those that were not in force.
+
+**No fix is possible** while numbers grow by 1 with each save (A1). In one execution a member saves one change of a private cell after the last backup, and in the other
+two. No neighbour hears of either, so after both losses all surviving state is equal, and the next numbers differ. Numbers from a clock would never repeat, but
+break A1 for each newcomer after a restore, whose store looks the same. That was rejected on reading.
+
+**Test.** `tests/core/test_lost_histories.py::test_revision_numbers_continue_after_a_lost_disk_and_registry`, an expected failure.
