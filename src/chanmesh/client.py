@@ -111,7 +111,11 @@ class AgentClient:
         """Return the saved revision, or the one in force, and its document. Revision 0 is empty."""
         query = {"in_force": "true"} if in_force else None
         document, headers = await self._send_request("GET", "document", Document, query=query)
-        return int(headers["ETag"].strip('"')), document
+        etag = headers.get("ETag", "")
+        try:
+            return int(etag.removeprefix("W/").strip('"')), document  # A proxy that compresses weakens it.
+        except ValueError:
+            raise ChanmeshError(f"the ETag from {self.url} is {etag!r}; expected a revision") from None
 
     async def replace_document(
         self,

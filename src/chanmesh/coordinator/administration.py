@@ -60,7 +60,10 @@ class Administration:
     def requirements(self) -> Requirements:
         published = self.band_plan
         return Requirements(
-            self.feature_level, self.rotation.latest, published.version if published.plan else 0
+            self.feature_level,
+            self.rotation.latest,
+            published.version if published.plan else 0,
+            frozenset(self.schedule.settings.relays),
         )
 
     def build_policy(self) -> Policy:

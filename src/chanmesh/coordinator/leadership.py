@@ -154,7 +154,11 @@ class Leadership:
         max_levels = [*health.max_levels, *(link.build.max_level for link in self._links)]
         changes = tuple(sorted(status.changes, key=attrgetter("age_s"), reverse=True))
         attempts = tuple(sorted(status.attempts, key=attrgetter("age_s"), reverse=True))
-        status = msgspec.structs.replace(status, offline=offline, changes=changes, attempts=attempts)
+        relays = self._routes.keys() & self._schedule.settings.relays  # A dedicated one sends no `Sync`.
+        online_count = status.online_count + sum(not self._core.has_session(name) for name in relays)
+        status = msgspec.structs.replace(
+            status, online_count=online_count, offline=offline, changes=changes, attempts=attempts
+        )
         return admin.CooperativeStatus(
             **msgspec.structs.asdict(status),
             leader=self._address,

@@ -37,6 +37,8 @@ class Requirements(Struct, frozen=True):
     rotation: Rotation
     band_plan_version: int = 0
     """0 without a plan."""
+    relays: frozenset[str] = frozenset()
+    """A dedicated relay has no channels, and reports no band plan."""
 
 
 class HealthSummary(Struct, frozen=True):
@@ -47,7 +49,9 @@ class HealthSummary(Struct, frozen=True):
     unbound: dict[str, int]
 
 
-def find_condition(member: Member, requirements: Requirements, now: float) -> admin.Condition | None:
+def find_condition(
+    member: Member, requirements: Requirements, now: float, is_relay: bool = False
+) -> admin.Condition | None:
     expires_at = float("inf") if member.expires_at is None else member.expires_at
     if member.is_outside_band_plan and requirements.band_plan_version:
         return "outside_band_plan"
@@ -61,6 +65,8 @@ def find_condition(member: Member, requirements: Requirements, now: float) -> ad
         return "expiring"
     if member.issuer_number < requirements.rotation.number:
         return "old_authority"
+    if is_relay and not member.band_plan_version:
+        return None
     return "old_band_plan" if member.band_plan_version < requirements.band_plan_version else None
 
 
@@ -143,7 +149,7 @@ class MemberHealth:
                 member.address,
                 member.enrolled_at or member.generation / MICROSECONDS_PER_S,
                 expiries.get(name),
-                find_condition(member, requirements, now),
+                find_condition(member, requirements, now, name in requirements.relays),
                 None if build is None else _format_version(build),
                 None if build is None else build.max_level,
                 now if name in online else last_seen_at,
@@ -155,7 +161,9 @@ class MemberHealth:
     def _compute_summary(self, requirements: Requirements, now: float) -> HealthSummary:
         conditions: dict[admin.Condition, list[str]] = {}
         for name, member in self._members.items():
-            if (condition := find_condition(member, requirements, now)) is not None:
+            if (
+                condition := find_condition(member, requirements, now, name in requirements.relays)
+            ) is not None:
                 conditions.setdefault(condition, []).append(name)
         builds = Counter(member.build for _, member in self._members.items() if member.build is not None)
         versions: Counter[str] = Counter()

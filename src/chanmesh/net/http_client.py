@@ -24,6 +24,7 @@ DEAD_HOST_TIMEOUT_S = 8
 MAX_SIGNATURE_COUNT = 3
 """A valid token is refused under an outdated instance, and when aiohttp repeats a request by itself."""
 
+_UNPROVED_REFUSAL = b'{"error": "the server does not accept this token", "code": "unauthorized"}'
 _TCP_OPTIONS = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 1, "TCP_USER_TIMEOUT": DEAD_HOST_TIMEOUT_S * 1000}
 
 _instances: WeakKeyDictionary[aiohttp.ClientSession, dict[str, str]] = WeakKeyDictionary()
@@ -71,7 +72,8 @@ async def send_signed_request(
 ) -> Reply:
     """Send a request for `path`, which has no query, to the server at `url`. `token` itself is never sent.
 
-    The reply is from a holder of `token`, or has status 401. Raises `aiohttp.ClientError` or `TimeoutError`.
+    The reply is from a holder of `token`, or is a 401 with nothing of the server's.
+    Raises `aiohttp.ClientError` or `TimeoutError`.
     """
     instances = _instances.setdefault(session, {})
     headers = {"Content-Type": "application/json", **(headers or {})}
@@ -95,8 +97,10 @@ async def send_signed_request(
             elif not is_proved:
                 break
             reply = Reply(response.status, response.headers, await response.read())
-            if is_proved or signature_count == MAX_SIGNATURE_COUNT:
+            if is_proved:
                 return reply
+            if signature_count == MAX_SIGNATURE_COUNT:
+                return Reply(401, {}, _UNPROVED_REFUSAL)
     raise UnverifiedServerError(
         f"the HTTP {response.status} response has no proof of the token, so it is from another program or "
         "from a release before 0.4.0"

@@ -174,6 +174,9 @@ class Leader:
         """Return whether `operator` has reported, or a neighbour's link shows that it is a member."""
         return operator in self._registry.records
 
+    def has_session(self, operator: str) -> bool:
+        return operator in self._sessions.sessions
+
     def get_presence(self, operator: str) -> Presence:
         return self._sessions.get_presence(operator)
 
