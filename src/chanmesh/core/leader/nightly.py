@@ -24,7 +24,9 @@ class NightlyRun:
         """Make this step's epoch the run's, once no further answer is expected. Return whether it did."""
         if self.missing and now < self.deadline:
             return False
-        epoch = registry.open_epoch()
+        if (epoch := registry.open_epoch()).kind != "change":
+            self.deadline = now  # A cold solve or a recovery has this epoch, so the run takes the next.
+            return False
         epoch.kind, epoch.duration_s = "nightly", now - self._started_at
         epoch.unanswered = tuple(sorted((registry.records.keys() | self.missing.keys()) - self.answered))
         epoch.voter_count = len(self.answered)
