@@ -25,7 +25,8 @@ def iterate_merges(
     The joint attempt repeats the search of that attempt. It is due once the ages of the others add up to half
     of its age, so the intervals between the joint attempts of one change grow.
     """
-    remaining = dict.fromkeys(sorted(areas, key=lambda attempt: attempt.opened_at))
+    eligible = (attempt for attempt, area in areas.items() if len(area) >= options.min_merge_overlap)
+    remaining = dict.fromkeys(sorted(eligible, key=lambda attempt: attempt.opened_at))
     by_operator: dict[str, list[OpenAttempt]] = {}
     for attempt in remaining:
         for operator in areas[attempt]:

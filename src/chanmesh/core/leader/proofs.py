@@ -13,7 +13,13 @@ from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.transaction import Table
-from chanmesh.wire.control import NO_REVISION, UNSEALED_WITHOUT_CONSTRAINTS, ProofNotice, Revision
+from chanmesh.wire.control import (
+    NO_REVISION,
+    UNSEALED_WITHOUT_CONSTRAINTS,
+    ProofNotice,
+    ProofReport,
+    Revision,
+)
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND, AttemptId
 
 _NO_AUDIT = (None, b"")
@@ -28,6 +34,8 @@ class ProofTable:
         self.notices: dict[int, ProofNotice] = {}
         self._by_member: defaultdict[str, dict[int, None]] = defaultdict(dict)
         self._notified: dict[str, None] = {}
+        self._reports: tuple[object, dict[int, ProofReport]] = ((), {})
+        """The reports of one sync, and their index. A hub's sync has one for each refuted neighbour."""
         self.audit: RepeatedAudit | None = None
         self.is_changed = True
         for proof in self.proofs.values():
@@ -89,7 +97,9 @@ class ProofTable:
     def _get_role(self, operator: str, proof: ProofRecord) -> tuple[ProofRole, Revision]:
         if (sync := self._sessions.find_sync(operator)) is None:
             return ProofRole.VOID, NO_REVISION
-        report = next((each for each in sync.proofs if each.attempt == proof.attempt.number), None)
+        if self._reports[0] is not sync.proofs:
+            self._reports = (sync.proofs, {each.attempt: each for each in sync.proofs})
+        report = self._reports[1].get(proof.attempt.number)
         is_first_round = report and report.audit and report.audit.round == FIRST_AUDIT_ROUND
         if is_first_round and sync.boot_id != proof.audits.get(operator, _NO_AUDIT)[0]:
             report = None  # A restart lost the accepted core, and a repeated request has started another.
