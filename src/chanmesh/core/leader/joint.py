@@ -5,8 +5,10 @@ each other's search (`merges`). A joint attempt runs beside its initiators' own 
 depend on its outcome (journal/joint-attempts.md).
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import chain
+from math import inf
 
 from chanmesh.backoff import Backoff
 from chanmesh.core.leader.attempts import OpenAttempt
@@ -17,6 +19,10 @@ from chanmesh.core.options import MAX_RETRY_COUNT
 from chanmesh.wire.control import ChangeState, Closure, Outcome, Presence
 from chanmesh.wire.peer import AttemptKind
 
+MAX_BLOCKED_JOINT_COUNT = 8
+"""A blocked change gets no further joint attempt while it has this many."""
+MAX_BLOCKED_GROUP_SIZE = 8
+"""More blocked neighbours than this are only tried in pairs."""
 MAX_RETRY_DELAY_S = 64.0
 _RETRY_BACKOFF = Backoff(4.0, MAX_RETRY_DELAY_S)
 
@@ -84,36 +90,69 @@ class JointScheduler:
         return now >= due_at
 
     def open_joint_attempts(self, now: float) -> None:
-        groups = [
-            each for each in dict.fromkeys(self._iterate_groups()) if not self._is_contradictory(each[1])
-        ]
-        self.has_groups = bool(groups)
-        self._retries = {
-            key: each for key, each in self._retries.items() if now < each[1] + 4 * MAX_RETRY_DELAY_S
-        }
-        for kind, group in groups:
-            running = [each.id for name in group for each in self._attempts.list_initiated(name)]
-            if not any(
-                each.is_joint and each.kind is kind and {*each.initiators} <= {*group} for each in running
-            ):
-                self._counters["joint_attempt_count"] += self._open_attempt(kind, group, 0, now)
-
-    def _iterate_groups(self) -> Iterator[tuple[AttemptKind, tuple[str, ...]]]:
-        """Yield the cycles, and each owner with the changes that it awaits, if fixed members block those."""
         dependencies = self._proofs.list_dependencies()
         owners = list(dependencies)
         self._update_dependencies(dependencies)
         finder = CombinationFinder(self._proofs.proofs.values() if owners else ())
-        for cycle in find_cycles(dependencies):
-            yield from ((AttemptKind.CHANGE, each) for each in self._split_cycle(cycle, finder))
+        parts = (part for cycle in find_cycles(dependencies) for part in self._split_cycle(cycle, finder))
+        cycles = [each for each in dict.fromkeys(parts) if not self._is_contradictory(each)]
+        groups = chain(
+            self._iterate_awaited(owners, dependencies, finder),
+            self._iterate_blocked_neighbours(dependencies),
+        )
+        blocked = [each for each in dict.fromkeys(groups) if not self._is_contradictory(each[1])]
+        self.has_groups = bool(cycles or blocked)
+        self._retries = {
+            key: each for key, each in self._retries.items() if now < each[1] + 4 * MAX_RETRY_DELAY_S
+        }
+        for cycle in cycles:
+            self._open_unless_running(AttemptKind.CHANGE, cycle, now)
+        running = (each.id for each in self._attempts.open.values() if each.id.is_joint) if blocked else ()
+        counts = Counter(name for each in running for name in each.initiators)
+        for kind, group in sorted(blocked, key=lambda key: self._retries.get(key, (0, -inf))[1]):
+            if max(map(counts.__getitem__, group)) < MAX_BLOCKED_JOINT_COUNT:
+                counts.update(group if self._open_unless_running(kind, group, now) else ())
+
+    def _open_unless_running(self, kind: AttemptKind, group: tuple[str, ...], now: float) -> bool:
+        running = (each.id for name in group for each in self._attempts.list_initiated(name))
+        if any(each.is_joint and each.kind is kind and {*each.initiators} <= {*group} for each in running):
+            return False
+        is_open = self._open_attempt(kind, group, 0, now)
+        self._counters["joint_attempt_count"] += is_open
+        return is_open
+
+    def _has_fixed_member(self, names: Iterable[str]) -> bool:
+        return any(self._sessions.get_presence(name) is not Presence.ONLINE for name in names)
+
+    def _iterate_awaited(
+        self, owners: list[str], dependencies: Mapping[str, list[str]], finder: CombinationFinder
+    ) -> Iterator[tuple[AttemptKind, tuple[str, ...]]]:
+        """Yield each owner with the changes that it awaits, if fixed members block those.
+
+        The empty nogood of a blocked change is not audited, so that change may need the owner's in turn.
+        """
+        unvisited = set(dependencies)
         for owner in owners:
-            group = tuple(sorted(_iterate_postorder(dependencies, owner, set(dependencies))))
-            blockers = {name for each in group for name in dependencies[each]}.difference(group)
-            if len(group) > 1 and set(map(self._sessions.get_presence, blockers)) - {Presence.ONLINE}:
-                if self._is_contradictory(group):
-                    group = finder.find_combination(owner, set(group).__contains__)
-                if len(group) > 1:
-                    yield AttemptKind.RELAXED, group
+            members = set(_iterate_postorder(dependencies, owner, unvisited))
+            unvisited |= members
+            if self._has_fixed_member({name for each in members for name in dependencies[each]} - members):
+                group, part = tuple(sorted(members)), finder.find_combination(owner, members.__contains__)
+                relaxed = part if self._is_contradictory(group) else group
+                keys = (AttemptKind.RELAXED, relaxed), (AttemptKind.CHANGE, part), (AttemptKind.CHANGE, group)
+                yield from (key for key in keys if len(key[1]) > 1)
+
+    def _iterate_blocked_neighbours(
+        self, dependencies: Mapping[str, list[str]]
+    ) -> Iterator[tuple[AttemptKind, tuple[str, ...]]]:
+        """Yield the neighbours that fixed members block. No proof shows whether they need each other."""
+        blocked = {name: None for name, blockers in dependencies.items() if self._has_fixed_member(blockers)}
+        edges = {
+            name: [peer for peer in self._registry.find_neighbours(name) or () if peer in blocked]
+            for name in blocked
+        }
+        groups = [(name, peer) for name, peers in edges.items() for peer in peers if name < peer]
+        components = [each for each in find_cycles(edges) if len(each) <= MAX_BLOCKED_GROUP_SIZE]
+        return ((AttemptKind.CHANGE, group) for group in (*groups, *components))
 
     def _split_cycle(self, cycle: tuple[str, ...], finder: CombinationFinder) -> Iterator[tuple[str, ...]]:
         """Yield `cycle` and, if it is contradictory or blocked, the parts that may commit alone."""
