@@ -17,6 +17,7 @@ from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT, scale_timeout
 from chanmesh.wire.control import MAX_WAITING_FOR_COUNT, ChangeState, Closure, Outcome, ProofNotice, Revision
 from chanmesh.wire.peer import AttemptKind
 
+_CANCELLED_KEY = "cancelled"
 _RETRY_BACKOFF = Backoff(0.1, 10.0)
 _BLOCKED_BACKOFF = Backoff(2.0, 60.0)
 _REPAIR_DELAY_S = 1.0
@@ -42,6 +43,8 @@ class _Change:
     abort_count: int = 0
     block_count: int = 0
     retry_count: int = 0
+    relaxed_for: frozenset[int] = frozenset()
+    """The proofs beside which a relaxed search has found a solution."""
 
 
 def _get_pause_end(attempt: AttemptState, now: float) -> float:
@@ -56,6 +59,8 @@ class ChangeScheduler:
         self._completions = completions
         self._attempts = attempts
         self._change = _Change(context.revisions.saved)
+        self._cancelled = context.transaction.load(_CANCELLED_KEY, Revision)
+        """The revision whose attempt the cooperative has cancelled since the last nightly run."""
         self._verdict: ChangeState | None = None
         self._owned: list[ProofNotice] = []
         self._repair_number, self._repair_count, self._repair_at = -1, 0, -inf
@@ -88,6 +93,8 @@ class ChangeScheduler:
             blockers = set(change.joint_blockers).union(*(notice.waiting_for for notice in owned))
             change.waiting_for = tuple(sorted(blockers - {self._context.operator}))
             change.state, change.retry_at = _QUEUED, -inf
+        elif self._cancelled == saved:
+            self._change.state, self._change.retry_at = _CANCELLED, inf
 
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
         change, outcome = self._change, closure.outcome
@@ -97,7 +104,7 @@ class ChangeScheduler:
             self._relaxes_repair = bool(closure.waiting_for) and attempt.id.kind is AttemptKind.CHANGE
             if outcome is Outcome.SOLVED:
                 self._repair_count, self._repair_index, self._repair_at = 0, 0, -inf
-                self.request_retry(now)  # It may have suspended a link that the saved revision has.
+                self._advance_retry(now)  # It may have suspended a link that the saved revision has.
             elif closure.waiting_for:
                 self._repair_at = max(self._repair_at, self._watch_blockers(attempt, closure, now))
         if not self._is_own(attempt):
@@ -111,8 +118,12 @@ class ChangeScheduler:
         if attempt.id.is_joint or not self._is_latest(attempt):
             return
         if outcome is Outcome.CANCELLED:
-            change.state, change.retry_at = _CANCELLED, inf
+            change.state, change.retry_at, self._cancelled = _CANCELLED, inf, change.revision
+            self._context.transaction.put(_CANCELLED_KEY, change.revision)
+            self._context.transaction.require_sync(delays_report=True)
         elif attempt.id.kind is AttemptKind.RELAXED:
+            if closure.waiting_for:
+                change.relaxed_for = frozenset(notice.attempt for notice in self._owned)
             change.relax_at = max(change.relax_at, _get_pause_end(attempt, now))
         elif outcome is Outcome.YIELDED:
             change.yielded_at = now
@@ -141,13 +152,22 @@ class ChangeScheduler:
         peers, committed = self._context.peers, self._context.committed
         if peer not in peers.unreachable or peers.is_absent(peer) or peers.is_stateless(peer):
             if peer in self.waiting_for:
-                self.request_retry(now + _PRESENCE_DELAY_S)
+                self._advance_retry(now + _PRESENCE_DELAY_S)
             awaited = (committed.unverified, self._repair_blockers, committed.header.in_force.deferred)
             if any(peer in each for each in awaited) or not committed.is_in_force:
                 self.delay_repair(now)
 
     def request_retry(self, retry_at: float) -> None:
-        self._change.retry_at = min(self._change.retry_at, retry_at)
+        """Retry for a nightly run, which also ends a cancellation."""
+        if self._cancelled is not None:
+            self._context.transaction.delete(_CANCELLED_KEY)
+            self._context.transaction.require_sync()
+        self._cancelled, self._change.relaxed_for = None, frozenset()
+        self._advance_retry(retry_at)
+
+    def _advance_retry(self, retry_at: float) -> None:
+        if self._cancelled != self._change.revision:
+            self._change.retry_at = min(self._change.retry_at, retry_at)
         self._completions.request_retry()
 
     def delay_repair(self, now: float) -> None:
@@ -187,7 +207,7 @@ class ChangeScheduler:
     def _schedule_change(self, now: float) -> float:
         change, options, attempts = self._change, self._context.options, self._withdraw_outdated(now)
         if self._verdict:
-            return inf
+            return self._relax_beside_proofs(attempts, now) if self._verdict is _BLOCKED else inf
         if change.state in (_BLOCKED, _CANCELLED) and now < change.retry_at:
             self._start_relaxed_attempt(attempts, now)
             return change.retry_at
@@ -213,10 +233,21 @@ class ChangeScheduler:
         self._attempts.start_attempt(kind, revision, change.retry_count, now, None, self._yield_count)
         return inf
 
+    def _relax_beside_proofs(self, attempts: list[AttemptState], now: float) -> float:
+        """While every proof waits for an offline member, look for one without it. Return when to retry."""
+        change, peers = self._change, self._context.peers
+        peers.watch_peers(change.waiting_for)
+        is_searched = all(notice.attempt in change.relaxed_for for notice in self._owned)
+        is_offline = all(any(map(peers.unreachable.__contains__, each.waiting_for)) for each in self._owned)
+        if is_searched or self._cancelled == change.revision or not is_offline:
+            return inf
+        self._start_relaxed_attempt(attempts, now)
+        return change.relax_at if change.relax_at > now else inf
+
     def _start_relaxed_attempt(self, attempts: list[AttemptState], now: float) -> None:
         """A blocked change may have no solution wherever its blockers move. No retry waits for the answer."""
         change, is_open = self._change, any(each.id.kind is AttemptKind.RELAXED for each in attempts)
-        if change.state is _BLOCKED and now >= change.relax_at and not is_open:
+        if self.state is _BLOCKED and now >= change.relax_at and not is_open:
             change.relax_at = now + _BLOCKED_BACKOFF.get_delay_s(change.block_count + 1)
             if self._is_pending(revision := self._attempts.select_saved()):
                 retry_count = min(change.block_count, MAX_RETRY_COUNT)
