@@ -7,6 +7,7 @@ from msgspec import Struct, ValidationError
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
+from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header, LinkChange
@@ -45,6 +46,10 @@ class _OldLink(Struct, array_like=True):
     peer: LinkEnd
 
 
+class _OwnEnd(Struct, array_like=True):
+    own: LinkEnd
+
+
 class _OldCandidate(Struct, array_like=True):
     attempt: Any
     order: Any
@@ -79,18 +84,39 @@ def convert_store(store: StoreReader) -> dict[str, bytes | None]:
     if (data := store.get(HEADER_KEY)) is None:
         return {}
     version = read_format_version(data, FORMAT_VERSION, "store")
-    if version == FORMAT_VERSION:
-        return {}
     transaction = Transaction(store)
+    outdated = _list_outdated_proofs(transaction) if version > 1 else []
+    if version == FORMAT_VERSION:
+        prefixes = [f"{table}/{name}" for table in ("attempt", "joined", "proof") for name in outdated]
+        return {key: None for prefix in prefixes for key, _ in store.scan(prefix)}
     rows = _convert_format_1(transaction, data) if version == 1 else _convert_format_2(transaction, data)
     names = [key.removeprefix("proof/") for key, _ in store.scan("proof/")]
-    proved = {name for name in names if _is_log_readable(store, name)}
+    proved = {name for name in names if name not in outdated and _is_log_readable(store, name)}
     for prefix in ("attempt/", "joined/", "consent/", "proof/"):
         rows |= {key: None for key, _ in store.scan(prefix) if key.split("/")[1] not in proved}
     if store.get("timeline") is None and list(store.scan("history/")):
         applied_epoch = decode(data).get("applied_epoch", 0) if version > 1 else decode(data)[2]
         rows |= {"timeline": encode(_convert_verdicts(transaction, applied_epoch)), "verdicts": None}
     return rows
+
+
+def _list_outdated_proofs(transaction: Transaction) -> list[str]:
+    """Return the proofs that use earlier terms on a link with an end from before 0.6.0.
+
+    Those terms may not bind once both ends are upgraded (`core/agent/link/binding.py`).
+    """
+
+    def is_outdated(core: UnsatCore, peer: str) -> bool:
+        if all(each.bound == each.declared for each in core.constraints[peer]):
+            return False
+        link = transaction.load(f"link/{peer}", _OwnEnd)
+        own = () if link is None or not link.own.values else link.own.declaration.superseded
+        return own is None or core.declarations[peer].superseded is None
+
+    proofs = transaction.load_all("proof/", tuple[Any, UnsatCore, Any])
+    return [
+        name for name, (_, core, _) in proofs if any(is_outdated(core, peer) for peer in core.constraints)
+    ]
 
 
 def _convert_verdicts(transaction: Transaction, applied_epoch: int) -> list[tuple[int, int]]:

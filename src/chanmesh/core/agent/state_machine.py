@@ -188,8 +188,10 @@ class Agent:
         With `keeps_consent`, a replacement of a lost revision in force regains that revision's `accepted`.
         """
         committed, self._context.has_event = self._committed, True
+        is_successor = not committed.header.lost_revision or bool(committed.held_revision.number)
         number = self._recovery.prepare_save(document, is_replacement, keeps_consent)
         old_locks = find_held_locks(self.document, committed.header.values)
+        committed.superseded.add_revision(number, document, is_successor)
         self.revisions.save(document, number, idempotency)
         committed.apply_restrictions()
         self._enforce_new_locks(old_locks)

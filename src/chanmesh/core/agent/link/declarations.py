@@ -7,7 +7,7 @@ from chanmesh.core.agent.link.superseded import Entries, update_entries
 from chanmesh.model.derived_dict import derive_dict, find_changed_names
 from chanmesh.model.document import Document, split_reference
 from chanmesh.model.rules import Constraint
-from chanmesh.wire.declaration import SUSPENDED, Declaration, NamedConstraints
+from chanmesh.wire.declaration import SUSPENDED, Declaration, NamedConstraints, encode_superseded
 
 _Changes = dict[str, Constraint | None]
 """The new entry for each changed name, or None for a removed one."""
@@ -85,6 +85,8 @@ class DeclarationIndex:
             consents = _apply_changes(old.accepted, accepted.get(peer))
             restricted = {entry.cells[0] for _, entry in constraints + consents} - cells
             refused = _apply_changes(old.refusals, declined.get(peer))
+            if constraints or consents:
+                refused = (encode_superseded(superseded.get(peer, ()), peer), *refused)
             new = Declaration(
                 old.nonce,
                 tuple(sorted(cells | restricted)),

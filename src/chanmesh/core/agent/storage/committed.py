@@ -17,6 +17,7 @@ from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, build_end, compute_link_digest
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header
+from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.restrictions import Restrictions
@@ -47,6 +48,9 @@ class CommittedState:
         """The registry's, once the leader has answered."""
         self._hashed: tuple[Mapping[str, Declaration], int] = ({}, 0)
         self._indexes: dict[Revision, DeclarationIndex] = {}
+        self.superseded = SupersededLog(transaction, revisions, self.links)
+        for peer, link in self.links.items():
+            self.superseded.adopt_bound_terms(peer, link, self.header.in_force.number)
         self.index = self.get_index(self.held_revision)
         self.unverified: dict[str, None] = {}
         """The peers whose link is missing, is not verified, or differs from the document in force."""
@@ -111,9 +115,10 @@ class CommittedState:
         keeps_withdrawn = is_held and self.header.standing is not Standing.LOST
         saved = self._revisions.saved_document
         document = self.restrictions.restrict_document(revision, document, saved, values, keeps_withdrawn)
-        if index is None or index.document is not document:
+        superseded = self.superseded.get_entries(revision.number)
+        if index is None or index.document is not document or index.superseded is not superseded:
             base = next(reversed(self._indexes.values()), None)
-            index = DeclarationIndex(document, self.header.secret, base, revision.suspended)
+            index = DeclarationIndex(document, self.header.secret, base, revision.suspended, superseded)
             self._indexes[revision] = index
         return index
 
@@ -242,6 +247,8 @@ class CommittedState:
             link = replace(link, own=build_end(self.index.get_declaration(peer), self.header.values))
         if link is not None and (link.state or not link.is_empty):
             self.links.put(peer, link)
+            if self.superseded.adopt_bound_terms(peer, link, self.header.in_force.number):
+                self.set_state(self.header.in_force, self.header.values)
         else:
             self.links.remove(peer)
         self._index_link(peer)

@@ -1,0 +1,102 @@
+"""Stores for each revision which earlier terms its constraints have had (`link/superseded.py`)."""
+
+from collections.abc import Mapping
+
+from chanmesh.core.agent.link.binding import find_earlier_terms
+from chanmesh.core.agent.link.state import Link
+from chanmesh.core.agent.link.superseded import (
+    Entries,
+    build_entry,
+    get_entry_name,
+    select_declared,
+    update_entries,
+)
+from chanmesh.core.agent.storage.revisions import RevisionLog
+from chanmesh.core.transaction import Table, Transaction
+from chanmesh.model.derived_dict import derive_dict
+from chanmesh.model.document import Document
+from chanmesh.model.terms import mirror_constraint
+
+MAX_UNACCEPTED_COUNT = 256
+"""A link keeps this many of its latest entries, and all that the neighbour is known to accept."""
+
+
+class SupersededLog:
+    def __init__(self, transaction: Transaction, revisions: RevisionLog, links: Mapping[str, Link]) -> None:
+        self._revisions = revisions
+        self._links = links
+        self._rows = Table(transaction, "superseded/", str, dict[int, Entries])
+        """By peer: the entries that apply from each revision number on."""
+        self._cache: dict[int, dict[str, Entries]] = {}
+
+    def _get_peer_entries(self, peer: str, number: int) -> Entries:
+        row = self._rows.get(peer, {})
+        return row.get(max((first for first in row if first <= number), default=-1), ())
+
+    def get_entries(self, number: int) -> dict[str, Entries]:
+        """Return those of revision `number`, by peer. It is the same object until one is adopted."""
+        if number not in self._cache:
+            rows = ((peer, self._get_peer_entries(peer, number)) for peer in self._rows)
+            self._cache[number] = {peer: entries for peer, entries in rows if entries}
+        return self._cache[number]
+
+    def add_revision(self, number: int, document: Document, is_successor: bool) -> None:
+        """Call it before the save. Unless `is_successor`, lost revisions precede `document`."""
+        revisions = self._revisions
+        entries = self.get_entries(revisions.saved.number)
+        if is_successor:
+            updated = update_entries(entries, revisions.saved_document, document)
+            changes = {peer: self._limit_entries(peer, each) for peer, each in updated.items()}
+        else:
+            changes = dict.fromkeys(entries, ())
+        for peer, each in changes.items():
+            self._store_row(peer, {number: each})
+        stored = revisions.rows.documents
+        self._cache = {key: each for key, each in self._cache.items() if not key or key in stored}
+        self._cache[number] = derive_dict(entries, {peer: each or None for peer, each in changes.items()})
+
+    def adopt_entries(self, peer: str, entries: Entries, first_number: int) -> bool:
+        """Add each of `entries` to the revisions from `first_number` on, until one removes its constraint.
+
+        Return whether any revision lacked one.
+        """
+        changes = {}
+        for number, document in sorted(self._revisions.rows.documents.items()):
+            if number < first_number:
+                continue
+            entries, known = select_declared(entries, document, peer), self._get_peer_entries(peer, number)
+            present = {build_entry(name, document.constraints[name]) for name in map(get_entry_name, entries)}
+            present.update(known)
+            if missing := [each for each in entries if each not in present]:
+                changes[number] = (*missing, *known)
+                self._cache.pop(number, None)
+        if changes:
+            self._store_row(peer, changes)
+        return bool(changes)
+
+    def adopt_bound_terms(self, peer: str, link: Link, first_number: int) -> bool:
+        """Adopt the earlier terms that bind on `link`, if its own end is from a release before 0.6.0."""
+        own, other = link.own.declaration, link.peer.declaration
+        if not other.accepted or own.superseded is not None:
+            return False
+        entries = tuple(build_entry(*each) for each in find_earlier_terms(own, other).items())
+        return self.adopt_entries(peer, entries, first_number)
+
+    def _limit_entries(self, peer: str, entries: Entries) -> Entries:
+        if len(entries) <= MAX_UNACCEPTED_COUNT:
+            return entries
+        accepted = self._links[peer].peer.declaration.accepted if peer in self._links else ()
+        kept = {build_entry(name, mirror_constraint(terms, peer)) for name, terms in accepted}
+        kept.update(entries[-MAX_UNACCEPTED_COUNT:])
+        return tuple(each for each in entries if each in kept)
+
+    def _store_row(self, peer: str, changes: dict[int, Entries]) -> None:
+        stored = {number: self._get_peer_entries(peer, number) for number in self._revisions.rows.documents}
+        row: dict[int, Entries] = {}
+        for number, entries in sorted((stored | changes).items()):
+            if entries != next(reversed(row.values()), ()):
+                row[number] = entries
+        if row:
+            self._rows.put(peer, row)
+        else:
+            self._rows.remove(peer)
