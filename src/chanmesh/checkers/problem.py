@@ -12,6 +12,12 @@ from chanmesh.checkers.intermodulation import is_free_of_products
 
 JsonObject = dict[str, Any]
 
+SUPERSEDED = "superseded"
+"""A key that only checkers add to a document: for each constraint, the other terms that it has had.
+
+A document without it has an unknown history, in which any accepted terms may have been declared.
+"""
+
 
 class Relation(NamedTuple):
     operator: str
@@ -42,6 +48,26 @@ def merge_patch(target: Any, patch: Any) -> Any:
         else:
             merged[key] = merge_patch(merged.get(key), value)
     return merged
+
+
+def add_history(previous: JsonObject, document: JsonObject) -> JsonObject:
+    """Return `document` as the revision after `previous`. Removing a constraint ends its history."""
+    superseded = {}
+    for name, old in previous.get("constraints", {}).items():
+        new = document.get("constraints", {}).get(name)
+        if new is not None and get_neighbour(new) == get_neighbour(old):
+            earlier = (*previous.get(SUPERSEDED, {}).get(name, ()), old)
+            if others := [each for each in earlier if get_terms(each) != get_terms(new)]:
+                superseded[name] = others
+    return document | {SUPERSEDED: superseded}
+
+
+def remove_history(document: JsonObject) -> JsonObject:
+    return {key: section for key, section in document.items() if key != SUPERSEDED}
+
+
+def patch_revision(document: JsonObject, patch: JsonObject) -> JsonObject:
+    return add_history(document, merge_patch(document, patch))
 
 
 def get_domain(cell: JsonObject) -> list[int]:
@@ -96,8 +122,9 @@ class _Consents:
         if terms in self._declared_terms[neighbour] or (accepted and get_terms(accepted) == terms):
             return constraint
         if accepted:
-            earlier = reverse_constraint(neighbour, accepted)
-            if is_shared(self._documents[operator], earlier["cells"][0], neighbour):
+            earlier, declarer = reverse_constraint(neighbour, accepted), self._documents[operator]
+            superseded = map(get_terms, declarer.get(SUPERSEDED, {name: [earlier]}).get(name, ()))
+            if get_terms(earlier) in superseded and is_shared(declarer, earlier["cells"][0], neighbour):
                 return earlier
         return None
 

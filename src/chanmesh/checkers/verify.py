@@ -9,7 +9,14 @@ from functools import reduce
 from typing import Literal, NamedTuple
 
 from chanmesh.checkers.central_sat import solve_with_cadical
-from chanmesh.checkers.problem import JsonObject, Problem, build_problem, is_satisfied, merge_patch
+from chanmesh.checkers.problem import (
+    JsonObject,
+    Problem,
+    add_history,
+    build_problem,
+    is_satisfied,
+    patch_revision,
+)
 from chanmesh.checkers.refuted import (
     check_fields,
     check_refuted_counts,
@@ -47,7 +54,7 @@ def verify_results(
     each operator is checked at the revision that it reports instead of its last one.
     """
     results = list(results)
-    first_documents = {document["operator"]: document for document in documents}
+    first_documents = {document["operator"]: add_history({}, document) for document in documents}
     patches: dict[str, list[JsonObject]] = {operator: [] for operator in first_documents}
     for change in changes:
         patches[change["operator"]].append(change["patch"])
@@ -61,7 +68,7 @@ def verify_results(
 
     def build_document(answer: JsonObject) -> JsonObject:
         operator = answer["operator"]
-        return reduce(merge_patch, patches[operator][: answer["revision"] - 1], first_documents[operator])
+        return reduce(patch_revision, patches[operator][: answer["revision"] - 1], first_documents[operator])
 
     in_force = list(filter(None, map(get_in_force, results)))
     problem = saved_problem = build_problem(map(build_document, in_force))

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from itertools import accumulate
 from typing import Any, NamedTuple
 
-from chanmesh.checkers.problem import JsonObject, merge_patch
+from chanmesh.checkers.problem import JsonObject, add_history, patch_revision, remove_history
 from chanmesh.errors import InputError
 from chanmesh.testing.history.format import AssignmentRead, DocumentRead, Initial, Violation, Write
 
@@ -27,7 +27,7 @@ class DocumentLog:
         self.versions = [
             Version(revision, document, -math.inf)
             for revision, document in enumerate(
-                accumulate(initial.patches, merge_patch, initial=initial.document), 1
+                accumulate(initial.patches, patch_revision, initial=add_history({}, initial.document)), 1
             )
         ]
         self._floors = [(-math.inf, len(self.versions))]
@@ -53,7 +53,7 @@ class DocumentLog:
         has_lost_disk = self.has_lost_disk(previous.invoked_at, first.invoked_at)
         if first.method == "PATCH" and (has_lost_disk or not self._is_base_known):
             raise InputError(f"write {first.key!r} of {self.operator!r} patches a document that is not known")
-        document = first.body if first.method == "PUT" else merge_patch(previous.document, first.body)
+        document = (add_history if first.method == "PUT" else patch_revision)(previous.document, first.body)
         is_number_known = self._is_base_known and not has_lost_disk
         revision, self._is_base_known = previous.revision + 1, bool(acknowledged)
         if acknowledged:
@@ -107,7 +107,7 @@ class DocumentLog:
         elif expected and not any(
             version.revision == revision
             and version.invoked_at <= read.completed_at
-            and _normalize_json(version.document) == _normalize_json(read.document)
+            and _normalize_json(remove_history(version.document)) == _normalize_json(read.document)
             for version in self.versions
         ):
             yield Violation("P4", f"{prefix}, with content that was not written as that revision")

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
-from chanmesh.checkers.problem import JsonObject, merge_patch
+from chanmesh.checkers.problem import JsonObject, merge_patch, remove_history
 from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.model.parsing import parse_document
@@ -32,7 +32,7 @@ class Clients:
 
     def save_document(self, data: JsonObject) -> None:
         """Save `data`, and retry until it is acknowledged or the operator has a newer document."""
-        document = self._files[data["operator"]] = parse_document(data)
+        document = self._files[data["operator"]] = parse_document(remove_history(data))
         self._recorder.history.submitted.setdefault(document.operator, []).append(convert_document(document))
         self._submit_document(document, [], is_replacement=self._cluster.random.random() < 0.3)
 

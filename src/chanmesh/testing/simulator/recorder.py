@@ -6,7 +6,7 @@ from itertools import takewhile
 from msgspec import msgpack
 
 from chanmesh.checkers.neighbours import remove_neighbours
-from chanmesh.checkers.problem import JsonObject
+from chanmesh.checkers.problem import SUPERSEDED, JsonObject, add_history
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import LinkState, derive_literal_key, map_values
 from chanmesh.core.agent.storage import rows as agent_rows
@@ -31,7 +31,7 @@ from chanmesh.testing.simulator.history import (
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.observer import Observer
 from chanmesh.testing.simulator.scheduler import Scheduler
-from chanmesh.testing.simulator.written_documents import read_written_document
+from chanmesh.testing.simulator.written_documents import read_superseded_terms, read_written_document
 from chanmesh.wire.control import AgentMessage, LeaderMessage, LogEntry, Revision, Standing, Sync
 from chanmesh.wire.fields import Codebook
 from chanmesh.wire.peer import Frame, PeerMessage
@@ -77,6 +77,8 @@ class Recorder(Observer):
         self._scheduler = scheduler
         self._trace = trace
         self._revisions: dict[Revision, SavedRevision] = {}
+        self._latest: dict[str, JsonObject] = {}
+        """The document of the last revision on each operator's disk."""
         self._applied_epochs: dict[str, int] = {}
         self._attempts: dict[int, Attempt] = {}
         self._attempt_documents: dict[tuple[int, str], Document] = {}
@@ -129,6 +131,26 @@ class Recorder(Observer):
                 ):
                     self.history.refusals.append(Refusal(self._scheduler.now, read))
 
+    def get_saved_revision(self, driver: AgentDriver) -> SavedRevision:
+        """Return it with its constraints' history, also before a step has written it."""
+        agent, latest = driver.agent, self._latest.get(driver.operator, {})
+        return self._revisions.get(agent.revisions.saved) or SavedRevision(
+            agent.saved_revision, add_history(latest, convert_document(agent.document))
+        )
+
+    def _add_revision(self, driver: AgentDriver, revision: Revision, document: JsonObject) -> SavedRevision:
+        document = self._latest[driver.operator] = add_history(self._latest[driver.operator], document)
+        self._revisions[revision] = SavedRevision(revision.number, document)
+        return self._revisions[revision]
+
+    def _record_regained_terms(self, driver: AgentDriver) -> None:
+        """After a lost disk, the history of a constraint is the part that a neighbour could return."""
+        agent, submitted = driver.agent, self.history.submitted.get(driver.operator, [])
+        for revision, saved in self._revisions.items():
+            if agent.revisions.find_document(revision) is not None:
+                entries = agent._committed.superseded.get_entries(revision.number)
+                saved.document[SUPERSEDED] = read_superseded_terms(entries, submitted)
+
     def has_lost_revision(self, driver: AgentDriver, revision: SavedRevision) -> bool:
         name = format_number(revision.number)
         has_document = driver.store.get(f"document/{name}") or driver.store.get(f"delta/{name}")
@@ -159,6 +181,7 @@ class Recorder(Observer):
     def on_agent_start(self, driver: AgentDriver) -> None:
         self.log(f"{driver.operator} starts")
         self._applied_epochs.pop(driver.operator, None)
+        self._latest[driver.operator] = self.get_saved_revision(driver).document
         self._record_unsynced_results(driver)
         self._revoked.discard(driver.operator)
         self.on_start(driver)
@@ -189,7 +212,7 @@ class Recorder(Observer):
                 and (document := read_written_document(driver.store, output, name))
             ):
                 revision = Revision(int(name), msgpack.decode(data))
-                saved = self._revisions[revision] = SavedRevision(int(name), msgpack.decode(document))
+                saved = self._add_revision(driver, revision, msgpack.decode(document))
                 self.history.saves.setdefault(driver.operator, []).append((self._scheduler.now, saved))
             elif table == "attempt" and data and name.partition("/")[2].startswith(LOG_PREFIX):
                 self._record_derivation(int(name.partition("/")[0]), data)
@@ -198,6 +221,10 @@ class Recorder(Observer):
                     self._vote_channels[bytes.fromhex(name)] = values
             elif key == agent_rows.HEADER_KEY and data:
                 self._record_link_keys(driver.operator, msgpack.decode(data, type=agent_rows.Header).secret)
+        if driver.operator in self.history.lost_disks and any(
+            key.startswith(("revision/", "superseded/")) for key in output.writes
+        ):
+            self._record_regained_terms(driver)
         if self._applied_epochs.get(driver.operator) != driver.agent.applied_epoch:
             self._applied_epochs[driver.operator] = driver.agent.applied_epoch
             self.read_past_epochs(driver, output.writes)

@@ -6,7 +6,7 @@ from random import Random
 
 from msgspec import msgpack
 
-from chanmesh.checkers.problem import JsonObject, merge_patch
+from chanmesh.checkers.problem import JsonObject, add_history, merge_patch
 from chanmesh.core.options import AgentOptions
 from chanmesh.model.result import Result
 from chanmesh.model.what_if import WhatIfBudget
@@ -238,6 +238,7 @@ class SeedRun:
         self._clients.save_document(document)
         if (after_save := self._wait_for_quiescence()) is not None:
             result = results[0] if results else None
+            document = add_history(before.saved[document["operator"]].document, document)
             self.history.what_ifs.append(
                 WhatIf(document, result, before, after, after_save, may_time_out, budgets)
             )

@@ -5,7 +5,6 @@ from math import inf
 from chanmesh.core.agent.link.state import map_values
 from chanmesh.model.result import Result
 from chanmesh.testing.simulator.agent_driver import AgentDriver
-from chanmesh.testing.simulator.clients import get_saved_revision
 from chanmesh.testing.simulator.cluster import Cluster
 from chanmesh.testing.simulator.history import History, OperatorState, Snapshot
 from chanmesh.testing.simulator.recorder import Recorder
@@ -25,7 +24,7 @@ def build_snapshot(cluster: Cluster, recorder: Recorder, results: dict[str, Resu
     ]
     return Snapshot(
         results,
-        {name: get_saved_revision(driver) for name, driver in running.items()},
+        {name: recorder.get_saved_revision(driver) for name, driver in running.items()},
         audit.state if audit else None,
         {name: driver.agent.get_status() for name, driver in running.items()},
         states,

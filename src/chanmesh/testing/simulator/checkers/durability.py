@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from chanmesh.checkers.problem import remove_history
 from chanmesh.testing.simulator.history import History
 
 
@@ -11,7 +12,7 @@ def check_durability(history: History) -> Iterator[str]:
         yield f"{history.unexplained_recovery_count} stores were found to be behind without a lost disk"
     for operator, written in history.saves.items():
         for _, revision in written:
-            if revision.document not in history.submitted[operator]:
+            if remove_history(revision.document) not in history.submitted[operator]:
                 yield f"{operator} never submitted the document of its revision {revision.number}"
     for restart in history.restarts:
         saves = [restart.acknowledged, *restart.later]
