@@ -10,6 +10,7 @@ from chanmesh.errors import PeerProtocolError
 from chanmesh.migration.consent import add_implied_consent
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.rules import Allowed, Forbidden, Offset, Separation
+from chanmesh.model.terms import mirror_constraint
 from chanmesh.wire.declaration import Declaration
 
 CELLS = ("x", "b/y")
@@ -41,8 +42,10 @@ def create_document(operator, shared_with=(), **sections):
     return Document(operator, dict.fromkeys("xy", Cell((1, 2), tuple(shared_with))), **sections)
 
 
-def get_declaration(document, peer):
-    declaration = DeclarationIndex(document, b"secret").get_declaration(peer)
+def get_declaration(document, peer, previous=None):
+    declaration = (
+        DeclarationIndex(previous or document, b"secret").derive_index(document).get_declaration(peer)
+    )
     validate_declaration(declaration, peer)
     return declaration
 
@@ -76,10 +79,16 @@ MIRRORED_TABLE = Forbidden(("y", "a/x"), ((1, 1), (2, 1)))
     ],
 )
 def test_constraint_binds_only_on_consented_terms(fields, expected):
-    declarer = get_declaration(create_document("a", constraints={"k": TABLE}), "b")
+    document = create_document("a", constraints={"k": TABLE})
+    accepted = fields.get("accepted", {}).get("a/k", MIRRORED_TABLE)
+    previous = create_document("a", constraints={"k": mirror_constraint(accepted, "b")})
+    declarer = get_declaration(document, "b", previous)
     other = get_declaration(create_document("b", **fields), "a")
     assert list_bound(declarer, other) == expected
     assert find_unbound(declarer, other) == ([] if expected.get("k") == TABLE else [("k", TABLE)])
+    assert list_bound(get_declaration(document, "b"), other) == (
+        expected if expected.get("k") == TABLE else {}
+    )
 
 
 @pytest.mark.parametrize("is_link_known", [True, False])
