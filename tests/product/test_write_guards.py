@@ -42,9 +42,7 @@ def test_silent_connection_passes_no_guard_and_no_what_if(live, monkeypatch, kin
     b.run_command("patch - --wait", stdin=DECLARATION)
     with pytest.raises(ConsentChangeError):
         patch_document(a, patch)
-    a.run_command(
-        "patch - --dry-run --local", 4, json.dumps({"cells": {"x": {"channels": [3], "current": 3}}})
-    )
+    a.run_command("patch - --dry-run", 4, json.dumps({"cells": {"x": {"channels": [3], "current": 3}}}))
     assert patch_document(a, {"cells": {"z": {"channels": [9]}}}).revision == 2
 
 
@@ -68,14 +66,14 @@ def test_unverified_link_of_a_restored_store_passes_no_guard(live, tmp_path, kin
 
 @pytest.mark.parametrize(
     ("kind", "command"),
-    [("mirrored", "remove constraint j --force")],
+    [("standing", "unshare x b --keep-constraints --force"), ("mirrored", "remove constraint j --force")],
 )
 def test_withdrawal_behind_a_refuted_revision_exits_with_4(live, kind, command):
     a, b = add_neighbours(live, kind)
     b.run_command("patch - --wait", stdin=DECLARATION)
     a.run_command("patch - --wait --force", 3, json.dumps(CONTRADICTION))
     assert "still holds" in a.run_command(command, 4)
-    assert len(a.read_json("status")["pending_protections"]) == 1
+    assert "still holds" in a.read_json("status")["pending_protections"][0]
 
 
 @pytest.mark.parametrize("is_still_shared", [False, True])

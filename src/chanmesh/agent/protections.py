@@ -7,6 +7,7 @@ from collections.abc import Iterator, Mapping
 from chanmesh.agent.consent import find_withdrawn
 from chanmesh.core.agent import Agent, Link
 from chanmesh.core.agent.link.state import UNKNOWN_END
+from chanmesh.core.agent.lost_entries import describe_omissions
 from chanmesh.model.band_plan import BandPlan, find_violations
 from chanmesh.model.consent import ConsentChange
 from chanmesh.model.derived_dict import find_changed_names
@@ -55,17 +56,17 @@ def find_dropped(saved: Document, new: Document) -> Iterator[ConsentChange]:
                 yield ConsentChange("drop", f"drops your {noun} of constraint {name!r} of {peer}")
 
 
-def find_removed_cells(
-    new: Document, links: Mapping[str, Link], unknown_to: Document | None
-) -> Iterator[ConsentChange]:
+def find_removed_cells(new: Document, core: Agent, unknown_to: Document | None) -> Iterator[ConsentChange]:
     """Yield each cell that has a channel on a link, and that `new` lacks.
 
     `unknown_to` is the saved document of a store that lost later revisions. Its operator may not know of a
     cell that it lacks too, so that removal needs confirmation.
     """
     peers_by_cell: dict[str, list[str]] = {}
-    for peer, link in links.items():
-        for cell in link.own.declaration.cells:
+    for peer, end in (
+        {peer: link.own.declaration for peer, link in core.links.items()} | core.copied_ends
+    ).items():
+        for cell in end.cells:
             if cell not in new.cells:
                 peers_by_cell.setdefault(cell, []).append(peer)
     for cell, peers in sorted(peers_by_cell.items()):
@@ -73,9 +74,21 @@ def find_removed_cells(
             "drop" if unknown_to is None or cell in unknown_to.cells else "unbind",
             f"removes cell {cell!r}, which is in force and shared with {_format_peers(peers)}",
         )
-    if unknown_to is not None and (peers := _list_uncopied(links)):
+    if unknown_to is not None and (peers := _list_uncopied(core.links)):
         message = f"may remove a cell that is shared with {_format_peers(peers)}, who cannot be asked now"
         yield ConsentChange("drop", message)
+
+
+def find_lost_entries(new: Document, core: Agent, keeps_consent: bool) -> Iterator[ConsentChange]:
+    """Yield the consent and constraints on remaining cells that the copies have and `new` lacks."""
+    for peer, end in sorted(core.copied_ends.items()):
+        for clause in describe_omissions(end, peer, new, end.cells):
+            yield ConsentChange("unbind", clause)
+        for name, entry in () if keeps_consent else end.accepted:
+            if f"{peer}/{name}" not in new.accepted and (cell := entry.cells[0]) in new.cells:
+                yield ConsentChange(
+                    "unbind", f"withdraws consent to constraint {name!r} of {peer} on {cell!r}"
+                )
 
 
 def describe_withdrawals(core: Agent) -> Iterator[str]:

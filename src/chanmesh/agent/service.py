@@ -158,7 +158,9 @@ class AgentService:
     def list_neighbour_constraints(self) -> list[IncomingConstraint]:
         core = self._runner.get_core()
         counts = Counter(cause for retuning in core.history.list_retunings() for cause in retuning.causes)
-        return consent.list_incoming_constraints(core.declarations, core.links, counts)
+        return consent.list_incoming_constraints(
+            core.declarations, {**core.links, **core.copied_links}, counts
+        )
 
     def list_retunings(self) -> list[Retuning]:
         return list_durable_retunings(self._runner)
@@ -300,7 +302,14 @@ class AgentService:
             raise ConsentChangeError([change for change in changes if change.kind not in edit.confirmed])
         withdrawals = _load_withdrawals(core)
         updated = consent.update_withdrawals(withdrawals, core.declarations, document, core.links)
-        revision = core.save_document(document, idempotency, edit.is_replacement, edit.keeps_consent)
+        revision = core.save_document(
+            document,
+            idempotency,
+            edit.is_replacement,
+            edit.keeps_consent,
+            edit.keeps_refusals,
+            "unbind" in edit.confirmed,
+        )
         if updated != withdrawals:
             core.metadata.put(_WITHDRAWALS_KEY, msgpack.encode(sorted(updated)))
         if changes and idempotency is not None:
@@ -327,7 +336,11 @@ class AgentService:
         changes += protections.find_dropped(saved, document)
         if edit.is_replacement:
             changes += protections.find_removed_cells(
-                document, core.links, saved if self.has_lost_revisions else None
+                document, core, saved if self.has_lost_revisions else None
+            )
+        if edit.is_replacement and self.has_lost_revisions:
+            changes = list(
+                dict.fromkeys([*changes, *protections.find_lost_entries(document, core, edit.keeps_consent)])
             )
         return document, changes
 
@@ -369,7 +382,7 @@ class AgentService:
         if result.status == "undecided" and not is_disclosing:
             disclosures = list_disclosures(self._runner.get_core().declarations, document)
             result = replace(result, disclosures=disclosures)
-        if result.status == "undecided" and not (is_local or result.disclosures):
+        if result.status == "undecided" and is_refreshed and not (is_local or result.disclosures):
             if self._runner.get_core().saved_revision != revision:
                 return None
             answer = await self._ask_neighbours(document, deadline)

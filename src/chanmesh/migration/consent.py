@@ -4,14 +4,20 @@ In those versions, declaring a constraint was also consent to all of that neighb
 """
 
 from collections.abc import Mapping
+from functools import cached_property
 
+from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from chanmesh.core.agent import Agent
+from chanmesh.core.transaction import Table
 from chanmesh.model.document import Document, split_reference
-from chanmesh.model.terms import mirror_constraint
+from chanmesh.model.terms import have_same_terms, mirror_constraint
 from chanmesh.wire.control import Update
-from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.declaration import Declaration, NamedConstraints
+from chanmesh.wire.peer import CopyReply
+
+_UNCONVERTED_KEY = "unconverted-peers"
 
 
 def add_implied_consent(document: Document, declarations: Mapping[str, Declaration | None]) -> Document:
@@ -39,22 +45,103 @@ def add_implied_consent(document: Document, declarations: Mapping[str, Declarati
     return replace(document, cells=cells, accepted=accepted)
 
 
-class ConvertingAgent(Agent):
-    """Finishes the conversion of a store of format 1, once the first update has applied its link updates.
+def _merge_consent(saved: Document, old: Document, converted: Document) -> Document:
+    """Return `saved` with the consent that `converted` adds to `old`, unless the operator decided on it."""
+    accepted = {
+        key: entry
+        for key, entry in converted.accepted.items()
+        if entry != old.accepted.get(key) == saved.accepted.get(key)
+        and entry.cells[0] in saved.cells
+        and not have_same_terms(saved.declined.get(key), entry)
+    }
+    refused = [*saved.declined.values(), *(old.accepted[key] for key in old.accepted.keys() - saved.accepted)]
+    decided = {(entry.cells[0], split_reference(entry.cells[1])[0]) for entry in refused}
+    cells = {}
+    for name in converted.cells.keys() & saved.cells.keys():
+        cell = saved.cells[name]
+        added = set(converted.cells[name].shared_with).difference(
+            old.cells[name].shared_with, cell.shared_with
+        )
+        if peers := sorted(peer for peer in added if (name, peer) not in decided):
+            cells[name] = replace(cell, shared_with=(*cell.shared_with, *peers))
+    return replace(saved, cells=saved.cells | cells, accepted=saved.accepted | accepted)
 
-    They can hold constraints that were bound by implication, and only their receiver can open them.
+
+def _select_bound(own: Declaration, other: Declaration | None, operator: str) -> Declaration | None:
+    """Return the `other` end with only the constraints that the copy `own` consents to. None is unknown."""
+    constraints = tuple((name, mirror_constraint(entry, operator)) for name, entry in own.accepted)
+    return replace(own, constraints=constraints) if own.restricted or not own.cells else other
+
+
+class ConvertingAgent(Agent):
+    """Finishes the conversions that need the registry's log or the neighbours.
+
+    Link updates that a store of format 1 has not applied can hold constraints that were bound by implication.
+    If the log has lost them, the neighbours' copies of the own ends show that consent.
     """
+
+    @cached_property
+    def _unconverted_peers(self) -> set[str]:
+        return decode(self.metadata.get(_UNCONVERTED_KEY, encode([])), type=set[str])
+
+    @cached_property
+    def _dropped_consent(self) -> Table[str, tuple[int, NamedConstraints]]:
+        return Table(self._context.transaction, "consent/held/", str, tuple[int, NamedConstraints])
+
+    def _store_unconverted_peers(self, peers: set[str]) -> None:
+        if peers != self._unconverted_peers:
+            self._unconverted_peers = peers
+            self.metadata.put(_UNCONVERTED_KEY, encode(sorted(peers)))
 
     def _apply_update(self, update: Update, now: float) -> None:
         super()._apply_update(update, now)
         header, rows = self._committed.header, self.revisions.rows
+        linked = [peer for peer in self._dropped_consent if peer in self.links and not self.links[peer].state]
+        self._dropped_consent.remove(*linked)
+        if header.lost_revision:
+            header.has_implied_consent = False
+            self._store_unconverted_peers(set())  # The replacement regains the consent.
         if not (header.has_implied_consent and self.session.answered_sequence):
             return
         ends = {peer: link.peer.declaration for peer, link in self.links.items()}
-        converted = {number: add_implied_consent(each, ends) for number, each in rows.documents.items()}
-        if converted != rows.documents:
+        # A later revision may be one that this release has acknowledged, so its content must stay.
+        old = rows.documents.get(header.in_force.number, Document(self.operator, {}))
+        if (converted := add_implied_consent(old, ends)) is not old:
+            documents = rows.documents | {header.in_force.number: converted}
             rows.retain_documents(set())
-            for number in sorted(converted):
-                rows.add_document(number, converted[number])
+            for number in sorted(documents):
+                rows.add_document(number, documents[number])
         self._committed.set_state(header.in_force, header.values)
         header.has_implied_consent = False
+        if not self._committed.is_in_force or self._committed.link_digests:
+            self._store_unconverted_peers(set(self._committed.index.declarations))
+        if (document := _merge_consent(self.document, old, converted)) != self.document:
+            self.save_document(document, is_replacement=False)
+
+    def _needs_copy(self, peer: str) -> bool:
+        return peer in self._unconverted_peers or super()._needs_copy(peer)
+
+    def _compare_copies(self) -> Document | None:
+        if (peers := self._unconverted_peers) and (old := self.document_in_force).cells:
+            ends = {
+                peer: _select_bound(
+                    end, self._recovery.copier.replies[peer].sender_declaration, self.operator
+                )
+                for peer, end in self.copied_ends.items()
+                if peer in peers
+            }
+            unverified = peers & self._committed.link_digests.keys()
+            self._store_unconverted_peers(unverified - self._recovery.copier.replies.keys())
+            if (
+                ends
+                and (document := _merge_consent(self.document, old, add_implied_consent(old, ends)))
+                != self.document
+            ):
+                return document
+        return super()._compare_copies()
+
+    def _build_copy(self, peer: str) -> CopyReply:
+        """0.3.0 dropped the link of a neighbour that lost its disk, and kept only its `accepted`."""
+        copy = super()._build_copy(peer)
+        held = self._dropped_consent.get(peer)
+        return replace(copy, dropped_consent=held[1]) if held and copy.is_unlinked else copy

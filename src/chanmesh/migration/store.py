@@ -92,7 +92,7 @@ def convert_store(store: StoreReader) -> dict[str, bytes | None]:
     rows = _convert_format_1(transaction, data) if version == 1 else _convert_format_2(transaction, data)
     names = [key.removeprefix("proof/") for key, _ in store.scan("proof/")]
     proved = {name for name in names if name not in outdated and _is_log_readable(store, name)}
-    for prefix in ("attempt/", "joined/", "consent/", "proof/"):
+    for prefix in ("attempt/", "joined/", "proof/"):
         rows |= {key: None for key, _ in store.scan(prefix) if key.split("/")[1] not in proved}
     if store.get("timeline") is None and list(store.scan("history/")):
         applied_epoch = decode(data).get("applied_epoch", 0) if version > 1 else decode(data)[2]
@@ -151,9 +151,12 @@ def _convert_header(header: Header, is_rejoining: bool, recorded: Revision) -> b
 
 def _convert_format_2(transaction: Transaction, data: bytes) -> dict[str, bytes | None]:
     old = decode(data, type=_RecoveryFields)
-    rows: dict[str, bytes | None] = {
-        HEADER_KEY: _convert_header(decode(data, type=Header), old.is_rejoining, old.recorded)
-    }
+    header = decode(data, type=Header)
+    restored = [peer for peer, _ in transaction.load_all("consent/restored/", bool)]
+    if (rejoin_epoch := transaction.load("consent/rejoin-epoch", int)) is not None:
+        header.restored_consent, header.awaits_consent = tuple(restored), rejoin_epoch > 0
+    rows: dict[str, bytes | None] = {HEADER_KEY: _convert_header(header, old.is_rejoining, old.recorded)}
+    rows |= dict.fromkeys(["consent/rejoin-epoch", *(f"consent/restored/{peer}" for peer in restored)])
     for peer, (own, other, state, key) in transaction.load_all("link/", tuple[LinkEnd, LinkEnd, int, bytes]):
         if state:
             rows[f"link/{peer}"] = encode(Link(own, other, LinkState.UNVERIFIED, key))

@@ -100,15 +100,27 @@ def keep_consent(document: Document, saved: Document, sections: Collection[str])
     return replace(document, accepted=accepted, declined=declined)
 
 
-def restore_accepted(document: Document, held: Mapping[str, Iterable[tuple[str, Constraint]]]) -> Document:
-    """Return `document` with the (name, entry) pairs in `held` as all that it accepts from those peers.
+def restore_accepted(
+    document: Document,
+    held: Mapping[str, Iterable[tuple[str, Constraint]]],
+    old_accepted: Collection[str],
+    old_declined: Collection[str],
+) -> Document:
+    """Return `document` with the (name, entry) pairs that it had accepted from each peer in `held`.
 
-    Entries are dropped as in `keep_consent`.
+    They replace the entries that `old_accepted` and `old_declined` name, which are from an old store. They
+    replace no other, and are dropped as in `keep_consent`.
     """
-    accepted = {key: entry for key, entry in document.accepted.items() if split_reference(key)[0] not in held}
-    accepted |= {f"{peer}/{name}": entry for peer, entries in held.items() for name, entry in entries}
-    saved = replace(document, accepted=accepted)
-    restored = keep_consent(document, saved, ("accepted",))
+    returned = {f"{peer}/{name}": entry for peer, entries in held.items() for name, entry in entries}
+    outdated = {key for key in old_accepted if split_reference(key)[0] in held}
+    accepted = returned | {key: entry for key, entry in document.accepted.items() if key not in outdated}
+    declined = dict(document.declined)
+    for key in declined.keys() & set(old_declined):
+        if have_same_terms(returned.get(key), declined[key]):
+            del declined[key]
+    restored = keep_consent(
+        replace(document, declined=declined), replace(document, accepted=accepted), ("accepted",)
+    )
     return document if restored.accepted == document.accepted else _validate_edit(document, restored)
 
 

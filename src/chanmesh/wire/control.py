@@ -122,6 +122,8 @@ class StateSummary(Struct, frozen=True, array_like=True, gc=False):
     """The operators that it shares a cell with. None in a vote that leaves them unchanged."""
     held_epoch: Counter = 0
     """The last epoch in which the member knew this state to be in force. An earlier record is outdated."""
+    is_restored: bool = False
+    """The store is a backup, so later states may have had other neighbours."""
 
 
 class LinkReport(Struct, frozen=True, array_like=True, gc=False):

@@ -6,7 +6,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from chanmesh.model.rules import Constraint
-from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.declaration import Declaration, NamedConstraints
 from chanmesh.wire.fields import Channel, Codebook, Counter, NogoodId, OperatorNames
 from chanmesh.wire.search import Nogood, SearchItem
 
@@ -146,6 +146,14 @@ class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
     """None if the sender does not know that end."""
     values: tuple[Channel, ...] = ()
     recovery_key: Digest = b""
+    is_unlinked: bool = False
+    """The sender holds its state in force, and that has no link with the receiver."""
+    held_epoch: Counter = 0
+    """The last epoch before the sender's latest recovery. An unverified link has no later change."""
+    dropped_consent: NamedConstraints = ()
+    """With `is_unlinked`: the receiver's `accepted` from a link that 0.3.0 dropped after a lost disk."""
+    sender_declaration: Declaration | None = None
+    """The other end, for the receiver's listings until the link is verified."""
 
 
 CopyMessage = CopyRequest | CopyReply

@@ -24,6 +24,8 @@ class Edit(NamedTuple):
     """The kinds of consent change that the operator has confirmed."""
     keeps_consent: bool = False
     """The replacement has no section `accepted`, so the earlier entries stay, also if they were lost."""
+    keeps_refusals: bool = False
+    """The replacement has no section `declined`."""
 
 
 class Backend(Protocol):

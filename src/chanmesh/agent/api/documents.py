@@ -39,6 +39,7 @@ def _parse_replacement(operator: str, data: object) -> Edit:
         lambda saved: consent.keep_consent(document, saved, omitted),
         is_replacement=True,
         keeps_consent="accepted" in omitted,
+        keeps_refusals="declined" in omitted,
     )
 
 

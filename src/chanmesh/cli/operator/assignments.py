@@ -79,6 +79,11 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
             output.print_json(listing)
         else:
             print_listing(listing, plan)
+        if resource == "neighbour-constraints" and (peers := (await client.get_status()).unverified):
+            output.print_line(
+                f"Constraints of {output.format_names(peers)} may be missing: the link is unverified.",
+                is_error=True,
+            )
         return
     _, document = await client.get_document()
     await print_pending_protections(client)

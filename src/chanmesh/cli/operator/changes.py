@@ -108,7 +108,7 @@ class _Change:
     new: Document
     patch: Patch
     is_replacement: bool
-    keeps_consent: bool
+    kept_sections: tuple[str, ...]
 
 
 def _find_removed_sharing(old: Document, new: Document) -> dict[str, list[str]]:
@@ -170,9 +170,9 @@ async def _save_change(
 ) -> WriteReply:
     async def write_change(is_forced: bool) -> WriteReply:
         if change.is_replacement:
-            sections = asdict(change.new)
-            if change.keeps_consent:
-                del sections["accepted"]
+            sections = {
+                name: each for name, each in asdict(change.new).items() if name not in change.kept_sections
+            }
             return await client.write_document(
                 "PUT", "document", sections, change.revision, is_forced=is_forced
             )
@@ -181,7 +181,7 @@ async def _save_change(
         )
 
     if change.is_replacement and (await client.get_status()).lost_revisions:
-        warning = describe_recovery(change.new, change.keeps_consent)
+        warning = describe_recovery(change.new, "accepted" in change.kept_sections)
         if options.is_forced or not is_interactive():
             print_line(warning, is_error=True)
         elif not _ask_to_save(warning):
@@ -234,14 +234,14 @@ async def submit_change(
     edit: Callable[[Document], Document],
     is_replacement: bool = False,
     confirmed: tuple[ChangeKind, ...] = (),
-    keeps_consent: bool = False,
+    kept_sections: tuple[str, ...] = (),
     refresh_input: Callable[[], Awaitable[bool]] | None = None,
 ) -> ExitCode:
     """Save `edit` of the current document. If another client writes in between, edit its revision instead.
 
     A replacement is saved even if it changes nothing: an agent that lost its disk waits for one.
-    `confirmed` are the kinds of consent change that the command itself asks for. With `keeps_consent`, a
-    replacement leaves `accepted` to the agent, which also recovers the entries of a lost disk.
+    `confirmed` are the kinds of consent change that the command itself asks for. A replacement leaves
+    its `kept_sections` to the agent, which also recovers the entries of a lost disk.
     After a save with a warning, `refresh_input` returns whether `edit` was outdated and has to be repeated.
     """
     consent_changes: tuple[ConsentChange, ...] = ()
@@ -251,7 +251,7 @@ async def submit_change(
         if if_revision not in (None, revision):
             raise RevisionMismatchError(f"the saved revision is {revision}, not {if_revision}")
         new = edit(old)
-        change = _Change(revision, old, new, create_patch(old, new), is_replacement, keeps_consent)
+        change = _Change(revision, old, new, create_patch(old, new), is_replacement, kept_sections)
         if options.is_dry_run:
             return await _try_change(client, change, options)
         is_saving = is_replacement or bool(change.patch)
@@ -279,6 +279,7 @@ async def submit_change(
                 {"operator": client.operator, "revision": revision, "saved": is_saving, "patch": change.patch}
             )
     is_withdrawal = "unbind" in confirmed or any(item.kind == "unbind" for item in consent_changes)
+    is_withdrawal |= bool(_find_removed_sharing(old, new) or old.accepted.keys() - new.accepted.keys())
     if not options.is_waiting:
         is_pending = is_withdrawal and await print_pending_protections(client)
         return ExitCode.UNDECIDED if is_pending else ExitCode.DONE

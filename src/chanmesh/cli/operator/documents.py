@@ -1,7 +1,7 @@
 """`validate`, `apply`, `patch` and `revert`: whole documents and patches."""
 
 import dataclasses
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 import click
@@ -14,6 +14,7 @@ from chanmesh.cli.operator.changes import (
 from chanmesh.cli.operator.connection import pass_client
 from chanmesh.cli.operator.files import (
     FILE_OR_STANDARD_INPUT,
+    DocumentFile,
     InputFiles,
     add_file_parameters,
     build_document,
@@ -27,7 +28,7 @@ from chanmesh.cli.parameters import FILE, add_json_option
 from chanmesh.client import AgentClient
 from chanmesh.errors import ConflictError, ExitCode, InputError
 from chanmesh.model.band_plan import load_band_plan
-from chanmesh.model.consent import keep_consent
+from chanmesh.model.consent import ChangeKind, keep_consent
 from chanmesh.model.document import Document
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
 from chanmesh.model.notation import NumberFormat
@@ -79,26 +80,32 @@ async def apply_command(
 
     A JSON or TOML file ("-" is JSON on standard input) replaces the whole document. The rows of tables
     are added, or update the entries of the same name. Accepted and declined constraints stay unless the file
-    lists its own.
+    has that section, even an empty one.
     """
 
-    async def submit_document(build: Callable[[Document], Document], is_replacement: bool) -> ExitCode:
-        def edit_document(saved: Document) -> Document:
-            document = build(saved)
-            kept = ("declined",) if is_unsharing else CONSENT_SECTIONS
-            return keep_consent(document, saved, [name for name in kept if not get_section(document, name)])
-
-        keeps_consent = is_replacement and not (is_unsharing or build(Document(client.operator, {})).accepted)
-        return await submit_change(
-            client, options, edit_document, is_replacement, ("unbind",) if is_unsharing else (), keeps_consent
+    async def submit_document(
+        build: Callable[[Document], Document], is_replacement: bool, stated: Collection[str] = ()
+    ) -> ExitCode:
+        kept = tuple(
+            name for name in (("declined",) if is_unsharing else CONSENT_SECTIONS) if name not in stated
         )
 
+        def edit_document(saved: Document) -> Document:
+            document = build(saved)
+            return keep_consent(document, saved, kept) if is_replacement else document
+
+        confirmed: tuple[ChangeKind, ...] = ("unbind",) if is_unsharing else ()
+        return await submit_change(client, options, edit_document, is_replacement, confirmed, kept)
+
     loaded = load_files(files)
-    if isinstance(loaded, Document):
-        if loaded.operator != client.operator:
+    if isinstance(loaded, DocumentFile):
+        document = loaded.document
+        if document.operator != client.operator:
             source = get_source(files.paths[0])
-            raise InputError(f"{source}: operator is {loaded.operator!r}; expected {client.operator!r}")
-        return await submit_document(lambda _: loaded, is_replacement=True)
+            raise InputError(f"{source}: operator is {document.operator!r}; expected {client.operator!r}")
+        return await submit_document(lambda _: document, is_replacement=True, stated=loaded.sections)
+    if is_unsharing and not is_replacing:
+        raise InputError("--unshare needs the whole document; pass --replace, or run `chanmesh unshare`")
     numbers = NumberFormat(await client.get_band_plan(), comma=files.comma)
     if is_replacing:
         document = merge_tables(Document(client.operator, {}), loaded, numbers)

@@ -16,7 +16,7 @@ from chanmesh.model.band_plan import BandPlan, InexactFrequencyError, build_unre
 from chanmesh.model.diagnostics import suggest_name
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.notation import BandPlanRequiredError, NumberFormat
-from chanmesh.model.parsing import decode_json, load_data, parse_document, prefix_errors
+from chanmesh.model.parsing import decode_json, load_data, parse_document, prefix_errors, require_object
 from chanmesh.model.separators import CommaMeaning
 from chanmesh.model.tables import ColumnMapping, Table, find_named_cells, load_tables, merge_tables
 from chanmesh.model.tables.assumed_plan import relax_mixed_rules
@@ -133,7 +133,14 @@ def _report_skipped_sheet(source: str) -> None:
     click.echo(escape_controls(f"Skipped {source}, which has one column and no header"), err=True)
 
 
-def load_files(files: InputFiles) -> Document | list[Table]:
+@dataclass(frozen=True, slots=True)
+class DocumentFile:
+    document: Document
+    sections: frozenset[str]
+    """Those that the file has, even if they are empty."""
+
+
+def load_files(files: InputFiles) -> DocumentFile | list[Table]:
     """Return the document of one JSON or TOML file, or the tables of CSV files and workbooks."""
     paths = files.paths
     for path in paths:
@@ -153,7 +160,10 @@ def load_files(files: InputFiles) -> Document | list[Table]:
         raise InputError(
             f"expected one JSON or TOML file, or CSV and .xlsx files; got {', '.join(map(str, paths))}"
         )
-    return parse_document(load_input(paths[0]), get_source(paths[0]))
+    data = load_input(paths[0])
+    return DocumentFile(
+        parse_document(data, get_source(paths[0])), frozenset(require_object(data, "the document"))
+    )
 
 
 def _merge_without_plan(
@@ -175,10 +185,10 @@ def build_document(
     """Return the document of `files` without an agent, the part of it that can be searched for a
     contradiction, and a sentence for each check that was left out."""
     loaded = load_files(files)
-    if isinstance(loaded, Document):
+    if isinstance(loaded, DocumentFile):
         with prefix_errors(get_source(files.paths[0])):
-            check_document(plan, loaded)
-        return loaded, loaded, []
+            check_document(plan, loaded.document)
+        return loaded.document, loaded.document, []
     notes = []
     has_cells = any(table.header.section == "cells" for table in loaded)
     base = Document(operator, {} if has_cells else dict.fromkeys(find_named_cells(loaded), Cell((0,))))

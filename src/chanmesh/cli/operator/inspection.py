@@ -49,7 +49,11 @@ def _describe_status(
         yield "Waiting for", output.format_waiting_for(status.waiting_for)
     if status.lost_revisions:
         first, last = status.lost_revisions
-        yield "Lost", f"revisions {first} to {last}: restore a backup, or apply the whole document again"
+        cause = status.loss_cause and f", {status.loss_cause}"
+        yield (
+            "Lost",
+            f"revisions {first} to {last}{cause}: restore a backup, or apply the whole document again",
+        )
     for text in output.describe_unbound(status.unbound_causes):
         yield "Unbound", text
     for name, terms in status.earlier_terms.items():

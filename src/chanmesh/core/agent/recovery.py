@@ -6,6 +6,7 @@ state is lost: the agent copies its own ends from its neighbours, and regains a 
 `core.leader.recovery` is the other side.
 """
 
+from collections.abc import Collection
 from enum import Enum, auto
 from math import inf
 
@@ -14,10 +15,10 @@ from msgspec.structs import replace
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
+from chanmesh.core.agent.lost_entries import LostEntries
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
-from chanmesh.errors import ConflictError, InputError, UndecidedError
-from chanmesh.model.consent import restore_accepted
+from chanmesh.errors import ConflictError, UndecidedError
 from chanmesh.model.document import Document
 from chanmesh.wire.control import NO_REVISION, ReportAnswer, Standing, StateSummary, Update
 
@@ -48,8 +49,8 @@ class StoreRecovery:
         self._is_checked = False
         """Since this start, the saved revisions have been compared with those that the registry names."""
         self._is_restored = context.store.get(RESTORED_KEY) is not None
-        self._is_replaced = self._header.has_unchecked_replacement and not self._is_restored
-        """The operator has replaced the document since any other disk can have saved a revision."""
+        self._stored_epoch = self._header.applied_epoch
+        self.lost_entries = LostEntries(context)
         self.copier = LinkCopier(context)
 
     def _apply_event(self, event: Event) -> None:
@@ -64,11 +65,12 @@ class StoreRecovery:
     def on_gap(self, epoch: int, is_state_lost: bool = False) -> None:
         """The store cannot answer for `epoch` and later ones."""
         committed, header = self._committed, self._header
+        self.lost_entries.on_gap()
         if header.standing is _CURRENT:
             header.held_epoch = min(header.applied_epoch, epoch - 1)
         if header.state_epoch and (is_state_lost or header.standing is _LOST):
             header.state_epoch = header.held_epoch = 0
-        header.awaits_consent, header.gap_id = False, self._context.random_bytes(8)
+        header.gap_id = self._context.random_bytes(8)
         self._apply_event(Event.GAP)
         self._context.history.append(Entry(epoch))
         self._context.transaction.require_sync(delays_report=True)
@@ -83,6 +85,7 @@ class StoreRecovery:
             return
         self._apply_event(Event.STATE_MATCHES if answer.standing is _CURRENT else Event.STATE_DIFFERS)
         header.state_epoch = answer.state_epoch
+        header.awaits_consent &= answer.standing is _CURRENT or bool(header.restored_epoch)
         self.copier = LinkCopier(self._context)
         if committed.held_revision.number and not answer.state_epoch:
             header.unrecorded_states += ((committed.held_revision, None),)
@@ -121,8 +124,7 @@ class StoreRecovery:
 
     def on_new_state(self, epoch: int) -> None:
         header = self._header
-        header.awaits_consent |= header.standing is _LOST and self._regains_consent
-        header.restored_consent = header.restored_consent if header.awaits_consent else None
+        self.lost_entries.on_new_state()
         header.state_epoch, header.unrecorded_states = epoch, ()
         self._apply_event(Event.NEW_STATE)
 
@@ -141,7 +143,7 @@ class StoreRecovery:
         if not (self.is_report_due or (committed.is_in_force and committed.fingerprint == b"")):
             return None
         summary = committed.build_summary(header.in_force, committed.index, header.values, is_whole=True)
-        return replace(summary, held_epoch=header.held_epoch)
+        return replace(summary, held_epoch=header.held_epoch, is_restored=bool(header.restored_epoch))
 
     # Lost revisions
 
@@ -157,7 +159,7 @@ class StoreRecovery:
             self._context.transaction.require_sync()  # `backup` reads the loss from the disk.
             # A recovering registry may name revisions from before a replacement that has no state yet.
             is_old = update.standing is _UNREPORTED and header.replacement and not header.state_epoch
-            if self._is_replaced or is_old:
+            if (header.has_unchecked_replacement or is_old) and not self._is_restored:
                 if lost >= revisions.saved.number:
                     revisions.save(revisions.saved_document, lost + 1, None)
                 header.lost_revision, header.replacement = 0, revisions.saved.number
@@ -166,15 +168,20 @@ class StoreRecovery:
         header.has_unchecked_replacement &= not (self._is_restored or (is_recorded and update.epoch))
         if self._is_restored:
             self._context.transaction.delete(RESTORED_KEY)
+            if update.standing is _UNREPORTED or not update.epoch:
+                self.lost_entries.on_unconfirmed_restore(self._stored_epoch)
         self._is_checked, self._is_restored = True, False
 
     def describe_loss(self) -> str:
         return (
             f"the store of {self._context.operator!r} lacks revision {self._header.lost_revision}, "
-            "which the registry names: restore a newer backup, or replace the whole document"
+            f"{self._header.loss_cause or 'which the registry names'}: "
+            "restore a newer backup, or replace the whole document"
         )
 
-    def prepare_save(self, document: Document, is_replacement: bool, keeps_consent: bool) -> int:
+    def prepare_save(
+        self, document: Document, is_replacement: bool, kept: Collection[str], is_confirmed: bool
+    ) -> int:
         """Return the revision number for `document`, or raise if it may not be saved."""
         header, revisions = self._header, self._context.revisions
         if self._is_restored:
@@ -185,18 +192,11 @@ class StoreRecovery:
         if header.lost_revision and not is_replacement:
             raise ConflictError(self.describe_loss())
         number = max(revisions.saved.number, header.lost_revision) + 1
-        self._is_replaced |= is_replacement
-        if is_replacement and (
-            header.lost_revision or not (self._is_checked and self._committed.is_in_force)
-        ):
+        is_recovery = bool(header.lost_revision) or not (self._is_checked and self._committed.is_in_force)
+        self.lost_entries.on_save(document, is_replacement, is_recovery, kept, is_confirmed)
+        if is_replacement and is_recovery:
             header.has_unchecked_replacement = True
-            header.restored_consent = () if keeps_consent else None
-            header.lost_revision, header.replacement = 0, number
-        if header.awaits_consent:  # No copy may undo what the operator states or withdraws.
-            is_stated = is_replacement and not keeps_consent
-            header.awaits_consent = not (
-                is_stated or revisions.saved_document.accepted.keys() - document.accepted
-            )
+            header.lost_revision, header.loss_cause, header.replacement = 0, "", number
         return number
 
     # Lost state
@@ -233,40 +233,3 @@ class StoreRecovery:
                 self.on_new_state(header.held_epoch + 1)
                 committed.set_state(revision, values)
                 return
-
-    # Lost consent
-
-    @property
-    def _regains_consent(self) -> bool:
-        is_lost = self._header.restored_consent is not None and not self._committed.index.document.cells
-        return is_lost or self._header.awaits_consent
-
-    def owes_consent(self, peer: str) -> bool:
-        """Return whether `peer` may hold lost `accepted` entries, which an attempt would replace."""
-        link = self._committed.links.get(peer) if self._regains_consent else None
-        return (
-            link is not None
-            and link.peer == UNKNOWN_END
-            and peer not in (self._header.restored_consent or ())
-        )
-
-    def find_restored_document(self) -> Document | None:
-        """Return the saved document with the lost `accepted` entries of the new copies, if they change it.
-
-        Each neighbour's are taken once, so that a later withdrawal lasts.
-        """
-        copies = sorted(self.copier.replies.items()) if self._regains_consent else ()
-        held = {
-            peer: copy.declaration.accepted
-            for peer, copy in copies
-            if copy.declaration and self.owes_consent(peer)
-        }
-        if not held:
-            return None
-        self._header.restored_consent = (*(self._header.restored_consent or ()), *held)
-        saved = self._context.revisions.saved_document
-        try:
-            document = restore_accepted(saved, held)
-        except InputError:
-            return None  # The constraints then wait for consent, and their declarers report that.
-        return None if document is saved else document

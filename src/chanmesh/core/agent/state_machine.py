@@ -8,7 +8,7 @@ the leader refuses its vote, and its refutation fails the audit.
 
 import os
 from collections.abc import Callable, Mapping
-from itertools import chain
+from itertools import chain, compress
 from math import inf
 from typing import cast
 
@@ -21,7 +21,7 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.link.copies import build_copy
 from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.agent.link.state import Link
+from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.status import build_status
 from chanmesh.core.agent.storage.replay import LogReplayer
@@ -33,11 +33,13 @@ from chanmesh.core.transaction import Table
 from chanmesh.errors import ConflictError, EpochUnavailableError, PeerProtocolError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.document import Document
+from chanmesh.model.editing import CONSENT_SECTIONS
 from chanmesh.model.explanation import Explanation
 from chanmesh.model.restrictions import find_held_locks
 from chanmesh.model.result import AgentState, AgentStatus, InForce, Result
 from chanmesh.wire.control import ChangeState, LeaderMessage, Presence, Rechecked, Standing, Update
-from chanmesh.wire.peer import AuditMessage, CopyMessage, CopyRequest, Frame, PeerMessage
+from chanmesh.wire.declaration import Declaration
+from chanmesh.wire.peer import AuditMessage, CopyMessage, CopyReply, CopyRequest, Frame, PeerMessage
 
 MAX_WAITING_MESSAGE_COUNT = 50_000
 """Peer messages held until this agent can take part in attempts. Their senders retransmit the excess."""
@@ -88,6 +90,10 @@ class Agent:
         self._updates: list[Update] = []
         self._messages: list[tuple[str, Frame | AuditMessage]] = []
         self._copy_messages: dict[tuple[str, type], CopyMessage] = {}
+        self._held_frames: dict[str, Frame] = {}
+        """The last frame of each peer whose copy is awaited."""
+        self._early_requests: dict[str, CopyRequest] = {}
+        """Those for an epoch that is not applied yet."""
         context.peers.watch_peers(self.declarations.declarations)
         self._change.update_state(self._auditor.list_owned_notices())
 
@@ -161,6 +167,27 @@ class Agent:
         return InForce(header.in_force.number, header.values) if self._committed.is_in_force else None
 
     @property
+    def copied_ends(self) -> dict[str, Declaration]:
+        """The own ends of the links that are not verified, as far as the neighbours have returned them."""
+        copies = ((peer, copy.declaration) for peer, copy in self._recovery.copier.replies.items())
+        return {
+            peer: end
+            for peer, end in copies
+            if end
+            and (self.links[peer].state if peer in self.links else self._committed.header.lost_revision)
+        }
+
+    @property
+    def copied_links(self) -> dict[str, Link]:
+        """The unverified links as the neighbours hold them, without the neighbours' values."""
+        replies = self._recovery.copier.replies
+        return {
+            peer: Link(LinkEnd(end, replies[peer].values), LinkEnd(other, ()), LinkState.UNVERIFIED)
+            for peer, end in self.copied_ends.items()
+            if (other := replies[peer].sender_declaration) is not None
+        }
+
+    @property
     def state_epoch(self) -> int:
         return self._committed.header.state_epoch
 
@@ -182,14 +209,19 @@ class Agent:
         idempotency: tuple[str, bytes] | None = None,
         is_replacement: bool = True,
         keeps_consent: bool = False,
+        keeps_refusals: bool = False,
+        is_confirmed: bool = True,
     ) -> int:
         """Return the new revision. It is saved once the next step's write is durable.
 
         With `keeps_consent`, a replacement of a lost revision in force regains that revision's `accepted`.
+        With `keeps_refusals`, its `declined` is the store's and yields to those entries. Unless
+        `is_confirmed`, it is not solved once a neighbour shows that it omits another lost entry.
         """
         committed, self._context.has_event = self._committed, True
         is_successor = not committed.header.lost_revision or bool(committed.held_revision.number)
-        number = self._recovery.prepare_save(document, is_replacement, keeps_consent)
+        kept = list(compress(CONSENT_SECTIONS, (keeps_consent, keeps_refusals)))
+        number = self._recovery.prepare_save(document, is_replacement, kept, is_confirmed)
         old_locks = find_held_locks(self.document, committed.header.values)
         committed.superseded.add_revision(number, document, is_successor)
         self.revisions.save(document, number, idempotency)
@@ -427,31 +459,55 @@ class Agent:
         context, copier = self._context, self._recovery.copier
         try:
             if isinstance(message, Frame):
-                if self._recovery.owes_consent(sender) and sender not in copier.replies:
-                    copier.request_copy(sender)  # It retransmits the frame.
+                is_link = sender in self.links or (message.handshake and message.handshake.is_full)
+                if is_link and self._needs_copy(sender) and sender not in copier.replies:
+                    copier.request_copy(sender)
+                    self._held_frames[sender] = message  # It retransmits any other.
                 else:
                     self.attempts.deliver_frame(sender, message, now)
             elif isinstance(message, AuditMessage):
                 self._auditor.receive_message(sender, message, now)
             elif not isinstance(message, CopyRequest):
                 copier.receive_copy(sender, message)
+                if sender in copier.replies and sender in self._held_frames:
+                    self._messages.append((sender, self._held_frames.pop(sender)))
             elif message.epoch > self.applied_epoch:
                 self.session.request_catch_up()
+                self._early_requests[sender] = message
             else:
-                context.output.peer_messages.append((sender, build_copy(context, sender)))
+                context.output.peer_messages.append((sender, self._build_copy(sender)))
         except PeerProtocolError:
             self.counters["bad_message_count"] += 1
+
+    def _needs_copy(self, peer: str) -> bool:
+        return self._recovery.lost_entries.needs_copy(peer)
+
+    def _build_copy(self, peer: str) -> CopyReply:
+        return build_copy(self._context, peer)
+
+    def _compare_copies(self) -> Document | None:
+        """Return the document to save, if the copies add consent to the saved one."""
+        return self._recovery.lost_entries.compare_copies(self._recovery.copier.replies)
 
     def _exchange_copies(self, now: float) -> float:
         """Return when to step again while copies of lost ends are awaited, and otherwise `inf`."""
         messages, self._copy_messages = self._copy_messages, {}
+        for sender in [
+            name for name, each in self._early_requests.items() if each.epoch <= self.applied_epoch
+        ]:
+            messages[sender, CopyRequest] = self._early_requests.pop(sender)
         for (sender, _), message in messages.items() if self._is_reported else ():
             self._handle_peer_message(sender, message, now)
         was_reported, wake_at = self._is_reported, self._recovery.step(now)
         if was_reported and not self._is_reported:
             self.attempts.leave_all_attempts()
             self._auditor.apply_notices(())
-        if wake_at == inf and self._is_available and (document := self._recovery.find_restored_document()):
+        if (
+            wake_at == inf
+            and self._is_available
+            and self._is_reported
+            and (document := self._compare_copies())
+        ):
             self.attempts.leave_all_attempts()  # Their votes would unbind the constraints.
             self.save_document(document, is_replacement=False)
             return now

@@ -33,6 +33,7 @@ def build_status(
         },
         waiting_for=waiting_for,
         lost_revisions=lost if header.lost_revision else None,
+        loss_cause=header.loss_cause,
         unbound=committed.list_unbound(),
         consent_requests=tuple(
             ConsentRequest(peer, name, split_reference(constraint.cells[1])[1], constraint)

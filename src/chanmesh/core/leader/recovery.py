@@ -169,7 +169,10 @@ class RegistryRecovery:
         if sync.standing is _UNREPORTED:
             if sync.summary is None:
                 return
-            if not (sync.state_epoch or record.state_epoch) and now < self._quiet_at:
+            is_stateless = not (sync.state_epoch or record.state_epoch)
+            if (
+                is_stateless or self._may_lack_neighbours(operator, sync, sync.summary)
+            ) and now < self._quiet_at:
                 self._pending[operator] = None
             else:
                 self._answer_report(operator, sync, sync.summary)
@@ -180,10 +183,18 @@ class RegistryRecovery:
                 self._pending |= self._unlisted
             self._compare_digests(operator, sync)
 
+    def _may_lack_neighbours(self, operator: str, sync: Sync, summary: StateSummary) -> bool:
+        """Return whether both the store and the record are known to be old, so that any member may be one."""
+        is_behind = (
+            max(sync.state_epoch, summary.held_epoch) < self._registry.get_record(operator).state_epoch
+        )
+        return self._registry.get_standing(operator) is _UNREPORTED and (summary.is_restored or is_behind)
+
     def _answer_report(self, operator: str, sync: Sync, summary: StateSummary) -> None:
         registry, record, state_epoch = self._registry, self._registry.get_record(operator), sync.state_epoch
         standing = registry.get_standing(operator)
         was_unreported = standing is _UNREPORTED or (standing is _LOST and not record.state_epoch)
+        may_lack_neighbours = self._may_lack_neighbours(operator, sync, summary)
         # A restored record can hold a state that a later history revoked, or undid before it was applied.
         first_epoch = max(record.state_epoch + 1, registry.removal_epochs.get(operator, 0))
         is_later = max(state_epoch, summary.held_epoch) >= first_epoch
@@ -208,7 +219,10 @@ class RegistryRecovery:
         entry.refuted, entry.unconfirmed = record.refuted, record.unconfirmed
         if not (is_held or is_lost):
             return  # It is known to have no state, so a neighbour's copy of a link is from before a reset.
-        if not (is_held and was_unreported):
+        if may_lack_neighbours:
+            unreported = (name for name, each in registry.records.items() if each.standing is _UNREPORTED)
+            entry.possible_links |= dict.fromkeys(unreported, False)
+        if may_lack_neighbours or not (is_held and was_unreported):
             # Only a store with a gap of its own can lack the link of a neighbour that it does not name.
             may_share = named is None and registry.is_in_force(operator)
             entry.possible_links |= dict.fromkeys(registry.list_members_naming(operator), may_share)

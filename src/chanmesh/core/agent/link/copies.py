@@ -16,10 +16,17 @@ RETRY_INTERVAL_S = 0.5
 
 
 def build_copy(context: AgentContext, peer: str) -> CopyReply:
-    link, epoch = context.committed.links.get(peer), context.committed.header.applied_epoch
+    link, header = context.committed.links.get(peer), context.committed.header
+    reply = CopyReply(header.applied_epoch, held_epoch=header.held_epoch)
     if link is None or link.peer == UNKNOWN_END:
-        return CopyReply(epoch)
-    return CopyReply(epoch, link.peer.declaration, link.peer.values, link.recovery_key)
+        return replace(reply, is_unlinked=context.committed.is_in_force and (link is None or link.is_assumed))
+    return replace(
+        reply,
+        declaration=link.peer.declaration,
+        values=link.peer.values,
+        recovery_key=link.recovery_key,
+        sender_declaration=link.own.declaration,
+    )
 
 
 class LinkCopier:
@@ -35,13 +42,15 @@ class LinkCopier:
         committed = self._context.committed
         link = committed.links.get(peer)
         # A neighbour that has not applied the epoch of the lost state holds an earlier end.
-        if link is None or peer in self.replies or reply.epoch < committed.header.state_epoch:
+        if peer in self.replies or reply.epoch < committed.header.state_epoch:
             return
+        if reply.sender_declaration is not None:
+            validate_declaration(reply.sender_declaration, self._context.operator)
         if reply.declaration is not None:
             validate_declaration(reply.declaration, peer)
             if len(reply.values) != len(reply.declaration.cells):
                 raise PeerProtocolError(f"the copy from {peer!r} has the wrong number of values")
-            if not committed.is_in_force:
+            if link is not None and not committed.is_in_force:
                 own = LinkEnd(reply.declaration, reply.values)
                 committed.set_link(peer, replace(link, own=own))
                 committed.set_preferred_values(map_values(own))

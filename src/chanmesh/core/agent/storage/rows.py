@@ -1,5 +1,7 @@
 """The rows of an agent's committed state, in format 3."""
 
+from enum import IntEnum
+
 from msgspec import Struct
 
 from chanmesh.core.agent.link.state import LinkEnd
@@ -9,6 +11,17 @@ FORMAT_VERSION = 3
 HEADER_KEY = "header"
 RESTORED_KEY = "restored"
 """Written into a store that is restored from a backup. Its agent saves nothing until it has caught up."""
+
+
+class CopyCheck(IntEnum):
+    """Why the neighbours' copies of the own ends are compared with the document (`lost_entries.py`)."""
+
+    NONE = 0
+    RESTORED = 1
+    """The document is a backup's, and no registry knows whether it was the latest."""
+    UNCONFIRMED = 2
+    """It replaces lost revisions, and the operator has not confirmed that it may omit their entries."""
+    CONFIRMED = 3
 
 
 class Header(Struct, gc=False, omit_defaults=True):
@@ -46,6 +59,18 @@ class Header(Struct, gc=False, omit_defaults=True):
     """The store had format 1, and unapplied link updates may hold constraints bound by implication."""
     awaits_consent: bool = False
     """A lost document is replaced, and a neighbour that was not reached may still hold its `accepted`."""
+    copy_check: CopyCheck = CopyCheck.NONE
+    restored_epoch: int = 0
+    """That of the backup, if the store was restored beside a recovering registry."""
+    restored_links: tuple[str, ...] = ()
+    """The neighbours whose links are still those of that backup."""
+    removed_cells: tuple[str, ...] = ()
+    """With `UNCONFIRMED`: the cells that the operator has removed from a document of this store."""
+    inherited_accepted: tuple[str, ...] = ()
+    inherited_declined: tuple[str, ...] = ()
+    """The keys that the replacement has from an old store, not from the operator. A copy overrides them."""
+    loss_cause: str = ""
+    """A clause that says how a copy showed `lost_revision`. Empty if the registry names it."""
 
     @property
     def covered_number(self) -> int:

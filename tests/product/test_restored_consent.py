@@ -1,0 +1,102 @@
+"""What `apply` does with the consent that a file states, omits or lacks."""
+
+import json
+
+import pytest
+
+from tests.core.cooperative import create_separation
+from tests.product.live import poll_until
+from tests.product.test_lost_disk import delete_store
+
+CELLS = {"y": {"channels": [2, 3]}}
+
+
+@pytest.fixture
+def operators(live):
+    b = live.add_operator("b", cells=CELLS)
+    a = live.add_operator("a")
+    a.apply_document(
+        exit_code=5, cells={"x": {"channels": [1]}}, constraints={"k": create_separation("x", "b/y")}
+    )
+    return a, b
+
+
+@pytest.mark.parametrize(("command", "section"), [("accept", "accepted"), ("decline", "declined")])
+def test_empty_section_replaces_the_saved_entries_and_an_absent_one_keeps_them(operators, command, section):
+    _, b = operators
+    b.run_command(f"{command} a k --wait")
+    b.apply_document(cells=CELLS)
+    assert list(b.read_json(f"get {section}")) == ["a/k"]
+    b.apply_document("--wait --force", cells=CELLS, **{section: {}})
+    assert b.read_json(f"get {section}") == {}
+
+
+def test_refusal_of_a_backup_does_not_unbind_a_later_acceptance(operators):
+    a, b = operators
+    b.run_command("decline a k --wait")
+    b.run_command("backup b.backup")
+    b.run_command("accept a k --wait")
+    b.stop_agent()
+    b.run_command("restore b.backup --force")
+    b.start_agent()
+    b.apply_document(cells=CELLS)
+    assert a.get_result().status == "solved"
+
+
+def test_export_after_a_withdrawal_takes_no_consent_from_an_outdated_neighbour(live, operators):
+    a, b = operators
+    b.run_command("accept a k --wait")
+    a.get_result()
+    a.stop_agent()
+    b.run_command("remove accepted a/k --wait")
+    export = b.read_json("get document")
+    delete_store(b)
+    live.run_coroutine(live.cooperative.stop_replica())
+    for path in live.cooperative.path.glob("replica0/registry.sqlite*"):
+        path.unlink()
+    live.run_coroutine(live.cooperative.start_replica())
+    a.start_agent()
+    b.start_agent()
+    b.run_command("apply - --wait --force", stdin=json.dumps(export))
+    assert b.read_json("get accepted") == {}
+
+
+def test_replacement_before_the_first_session_names_the_shared_cell_that_it_removes(live, operators):
+    a, b = operators
+    b.apply_document(cells=CELLS | {"mast": {"channels": [7], "shared_with": ["a"]}})
+    a.get_result()
+    delete_store(b)
+    live.run_coroutine(live.cooperative.stop_replica())
+    b.start_agent(is_connected=False)
+    b.apply_document("", cells=CELLS)
+    live.run_coroutine(live.cooperative.start_replica())
+    poll_until(lambda: (status := b.read_json("status"))["lost_revisions"] or status["state"] == "idle")
+    assert "removes cell 'mast'" in b.run_command("status")
+    assert "removes cell 'mast'" in b.apply_document(exit_code=2, cells=CELLS)
+    b.apply_document("--wait --force", cells=CELLS)
+
+
+def test_waiting_replacement_lists_and_keeps_the_constraint_of_an_online_neighbour(live, operators):
+    a, b = operators
+    c = live.add_operator("c")
+    c.apply_document(
+        exit_code=5, cells={"z": {"channels": [1]}}, constraints={"k": create_separation("z", "b/y")}
+    )
+    b.run_command("accept c k --wait")
+    b.run_command("share y a --wait")
+    for neighbour in (a, c):
+        neighbour.get_result()
+    c.stop_agent()
+    delete_store(b)
+    b.start_agent()
+    assert "removes a from shared_with of 'y'" in b.apply_document("", 2, cells=CELLS)
+    b.apply_document("", cells={"y": CELLS["y"] | {"shared_with": ["a"]}})
+    (item,) = b.read_json("get neighbour-constraints")
+    assert (item["operator"], item["bound"]) == ("a", create_separation("x", "b/y"))
+    assert "Constraints of a, c may be missing" in b.run_command("get neighbour-constraints")
+    b.run_command("unshare y a --keep-constraints", 2)
+
+
+def test_unshare_with_tables_needs_replace(operators, tmp_path):
+    (tmp_path / "cells.csv").write_text("cell,channels\ny,2..3\n")
+    assert "--replace" in operators[1].run_command(f"apply {tmp_path}/cells.csv --unshare", 2)
