@@ -18,7 +18,7 @@ from chanmesh.core.agent.link.guard import satisfies_document
 from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState, build_end, map_values
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.declaration import Declaration
-from chanmesh.wire.peer import AttemptId, LinkHandshake
+from chanmesh.wire.peer import AttemptId, AttemptKind, LinkHandshake
 
 NO_HANDSHAKE = LinkHandshake()
 MAX_RELAYED_BYTES = 1 << 20
@@ -160,9 +160,14 @@ class LinkOverlay:
             link.is_full = link.is_full or link.handshake.is_full or self._needs_full_link(peer, link)
             self._resolve_end(peer, link)
 
+    def get_recovery_key(self, link: TentativeLink) -> bytes:
+        """Return the key that the other end may keep, which is empty unless it is given a cell."""
+        is_neighbour = link.own.cells and self.attempt.kind is not AttemptKind.WHAT_IF
+        return self._committed.get_recovery_key(self.index) if is_neighbour else b""
+
     def build_handshake(self, peer: str, link: TentativeLink) -> LinkHandshake:
         if link.is_full:
-            return LinkHandshake(link.own, True, False, self._committed.recovery_key)
+            return LinkHandshake(link.own, True, False, self.get_recovery_key(link))
         is_changed = link.is_verified and link.base is not None and link.own != link.base.own.declaration
         return LinkHandshake(link.own if is_changed else None, False, link.needs_reply)
 

@@ -128,7 +128,7 @@ class VoteBuilder:
         if change.peer is not None:
             digest = compute_link_digest(operator, peer, change.own, change.peer, self._attempt.tag)
         if not change.needs_peer and link.is_verified and link.base is not None:
-            sealed, key = b"", self._context.committed.recovery_key
+            sealed, key = b"", self._overlay.get_recovery_key(link)
             if self._attempt.kind is not AttemptKind.WHAT_IF:
                 sealed = seal_link_update(link.base, change.own, operator, key, self._attempt.tag)
         return LinkVote(digest, sealed, self._skipped.get(peer, SkipReason.NONE))

@@ -7,12 +7,13 @@ from msgspec.structs import replace
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.binding import validate_declaration
 from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.agent.link.fingerprint import compute_fingerprint, hash_declarations
+from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
 from chanmesh.core.agent.link.state import UNKNOWN_END, LinkEnd, build_end, map_values
 from chanmesh.errors import PeerProtocolError
 from chanmesh.wire.peer import CopyReply, CopyRequest
 
 RETRY_INTERVAL_S = 0.5
+MAX_MISSED_GENERATION_COUNT = 4
 
 
 def build_copy(context: AgentContext, peer: str) -> CopyReply:
@@ -99,7 +100,11 @@ class LinkCopier:
             for name, cell in index.document.cells.items()
             if cell.domain
         }
-        for key in sorted({committed.recovery_key, *(each.recovery_key for each in self.replies.values())}):
+        # Losing the document in force has raised the generation, and the lost disk may have gone further.
+        secret, generation = committed.header.secret, committed.header.key_generation
+        generations = (0, *range(generation - 1, generation + MAX_MISSED_GENERATION_COUNT))
+        own_keys = (derive_recovery_key(secret, each) for each in generations)
+        for key in sorted({*own_keys, *(each.recovery_key for each in self.replies.values())}):
             declarations_hash = hash_declarations(key, declarations.items())
             for values in (written | committed.header.values | copied, written | copied):
                 if compute_fingerprint(key, declarations_hash, shared, values) == committed.fingerprint:

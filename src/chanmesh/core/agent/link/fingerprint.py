@@ -2,6 +2,8 @@
 
 The registry holds a *fingerprint* of each member's state: the sum of keyed hashes of its declarations and of
 its shared cells' channels. The neighbours hold the key. Neither alone can test a guess.
+
+Only an operator that is given a cell gets the key. A state that drops one has the key's next *generation*.
 """
 
 from collections.abc import Iterable, Mapping
@@ -14,8 +16,9 @@ from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.peer import DIGEST_MODULUS
 
 
-def derive_recovery_key(secret: bytes) -> bytes:
-    return blake2b(key=secret, digest_size=16, person=b"recovery").digest()
+def derive_recovery_key(secret: bytes, generation: int = 0) -> bytes:
+    """Releases up to 0.5.0 used generation 0, and gave it to any member that named the operator."""
+    return blake2b(key=secret, digest_size=16, person=b"recovery", salt=generation.to_bytes(16)).digest()
 
 
 def _hash_content(key: bytes, content: object) -> int:

@@ -29,6 +29,12 @@ MAX_UNRECORDED_STATE_COUNT = 8
 """An agent that has not heard of its commit goes on voting, in up to three attempts."""
 
 
+def _drops_neighbour(old: DeclarationIndex, new: DeclarationIndex) -> bool:
+    return any(
+        peer not in new.declarations for peer in find_changed_names(old.declarations, new.declarations)
+    )
+
+
 class CommittedState:
     def __init__(
         self, transaction: Transaction, revisions: RevisionLog, random_bytes: Callable[[int], bytes]
@@ -42,11 +48,12 @@ class CommittedState:
         self.candidates = Table(transaction, "vote/", bytes.fromhex, Candidate)
         self.exclusions = Table(transaction, "exclusion/", str, Exclusion)
         """The declarations of neighbours' refuted revisions. None if this agent could not read one."""
-        self.recovery_key = derive_recovery_key(self.header.secret)
+        self._recovery_key: tuple[DeclarationIndex | None, bytes] = (None, b"")
+        """The last argument and result of `get_recovery_key`, which a hub calls for each link."""
         self.restrictions = Restrictions()
         self.fingerprint: bytes | None = None
         """The registry's, once the leader has answered."""
-        self._hashed: tuple[Mapping[str, Declaration], int] = ({}, 0)
+        self._hashed: dict[bytes, tuple[Mapping[str, Declaration], int]] = {}
         self._indexes: dict[Revision, DeclarationIndex] = {}
         self.superseded = SupersededLog(transaction, revisions, self.links)
         for peer, link in self.links.items():
@@ -122,15 +129,23 @@ class CommittedState:
             self._indexes[revision] = index
         return index
 
+    def get_recovery_key(self, index: DeclarationIndex) -> bytes:
+        """Return the fingerprint's key for a state with `index`, which follows the one in force."""
+        if self._recovery_key[0] is not index:
+            generation = self.header.key_generation + _drops_neighbour(self.index, index)
+            self._recovery_key = (index, derive_recovery_key(self.header.secret, generation))
+        return self._recovery_key[1]
+
     def build_summary(
         self, revision: Revision, index: DeclarationIndex, values: Mapping[str, int], is_whole: bool
     ) -> StateSummary:
         """Unless `is_whole`, it omits unchanged neighbours. Only changed declarations are hashed."""
-        (old, total), new, key = self._hashed, index.declarations, self.recovery_key
+        new, key = index.declarations, self.get_recovery_key(index)
+        old, total = self._hashed.get(key, ({}, 0))
         changed, named = find_changed_names(old, new), self.index.declarations
         total -= hash_declarations(key, [(peer, old[peer]) for peer in changed if peer in old])
         total += hash_declarations(key, [(peer, new[peer]) for peer in changed if peer in new])
-        self._hashed = (new, total)
+        self._hashed = {key: (new, total)}
         is_whole |= any((peer in named) != (peer in new) for peer in find_changed_names(named, new))
         fingerprint = compute_fingerprint(key, total, index.peers_by_cell, values)
         return StateSummary(revision, fingerprint, tuple(sorted(new)) if is_whole else None)
@@ -222,6 +237,8 @@ class CommittedState:
     def set_state(self, revision: Revision, values: dict[str, int]) -> None:
         self.header.in_force, self.header.values, self._is_state_changed = revision, values, True
         previous, self.index = self.index, self.get_index(self.held_revision)
+        self.header.key_generation += _drops_neighbour(previous, self.index)
+        self._recovery_key = (None, b"")
         for peer in self.index.find_changed_peers(previous):
             self._index_link(peer)
 

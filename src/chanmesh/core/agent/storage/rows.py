@@ -71,6 +71,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     """The keys that the replacement has from an old store, not from the operator. A copy overrides them."""
     loss_cause: str = ""
     """A clause that says how a copy showed `lost_revision`. Empty if the registry names it."""
+    key_generation: int = 1
+    """That of the recovery key, for the next state that keeps all neighbours."""
 
     @property
     def covered_number(self) -> int:

@@ -1,0 +1,17 @@
+# Any member could get the key of another's fingerprint
+
+**Found** by the `privacy` tester (a model). The administrator's own member named alder, received the key, and confirmed one of 50,000 guesses
+of alder's channel against the registry.
+
+**Cause.** Every full handshake and sealed update carried the key, and it never changed.
+
+**Fix.** It is sent only with an end that has a cell, and never in a what-if. A state that drops a neighbour uses the key's next generation. No new
+state uses the key of earlier releases, so a leaked one is useless from the member's next commit on.
+
+**Cost.** A neighbour gets a new key with the next change of its link. Until one has it, a member that loses its disk and has no backup
+cannot confirm a guess, and waits for its offline neighbours.
+
+**Not closed.** An operator that a saved revision gives a cell to, even one that is then refuted, can still test guesses together with the administrator.
+A present neighbour and the registry hold all that a lost agent has for its own guess.
+
+**Test.** `tests/core/test_recovery_key.py`.
