@@ -16,3 +16,6 @@ raises after a removal.
 
 **Test.** In `tests/product/test_watch.py`: `test_leave_withdraws_the_channels`,
 `test_replaced_key_and_lost_store_switch_no_radio_off`, `test_readmission_replays_nothing_from_before_the_revocation`.
+
+An agent that cannot store a retuning was as silent, and now causes an `unconfirmed` run:
+`test_retuning_that_the_agent_cannot_store_ends_enforcement`.

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from chanmesh.agent.store import Store
+from chanmesh.agent.store import StorageError, Store
 from chanmesh.coordinator import band_plan_file
 from chanmesh.coordinator.enrolment import join_cooperative
 from chanmesh.errors import ConflictError, UndecidedError
@@ -345,3 +345,21 @@ def test_unconfirmed_channels_have_their_own_epoch_while_the_disk_stalls(alder, 
             is_released.set()
     assert (result["status"], status["retuned"]) == ("unconfirmed", {})
     assert result["in_force"]["assignment"] == alder.get_result(epoch=result["epoch"]).channels == {"x": 1}
+
+
+def test_retuning_that_the_agent_cannot_store_ends_enforcement(alder, birch, monkeypatch):
+    runner, commit = alder.host.runners["alder"], Store.commit
+
+    def refuse_commit_of_retuning(store):
+        core = runner.core
+        if store.path.parent == alder.directory and core and core.in_force.assignment["x"] == 2:
+            raise StorageError("database or disk is full")
+        commit(store)
+
+    with run_watch(alder):
+        wait_for_event(is_enforced=True)
+        with monkeypatch.context() as patch:
+            patch.setattr(Store, "commit", refuse_commit_of_retuning)
+            retune_neighbour(birch)
+            wait_for_event(is_enforced=False, status="unconfirmed", assignment={"x": 1})
+        wait_for_event(is_enforced=True, assignment={"x": 2})

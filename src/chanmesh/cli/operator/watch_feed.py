@@ -28,6 +28,9 @@ STATUS_INTERVAL_FACTOR = 20
 """The interval is at least this multiple of a request's duration, because a hub's status is expensive."""
 
 
+_STALLED_STATES = ("connecting", "unavailable")
+
+
 class Loss(NamedTuple):
     """Why the agent gives no channels."""
 
@@ -61,11 +64,20 @@ def _find_loss(status: AgentStatus, result: Result | None = None) -> Loss | None
 
 
 def _summarize_status(status: AgentStatus) -> tuple[object, ...]:
-    return status.saved_revision, status.band_plan, status.state == "connecting", _find_loss(status)
+    return status.saved_revision, status.band_plan, status.state in _STALLED_STATES, _find_loss(status)
 
 
 def _is_pending(status: AgentStatus) -> bool:
     return status.saved_revision > status.covered_revision
+
+
+def _explain_failed_read(status: AgentStatus) -> Loss | None:
+    """Return None for a mere outage of the coordinator, which changes neither channels nor enforcement."""
+    if status.state == "unavailable":
+        return Loss("the agent cannot write to its disk, and a later epoch may have moved its cells")
+    if _is_pending(status):
+        return Loss(f"revision {status.saved_revision} is saved, and no epoch can be confirmed")
+    return None
 
 
 def _mark_pending(result: Result, status: AgentStatus) -> Result:
@@ -117,9 +129,8 @@ class Feed:
                 # A short poll ends soon after an outage, but a slow coordinator needs a longer one.
                 is_slow = isinstance(error, UndecidedError) and self._timeout_s < POLL_TIMEOUT_S / 2
                 self._timeout_s = self._timeout_s * 2 if is_slow else SHORT_POLL_TIMEOUT_S
-                if isinstance(error, UndecidedError) and _is_pending(self._status):
-                    reason = f"revision {self._status.saved_revision} is saved, and no epoch can be confirmed"
-                    yield self._observe_loss(Loss(reason))
+                if isinstance(error, UndecidedError) and (loss := _explain_failed_read(self._status)):
+                    yield self._observe_loss(loss)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
             status = self._status
