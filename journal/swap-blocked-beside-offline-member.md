@@ -7,6 +7,8 @@ If both halves were blocked in that way, it opened none.
 
 **Fix.** The leader also opens an ordinary joint attempt for an owner and the blocked changes that it awaits, and for neighbours that fixed members block: each pair, and each connected group of up to 8.
 
+**Failed attempt.** At first that included revisions that only wait for a deferred member. Their joint attempts committed nothing, again and again (loss seed 8130000120).
+
 **Cost.** Those attempts repeat, every 64 s in the end, while the changes stay blocked. A change has at most 8 at once.
 
 **Not covered.** Two blocked changes whose owners are no neighbours, and that need each other only through a third operator's cells.

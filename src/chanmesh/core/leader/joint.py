@@ -100,7 +100,7 @@ class JointScheduler:
             self._iterate_awaited(owners, dependencies, finder),
             self._iterate_blocked_neighbours(dependencies),
         )
-        blocked = [each for each in dict.fromkeys(groups) if not self._is_contradictory(each[1])]
+        blocked = [each for each in dict.fromkeys(groups) if self._may_help(*each)]
         self.has_groups = bool(cycles or blocked)
         self._retries = {
             key: each for key, each in self._retries.items() if now < each[1] + 4 * MAX_RETRY_DELAY_S
@@ -112,6 +112,12 @@ class JointScheduler:
         for kind, group in sorted(blocked, key=lambda key: self._retries.get(key, (0, -inf))[1]):
             if max(map(counts.__getitem__, group)) < MAX_BLOCKED_JOINT_COUNT:
                 counts.update(group if self._open_unless_running(kind, group, now) else ())
+
+    def _may_help(self, kind: AttemptKind, group: tuple[str, ...]) -> bool:
+        """A revision that waits only for deferred members is in force, so its attempt changes nothing."""
+        saved, get_record = self._changes.get_saved, self._registry.get_record
+        is_pending = all(saved(name).number > get_record(name).in_force.number for name in group)
+        return (is_pending or kind is AttemptKind.RELAXED) and not self._is_contradictory(group)
 
     def _open_unless_running(self, kind: AttemptKind, group: tuple[str, ...], now: float) -> bool:
         running = (each.id for name in group for each in self._attempts.list_initiated(name))
