@@ -90,6 +90,7 @@ class AgentService:
         self._directory = directory
         self._get_connectivity = get_connectivity
         self._local_what_if_lock = asyncio.Lock()
+        self._local_what_if: asyncio.Task[WhatIfResult] | None = None
 
     @property
     def is_ready(self) -> bool:
@@ -369,15 +370,23 @@ class AgentService:
 
         timeout_s = deadline - asyncio.get_running_loop().time()
         is_refreshed = await self._refresh_links(min(REFRESH_TIMEOUT_S, timeout_s / 2))
-        async with self._local_what_if_lock:
-            core = self._runner.get_core()
-            document, changes = self._check_edit(core, edit, is_refreshed)
-            document = apply_band_plan(document, self.get_band_plan())
-            revision = core.saved_revision
-            state = dict(core.links), _get_committed_values(core), core.applied_epoch, revision
-            is_first, doubt = core.in_force is None, _describe_stale_links(core, is_refreshed)
-            result = await asyncio.to_thread(
-                answer_locally, document, *state, doubt, is_first, core.declarations
+        try:
+            async with asyncio.timeout_at(deadline), self._local_what_if_lock:
+                if self._local_what_if is not None:
+                    await asyncio.wait([self._local_what_if])  # Its thread outlasts a timeout.
+                core = self._runner.get_core()
+                document, changes = self._check_edit(core, edit, is_refreshed)
+                document = apply_band_plan(document, self.get_band_plan())
+                revision = core.saved_revision
+                state = dict(core.links), _get_committed_values(core), core.applied_epoch, revision
+                is_first, doubt = core.in_force is None, _describe_stale_links(core, is_refreshed)
+                self._local_what_if = asyncio.create_task(
+                    asyncio.to_thread(answer_locally, document, *state, doubt, is_first, core.declarations)
+                )
+                result = await asyncio.shield(self._local_what_if)
+        except TimeoutError:
+            return WhatIfResult(
+                "undecided", reason="the local check did not end within the timeout", is_local=True
             )
         if result.status == "undecided" and not is_disclosing:
             disclosures = list_disclosures(self._runner.get_core().declarations, document)

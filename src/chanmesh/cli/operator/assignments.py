@@ -33,10 +33,10 @@ from chanmesh.model.result import ConsentRequest, Result, compare_assignments
 from chanmesh.model.tables import format_csv
 
 
-async def _read_last_known(client: AgentClient) -> Result:
+async def read_last_known(client: AgentClient, timeout_s: float | None = None) -> Result:
     """Return the latest result or, if that cannot be established, the channels that the agent has."""
     try:
-        return await client.get_assignment()
+        return await client.get_assignment(timeout_s=timeout_s)
     except UndecidedError as error:
         status = await client.get_status()
         if (known := status.last_known) is None:
@@ -47,7 +47,7 @@ async def _read_last_known(client: AgentClient) -> Result:
 
 async def _read_result(client: AgentClient, epoch: int | None, is_waiting: bool, timeout_s: float) -> Result:
     if not is_waiting:
-        return await (_read_last_known(client) if epoch is None else client.get_assignment(epoch=epoch))
+        return await (read_last_known(client) if epoch is None else client.get_assignment(epoch=epoch))
     if epoch is not None:
         raise click.UsageError("--wait cannot be combined with --epoch")
     return await wait_for_revision(client, (await client.get_status()).saved_revision, timeout_s)

@@ -17,6 +17,7 @@ from chanmesh.cli.operator.connection import (
     add_wait_option,
     read_display_plan,
     read_unbound_causes,
+    refresh_local_state,
     wait_for_revision,
 )
 from chanmesh.cli.operator.output import escape_controls, format_names, print_json, print_line, print_result
@@ -28,13 +29,16 @@ from chanmesh.cli.operator.verdicts import (
 )
 from chanmesh.cli.parameters import Command, add_json_option
 from chanmesh.client import POLL_TIMEOUT_S, AgentClient
-from chanmesh.errors import ExitCode, RevisionMismatchError, UndecidedError
+from chanmesh.errors import ChanmeshError, ConflictError, ExitCode, RevisionMismatchError, UndecidedError
 from chanmesh.model.consent import ChangeKind, ConsentChange, ConsentChangeError, describe_recovery
 from chanmesh.model.document import Document
 from chanmesh.model.editing import Patch, create_patch, get_section
 from chanmesh.model.replies import WriteReply
 
 MAX_WRITE_ATTEMPT_COUNT = 8
+
+_SAVED_KEY = "chanmesh.is_saved"
+"""Set in click's context once the document has the change. Only then may the command exit with 4."""
 
 _SECTION_NOUNS = {
     "cells": "cell",
@@ -95,7 +99,12 @@ def add_change_options(command: Command) -> Command:
             raise click.UsageError(
                 f"{'--local' if options.is_local else '--disclose'} applies only to --dry-run"
             )
-        return command(*positional, options=options, **arguments)
+        try:
+            return command(*positional, options=options, **arguments)
+        except UndecidedError as error:
+            if options.is_dry_run or click.get_current_context().meta.get(_SAVED_KEY):
+                raise
+            raise ChanmeshError(f"{error}; nothing was saved") from None
 
     return run_command
 
@@ -165,10 +174,38 @@ def _ask_to_save(warning: str) -> bool:
     return is_interactive() and click.confirm(f"{escape_controls(warning)} Save it?", err=True)
 
 
+async def _verify_server(client: AgentClient) -> None:
+    """Raise unless the server has the token. Another program can take the agent's port during a prompt."""
+    await client.get_band_plan()
+
+
+async def _require_whole_document(client: AgentClient) -> None:
+    """Raise if the agent has lost revisions, since the document that it shows is then not the saved one."""
+    status = await client.get_status()
+    if status.state in ("connecting", "recovering") and not status.lost_revisions:
+        await refresh_local_state(client)
+        status = await client.get_status()
+    if status.lost_revisions:
+        raise ConflictError(
+            f"the store lacks revision {status.lost_revisions[1]}: restore a newer backup, or replace the "
+            "whole document with `chanmesh apply`, which needs --replace for tables"
+        )
+
+
+async def _is_saved(client: AgentClient, change: _Change) -> bool:
+    """Return whether the document is known to have `change`, after a write that got 503."""
+    try:
+        revision, saved = await client.get_document()
+    except ChanmeshError:
+        return False
+    return revision > change.revision and create_patch(saved, change.new).keys() <= {*change.kept_sections}
+
+
 async def _save_change(
     client: AgentClient, change: _Change, options: ChangeOptions, confirmed: tuple[ChangeKind, ...]
 ) -> WriteReply:
     async def write_change(is_forced: bool) -> WriteReply:
+        await _verify_server(client)
         if change.is_replacement:
             sections = {
                 name: each for name, each in asdict(change.new).items() if name not in change.kept_sections
@@ -216,6 +253,7 @@ async def _try_change(client: AgentClient, change: _Change, options: ChangeOptio
     if answer.disclosures and is_interactive() and not options.is_local:
         question = f"Asking the neighbours shows {'; '.join(answer.disclosures)}. Ask them?"
         if click.confirm(escape_controls(question), err=True):
+            await _verify_server(client)
             answer = await run_what_if(disclose=True)
     if options.is_json:
         summary = {"operator": client.operator, "revision": change.revision, "saved": False}
@@ -245,7 +283,7 @@ async def submit_change(
     After a save with a warning, `refresh_input` returns whether `edit` was outdated and has to be repeated.
     """
     consent_changes: tuple[ConsentChange, ...] = ()
-    if_revision = options.if_revision
+    if_revision, context = options.if_revision, click.get_current_context()
     for attempt_number in range(1, MAX_WRITE_ATTEMPT_COUNT + 1):
         revision, old = await client.get_document()
         if if_revision not in (None, revision):
@@ -259,15 +297,28 @@ async def submit_change(
             if is_saving:
                 reply = await _save_change(client, change, options, confirmed)
                 revision, consent_changes = reply.revision, reply.changes
+                context.meta[_SAVED_KEY] = True
                 if reply.warning and refresh_input is not None and await refresh_input():
                     if attempt_number == MAX_WRITE_ATTEMPT_COUNT:
                         raise UndecidedError(f"revision {revision} is saved. {reply.warning}")
                     if_revision = None if if_revision is None else revision
                     continue
+            else:
+                await _require_whole_document(client)
+                context.meta[_SAVED_KEY] = True
             break
         except RevisionMismatchError:
             if attempt_number == MAX_WRITE_ATTEMPT_COUNT:
                 raise
+        except ConflictError:
+            if not is_replacement:
+                await _require_whole_document(client)
+            raise
+        except UndecidedError as error:
+            if not (context.meta.get(_SAVED_KEY) or await _is_saved(client, change)):
+                raise ChanmeshError(str(error)) from None
+            context.meta[_SAVED_KEY] = True
+            raise
     if not options.is_json:
         _print_change(change, consent_changes)
         print_line(f"Saved revision {revision}." if is_saving else f"No change: revision {revision} stays.")

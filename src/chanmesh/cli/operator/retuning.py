@@ -4,8 +4,9 @@ from collections.abc import Mapping
 
 import click
 
+from chanmesh.cli.operator.assignments import read_last_known
 from chanmesh.cli.operator.changes import ChangeOptions, add_change_options, submit_change
-from chanmesh.cli.operator.connection import pass_client
+from chanmesh.cli.operator.connection import REFRESH_TIMEOUT_S, pass_client
 from chanmesh.cli.operator.files import add_comma_option
 from chanmesh.cli.operator.output import print_line
 from chanmesh.cli.parameters import Command
@@ -79,7 +80,7 @@ async def set_command(
 @pass_client
 async def lock_command(client: AgentClient, cells: tuple[str, ...], options: ChangeOptions) -> ExitCode:
     """Keep cells on their channels in force. A change that needs to move one is unsatisfiable."""
-    in_force = dict((await client.get_assignment()).channels or {})
+    in_force = dict((await read_last_known(client, REFRESH_TIMEOUT_S)).channels or {})
 
     def edit_document(saved: Document) -> Document:
         channels = find_start_values(saved, in_force)
