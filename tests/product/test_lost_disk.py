@@ -48,7 +48,7 @@ def test_restored_agent_never_acknowledges_a_revision_number_twice(live, monkeyp
     live.run_coroutine(live.cooperative.stop_replica())
     alder.run_command("restore old.backup --force")
     alder.start_agent(is_connected=False)
-    assert "nothing was saved" in alder.apply_document("", 4, cells={"z": {"channels": [3]}})
+    assert "nothing was saved" in alder.apply_document("", 1, cells={"z": {"channels": [3]}})
     monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 30.0)
     live.run_coroutine(live.cooperative.start_replica())
     assert "Saved revision 3" in alder.apply_document(cells={"z": {"channels": [3]}})
