@@ -179,6 +179,8 @@ class AttemptDecider:
                     sessions[operator].stale_votes.append(vote.number)
             # The sync that names a revision also reports which proofs that revision invalidates.
             is_reported = vote.revision.number <= sync.saved.number and sync.band_plan_version >= plan_version
+            # The radios of an offline member stay on their channels, whatever it has voted for.
+            is_admissible &= operator in sessions or not vote.is_locking or self._registry.header.is_held
             is_admissible = is_admissible and is_reported and self._rule.is_admissible(operator, vote)
         if stale:
             self._sessions.add_recipients(stale)

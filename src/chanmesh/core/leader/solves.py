@@ -1,9 +1,9 @@
 """Opens and retries the global attempt, which carries on whatever happens to single members.
 
-The vote of a member that disconnects or restarts stays valid, because it is on that member's disk. A member
-whose vote is still needed, and that cannot give it, is *detached*: it leaves the attempt for good, and its
-neighbours search on with its committed channels fixed. Those of all detached members extend to a solution,
-namely the committed one.
+The vote of a member that disconnects or restarts stays valid, because it is on that member's disk. If it
+retunes a cell, it commits only once the member is back. A member that is still needed, and that does not
+return, is *detached*: it leaves the attempt for good, and its neighbours search on with its committed
+channels fixed. Those of all detached members extend to a solution, namely the committed one.
 """
 
 from collections.abc import Iterable
@@ -95,7 +95,7 @@ class SolveScheduler:
             due += [
                 name
                 for name, since in self._offline_since.items()
-                if since <= before and (name not in attempt.votes or self._settled_at <= before)
+                if since <= before and (self._needs_return(attempt, name) or self._settled_at <= before)
             ]
         # A new leader does not know a member that was removed, and whose neighbours still wait for it.
         accepts_unknown = len(attempt.detached) < MAX_UNKNOWN_COUNT
@@ -108,6 +108,10 @@ class SolveScheduler:
         if self._needs_broadcast and now >= self._broadcast_at:
             self._needs_broadcast, self._broadcast_at = False, now + MIN_BROADCAST_INTERVAL_S
             self._sessions.add_recipients(self._sessions.sessions, is_broadcast=True)
+
+    def _needs_return(self, attempt: OpenAttempt, operator: str) -> bool:
+        vote = attempt.votes.get(operator)
+        return vote is None or (vote.is_locking and not self._registry.header.is_held)
 
     def _detach_member(self, attempt: OpenAttempt, operator: str, needs_broadcast: bool) -> None:
         attempt.detached[operator] = None
