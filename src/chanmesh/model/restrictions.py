@@ -14,6 +14,7 @@ from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
 from chanmesh.model.rules import Forbidden, Rule
 
+BAND_PLAN_RULE_PREFIX = "band plan for "
 _NO_VALUES: Mapping[str, int] = {}
 
 
@@ -39,7 +40,7 @@ def apply_band_plan(
     rules: dict[str, Rule] = {}
     for name, cell in document.cells.items() if withdrawn else ():
         if channels := withdrawn.intersection(cell.channels) - {held.get(name)}:
-            rule_name = f"band plan for {name}"
+            rule_name = BAND_PLAN_RULE_PREFIX + name
             while rule_name in document.rules or rule_name in rules:
                 rule_name += "'"
             rules[rule_name] = Forbidden((name,), tuple((channel,) for channel in sorted(channels)))

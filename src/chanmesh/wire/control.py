@@ -110,6 +110,8 @@ class ProofReport(Struct, frozen=True, array_like=True, gc=False):
     is_root: bool
     """The sender derived the empty nogood."""
     audit: AuditResult | None
+    uses_band_plan: bool = True
+    """A later plan may end the proof. Releases before 0.6.0 do not say."""
 
 
 class StateSummary(Struct, frozen=True, array_like=True, gc=False):

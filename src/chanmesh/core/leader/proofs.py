@@ -19,6 +19,7 @@ from chanmesh.wire.control import (
     ProofNotice,
     ProofReport,
     Revision,
+    Sync,
 )
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND, AttemptId
 
@@ -36,6 +37,11 @@ class ProofTable:
         self._notified: dict[str, None] = {}
         self._reports: tuple[object, dict[int, ProofReport]] = ((), {})
         """The reports of one sync, and their index. A hub's sync has one for each refuted neighbour."""
+        self._plan_version = 0
+        self._unchecked: set[int] = set()
+        """The proofs that a participant has yet to check against the present band plan."""
+        self._paused_exclusions: dict[int, dict[str, bytes]] = {}
+        """The content for `ProofRecord.paused`. A new leader lacks it, so neighbours list `owner/*`."""
         self.audit: RepeatedAudit | None = None
         self.is_changed = True
         for proof in self.proofs.values():
@@ -79,6 +85,8 @@ class ProofTable:
         audits = {name: (sync.boot_id, digests[name]) for name, sync in syncs.items() if sync}
         proof = ProofRecord(attempt, depth, {}, audits)
         proof.members = {name: self._get_role(name, proof) for name in digests}
+        for name in digests:
+            self._update_plan_version(name, proof)
         return proof
 
     def list_relaxations(self, attempt: AttemptId, digests: Mapping[str, bytes]) -> tuple[str, ...]:
@@ -94,12 +102,40 @@ class ProofTable:
         self._index_proof(proof)
         return self._save_proof(proof)
 
+    def _find_report(self, sync: Sync, proof: ProofRecord) -> ProofReport | None:
+        if self._reports[0] is not sync.proofs:
+            self._reports = (sync.proofs, {each.attempt: each for each in sync.proofs})
+        return self._reports[1].get(proof.attempt.number)
+
+    def _update_plan_version(self, operator: str, proof: ProofRecord) -> bool:
+        """Return whether `operator` has reported on `proof` for a newer band plan, and the proof uses it."""
+        sync = self._sessions.find_sync(operator)
+        if sync is None or sync.band_plan_version <= proof.plan_versions.get(operator, 0):
+            return False
+        report = self._find_report(sync, proof)
+        if operator not in proof.plan_versions and not (report and report.uses_band_plan):
+            return False
+        proof.plan_versions[operator] = sync.band_plan_version
+        return True
+
+    def _list_outdated_members(self, proof: ProofRecord) -> list[str]:
+        return [name for name, each in proof.plan_versions.items() if each < self._sessions.band_plan_version]
+
+    def apply_band_plan_version(self) -> None:
+        """Remove the proofs that use an earlier band plan at an offline member, which cannot check them."""
+        if self._plan_version != self._sessions.band_plan_version:
+            self._plan_version, self._unchecked = self._sessions.band_plan_version, set(self.proofs)
+        for number in sorted(self._unchecked):
+            if not (names := self._list_outdated_members(self.proofs[number])):
+                self._unchecked.remove(number)
+                self.is_changed = True
+            elif not all(map(self._sessions.find_sync, names)):
+                self.remove_proof(number)
+
     def _get_role(self, operator: str, proof: ProofRecord) -> tuple[ProofRole, Revision]:
         if (sync := self._sessions.find_sync(operator)) is None:
             return ProofRole.VOID, NO_REVISION
-        if self._reports[0] is not sync.proofs:
-            self._reports = (sync.proofs, {each.attempt: each for each in sync.proofs})
-        report = self._reports[1].get(proof.attempt.number)
+        report = self._find_report(sync, proof)
         is_first_round = report and report.audit and report.audit.round == FIRST_AUDIT_ROUND
         if is_first_round and sync.boot_id != proof.audits.get(operator, _NO_AUDIT)[0]:
             report = None  # A restart lost the accepted core, and a repeated request has started another.
@@ -114,6 +150,8 @@ class ProofTable:
         session = self._sessions.sessions[operator]
         for number in self.list_proofs(operator):
             proof = self.proofs[number]
+            if self._update_plan_version(operator, proof):
+                self.proofs.put(number, proof)
             old, new = proof.members[operator], self._get_role(operator, proof)
             if old != new and (session.is_confirmed or (old[0], new[0]) not in _CHANGES_BY_OLD_SYNC):
                 proof.members[operator] = new
@@ -122,6 +160,8 @@ class ProofTable:
 
     def remove_proof(self, number: int) -> None:
         self.notices.pop(number, None)
+        self._paused_exclusions.pop(number, None)
+        self._unchecked.discard(number)
         for operator in self.proofs[number].members:
             del self._by_member[operator][number]
             self._notified[operator] = None
@@ -129,6 +169,8 @@ class ProofTable:
         self.is_changed = True
 
     def _index_proof(self, proof: ProofRecord) -> None:
+        if self._list_outdated_members(proof):
+            self._unchecked.add(proof.attempt.number)
         for operator in proof.members:
             self._by_member[operator][proof.attempt.number] = None
 
@@ -144,6 +186,7 @@ class ProofTable:
         """Give the registry the revisions that are refuted now. Return the members whose proofs changed."""
         registry, refuted, self.is_changed = self._registry, self.find_refuted(), False
         for operator in [name for name in registry.refuted if name not in refuted]:
+            self._pause_refutation(operator)
             registry.set_refuted(operator, NO_REVISION, {})
         for operator, revision in refuted.items():
             self._publish_exclusions(operator, revision)
@@ -153,6 +196,19 @@ class ProofTable:
                 self._notified.update(dict.fromkeys(proof.members))
         notified, self._notified = self._notified, {}
         return list(notified)
+
+    def _list_failed_alone(self, owner: str) -> list[int]:
+        return [
+            each for each in self.list_proofs(owner) if verdicts.list_owners(self.proofs[each]) == [owner]
+        ]
+
+    def _pause_refutation(self, owner: str) -> None:
+        """Keep the exclusions of `owner` with its proofs, which may stand again while it is offline."""
+        exclusions = dict(self._registry.exclusions.get(owner, {}))
+        for number in self._list_failed_alone(owner):
+            proof, self._paused_exclusions[number] = self.proofs[number], exclusions
+            proof.paused = (self._registry.refuted[owner], tuple(exclusions))
+            self.proofs.put(number, proof)
 
     def _publish_exclusions(self, owner: str, revision: Revision) -> None:
         """A refuted `owner` can learn further keys, forget some in a restart, or regain its state."""
@@ -172,10 +228,12 @@ class ProofTable:
         A proof with several owners may stand because of one of them. An owner that may still commit together
         with other saved revisions is therefore not refuted.
         """
+        waiting = {name for number in self._unchecked for name in verdicts.list_owners(self.proofs[number])}
         failing = {
             name: each
             for name, each in verdicts.find_failing_alone(self.proofs.values()).items()
-            if self._registry.refuted.get(name) == each or self._find_exclusions(name, each) is not None
+            if self._registry.refuted.get(name) == each
+            or (name not in waiting and self._find_exclusions(name, each) is not None)
         }
         refuted = verdicts.find_refuted(self.proofs.values(), failing)
         remaining = CombinationFinder(self.proofs.values()).remove_combinable(refuted)
@@ -184,4 +242,7 @@ class ProofTable:
     def _find_exclusions(self, owner: str, revision: Revision) -> dict[str, bytes] | None:
         """They are the difference of the saved revision from the one that `owner` believes to be in force."""
         sync, state_epoch = self._sessions.find_sync(owner), self._registry.get_record(owner).state_epoch
+        for number in () if sync else self._list_failed_alone(owner):
+            if (paused := self.proofs[number].paused) is not None and paused[0] == revision:
+                return self._paused_exclusions.get(number) or dict.fromkeys(paused[1], b"")
         return sync.exclusions if sync and (sync.saved, sync.state_epoch) == (revision, state_epoch) else None

@@ -88,6 +88,10 @@ class ProofRecord(Struct, array_like=True):
     """Each participant's role, with the saved revision of an owner."""
     audits: dict[str, tuple[int, bytes]] = {}
     """The `boot_id` and the digest of each participant's report that the audit ended with."""
+    plan_versions: dict[str, int] = {}
+    """For each participant whose entries include the band plan: the version that it last reported for."""
+    paused: tuple[Revision, tuple[str, ...]] | None = None
+    """The only owner's revision whose refutation a pending relaxation ended, and who had its exclusions."""
 
 
 def format_log_key(operator: str, epoch: int) -> str:

@@ -226,6 +226,7 @@ class Leader:
             self._joint.on_attempt_closed(attempt, closure, now)
             self._on_attempt_closed(attempt, closure.outcome, now)
         self._attempts.closed.clear()
+        self._proofs.apply_band_plan_version()
         if self._proofs.is_changed:
             sessions.add_recipients(self._proofs.publish_refuted())
             self._joint.open_joint_attempts(now)
