@@ -22,7 +22,7 @@ class Build(Struct, frozen=True, array_like=True, gc=False):
         return f"levels {self.min_level} to {self.max_level}"
 
 
-_BUILD = Build("0.6.0", 5, 5)
+_BUILD = Build("0.6.0", 5, 6)
 
 
 def get_build() -> Build:

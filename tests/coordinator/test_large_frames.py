@@ -18,7 +18,8 @@ def test_full_logs_of_co_hosted_members_are_sent_in_frames_within_the_limit(tmp_
     revocations = ReplicaRevocations(tmp_path / "revocations", pki.Authority.create())
     router = Router(revocations, ReplicaBandPlan(tmp_path / "band-plan"), Counter())
     router.open_uplink("replica", lambda event: None)
-    host = Host(Mock(), Mock(), sessions=set("abcde"))
+    connection = Mock(is_closed=False, buffered_bytes=0, max_frame_bytes=ConnectionOptions().max_frame_bytes)
+    host = Host(connection, Mock(), sessions=set("abcde"))
     router.routes = dict.fromkeys(host.sessions, host)
     entry = LogEntry(1, link_updates={"hub": bytes(DEFAULT_LEADER_OPTIONS.max_log_bytes)})
     messages = [(name, Update(1, (1, 1), 1, 1, 1, entries=(entry,) * (name != "b"))) for name in "abcde"]

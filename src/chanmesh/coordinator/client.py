@@ -13,6 +13,7 @@ from chanmesh.backoff import Backoff
 from chanmesh.coordinator import wire
 from chanmesh.coordinator.load_report import LoadMeter
 from chanmesh.coordinator.member_files import MemberFiles
+from chanmesh.coordinator.outbox import AgentMessageOutbox
 from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.refusals import reject_build, reject_expired, reject_revoked
 from chanmesh.coordinator.replica_dialler import ReplicaDialler
@@ -112,6 +113,8 @@ class ControlClient:
         self._leaderless_count = 0
         self._task: asyncio.Task[None] | None = None
         self._connection: Connection | None = None
+        self._outbox: AgentMessageOutbox | None = None
+        self._fragments = wire.FragmentBuffer()
         self._connection_error = ""
         self._required_build: Build | None = None
         """The levels that the coordinator accepts, while this build supports none of them."""
@@ -203,6 +206,7 @@ class ControlClient:
     async def _serve_connection(self, connection: Connection) -> Connection:
         """Raise OSError when `connection` ends. After a `wire.Move`, return one to another replica."""
         self._connection, self.replica_address, self._challenge = connection, self._dialler.address, b""
+        self._outbox, self._fragments = AgentMessageOutbox(connection), wire.FragmentBuffer()
         self._is_leaving, self._extra_timeout_s = asyncio.Event(), 0
         self._reset_failover_timeout()
         try:
@@ -217,7 +221,7 @@ class ControlClient:
             raise ConnectionError(connection.close_reason)
         finally:
             connection.close()
-            self._connection = None
+            self._connection = self._outbox = None
             self._end_sessions()
 
     def _record_failure(self, address: str, error: OSError) -> None:
@@ -276,6 +280,9 @@ class ControlClient:
                 for operator, message in messages:
                     if operator in self._sessions:
                         self._listener.on_leader_message(operator, message)
+            case wire.Fragment() as fragment:
+                if content := self._fragments.add_fragment(fragment):
+                    self._handle_frame(content)
             case wire.DirectoryChanges(entries):
                 self._update_entries(entries)
             case wire.Opened(operators):
@@ -373,6 +380,8 @@ class ControlClient:
             self._reset_failover_timeout()
         operators, self._sessions = self._sessions, set()
         self._unsent_messages.clear()
+        if self._outbox is not None:
+            self._outbox.discard_waiting()
         for operator in operators:
             self._listener.on_session_lost(operator)
 
@@ -390,8 +399,8 @@ class ControlClient:
         self._is_flush_scheduled = False
         messages, self._unsent_messages = self._unsent_messages, []
         names, self._unsent_watches = self._unsent_watches, []
-        for start in range(0, len(messages), wire.MAX_ITEMS_PER_FRAME):
-            self._send_frame(wire.Send(messages[start : start + wire.MAX_ITEMS_PER_FRAME]))
+        if self._outbox is not None:
+            self._outbox.push_messages(messages)
         for start in range(0, len(names), wire.MAX_ITEMS_PER_FRAME):
             self._send_frame(wire.Watch(names[start : start + wire.MAX_ITEMS_PER_FRAME]))
         if self._connection is not None:

@@ -143,6 +143,7 @@ class HostSession:
         self._challenge = secrets.token_bytes(32)
         self._limit = RateLimit(limits.MAX_CONTROL_MESSAGE_RATE)
         self._unverified_count = 0
+        self._fragments = wire.FragmentBuffer()
         host.connection.set_options(HOST_OPTIONS)
         self._router.hosts.add(host)
         host.send(wire.Challenge(self._challenge, self._router.revocations.digest))
@@ -153,6 +154,10 @@ class HostSession:
             case wire.Send(messages):
                 self._enforce_rate_limit(len(messages))
                 self._router.relay_messages(host, messages)
+            case wire.Fragment() as fragment:
+                self._enforce_rate_limit(1)
+                if content := self._fragments.add_fragment(fragment):
+                    self._relay_reassembled(decode_host_frame(content))
             case wire.Watch(names):
                 self._enforce_rate_limit(len(names) * _WATCH_COST)
                 self._router.add_watches(host, names)
@@ -199,6 +204,12 @@ class HostSession:
             except pki.CertificateError as error:
                 self._router.refuse_claim(host, wire.Rejected(claim.operator, "invalid", str(error)))
         self._limit.rate = limits.MAX_CONTROL_MESSAGE_RATE * max(len(host.claims), 1)
+
+    def _relay_reassembled(self, frame: wire.HostFrame) -> None:
+        if not isinstance(frame, wire.Send):
+            raise PeerProtocolError(f"the fragments hold a {type(frame).__name__} frame, expected Send")
+        self._enforce_rate_limit(len(frame.messages))
+        self._router.relay_messages(self.host, frame.messages)
 
     def _queue_registration(self, registration: wire.Register) -> None:
         self._enforce_rate_limit(len(registration.claims) * _WATCH_COST)

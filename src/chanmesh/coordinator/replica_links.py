@@ -6,8 +6,11 @@ from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from typing import NamedTuple, Self
 
+import msgspec
+
 from chanmesh.coordinator import uplink, wire
 from chanmesh.coordinator.leadership import Leadership, ReplicaLink
+from chanmesh.coordinator.outbox import UpdateOutbox
 from chanmesh.coordinator.router import Router
 from chanmesh.errors import ChanmeshError
 from chanmesh.net import pki
@@ -50,9 +53,13 @@ class LeaderAddress(NamedTuple):
 class _RemoteDownlink:
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
+        self._outbox = UpdateOutbox(
+            connection, lambda items: uplink.Publication(messages=items), wire.MAX_ITEMS_PER_FRAME
+        )
 
     def publish(self, publication: uplink.Publication) -> None:
-        wire.send_frame(self._connection, publication)
+        wire.send_frame(self._connection, msgspec.structs.replace(publication, messages=[]))
+        self._outbox.push_messages(publication.messages)
         self._connection.flush()
 
 

@@ -11,6 +11,7 @@ import msgspec
 
 from chanmesh.coordinator import admin, balancing, uplink, wire
 from chanmesh.coordinator.band_plan_file import ReplicaBandPlan
+from chanmesh.coordinator.outbox import DeliveryOutbox
 from chanmesh.coordinator.policy import Policy
 from chanmesh.coordinator.refusals import reject_build, reject_duplicate, reject_replaced, reject_revoked
 from chanmesh.coordinator.relay_queue import RelayQueue
@@ -47,6 +48,10 @@ class Host:
     is_asked_to_move: bool = False
     policy: Policy | None = None
     """The last one that the host was sent."""
+    outbox: DeliveryOutbox = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.outbox = DeliveryOutbox(self.connection, _MESSAGES_PER_FRAME)
 
     def send(self, frame: wire.ReplicaFrame) -> None:
         wire.send_frame(self.connection, frame)
@@ -99,6 +104,7 @@ class Router:
         for host in self.hosts:
             if host.sessions:
                 host.sessions.clear()
+                host.outbox.discard_waiting()
                 host.send(wire.LeaderLost())
         for future in self._calls.values():
             if not future.done():
@@ -339,6 +345,7 @@ class Router:
                     host.send(wire.Revocations(self.revocations.entries))
                 self._start_watches(host, list(host.watched))
             host.sessions.update(operators)
+            host.outbox.reset_ranges(operators)
             host.send(wire.Opened(operators))
 
     def _start_watches(self, host: Host, names: list[str]) -> None:
@@ -372,7 +379,6 @@ class Router:
             if host is not None and item[0] in host.sessions:
                 batches[host].append(item)
         for host, batch in batches.items():
-            for start in range(0, len(batch), _MESSAGES_PER_FRAME):
-                wire.send_deliveries(host.connection, batch[start : start + _MESSAGES_PER_FRAME])
+            host.outbox.push_messages(batch)
             host.connection.flush()
         self._counters["delivered_messages"] += len(messages)

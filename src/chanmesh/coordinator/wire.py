@@ -14,7 +14,7 @@ from msgspec import Meta, Struct
 
 from chanmesh import limits
 from chanmesh.coordinator.policy import Policy
-from chanmesh.errors import InputError
+from chanmesh.errors import InputError, PeerProtocolError
 from chanmesh.model.connectivity import RefusalKind
 from chanmesh.net.connection import Connection, parse_address
 from chanmesh.net.revocations import Revocation
@@ -28,7 +28,8 @@ PublicKey = Annotated[bytes, Meta(min_length=32, max_length=32)]
 MAX_CLAIMS_PER_FRAME = 64
 MAX_ITEMS_PER_FRAME = 2_000
 
-_MAX_DELIVERY_BYTES = 1 << 20
+_FRAGMENT_BYTES = 1 << 20
+_FRAGMENT_PROTOCOL_VERSION = 6
 _MAX_ADDRESS_COUNT = 256
 _HOST = re.compile(r"[\w:%-]{1,63}(\.[\w:%-]{1,63})*\.?", re.ASCII)
 
@@ -102,8 +103,25 @@ class Revocations(Struct, array_like=True, tag=9):
     entries: dict[Name, Revocation]
 
 
+class Fragment(Struct, array_like=True, tag=12):
+    """A part of an encoded `Send` or `Deliver` above the frame limit. Other frames may come between parts."""
+
+    content: bytes
+    is_last: bool
+
+
 HostFrame = (
-    Register | Send | Watch | Load | Renew | Leave | FetchAuthority | Enrol | RequestConnection | Revocations
+    Register
+    | Send
+    | Watch
+    | Load
+    | Renew
+    | Leave
+    | FetchAuthority
+    | Enrol
+    | RequestConnection
+    | Revocations
+    | Fragment
 )
 
 
@@ -184,6 +202,7 @@ ReplicaFrame = (
     | Revocations
     | ConnectionRequested
     | Move
+    | Fragment
 )
 
 encode_frame = msgspec.msgpack.Encoder().encode
@@ -203,22 +222,41 @@ def validate_addresses(addresses: Sequence[str]) -> None:
 
 def send_frame(connection: Connection, frame: object) -> None:
     """Send `frame` or close the connection, because the receiver learns of a loss only by reconnecting."""
-    _send_encoded(connection, encode_frame(frame))
+    send_encoded_frame(connection, encode_frame(frame))
 
 
-def send_deliveries(connection: Connection, messages: list[tuple[str, LeaderMessage]]) -> None:
-    """Send `messages` in one `Deliver`, or in several if they are large. Each can hold a whole log."""
-    data = encode_frame(Deliver(messages))
-    if len(data) <= _MAX_DELIVERY_BYTES or len(messages) == 1:
-        _send_encoded(connection, data)
-    else:
-        send_deliveries(connection, messages[: len(messages) // 2])
-        send_deliveries(connection, messages[len(messages) // 2 :])
-
-
-def _send_encoded(connection: Connection, data: bytes) -> None:
+def send_encoded_frame(connection: Connection, data: bytes) -> None:
     try:
         if not connection.send(data):
             connection.close("the send buffer is full")
     except ValueError as error:
         connection.close(str(error))
+
+
+def split_frame(data: bytes, protocol_version: int) -> list[Fragment]:
+    """Raise ValueError if a receiver at `protocol_version` would refuse the fragments of `data`."""
+    if protocol_version < _FRAGMENT_PROTOCOL_VERSION:
+        raise ValueError(f"a message of {len(data)} bytes needs release 0.6.0 or later at the receiver")
+    if len(data) > limits.MAX_CONTROL_MESSAGE_BYTES:
+        raise ValueError(f"a message of {len(data)} bytes exceeds {limits.MAX_CONTROL_MESSAGE_BYTES} bytes")
+    return [
+        Fragment(data[start : start + _FRAGMENT_BYTES], start + _FRAGMENT_BYTES >= len(data))
+        for start in range(0, len(data), _FRAGMENT_BYTES)
+    ]
+
+
+class FragmentBuffer:
+    """Reassembles the fragments of one connection."""
+
+    def __init__(self) -> None:
+        self._content = bytearray()
+
+    def add_fragment(self, fragment: Fragment) -> bytes:
+        """Return the frame that `fragment` completes, which is empty before the last fragment."""
+        if len(self._content) + len(fragment.content) > limits.MAX_CONTROL_MESSAGE_BYTES:
+            raise PeerProtocolError(f"a message exceeds {limits.MAX_CONTROL_MESSAGE_BYTES} bytes")
+        self._content += fragment.content
+        if not fragment.is_last:
+            return b""
+        content, self._content = self._content, bytearray()
+        return bytes(content)

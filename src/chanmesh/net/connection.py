@@ -143,6 +143,10 @@ class Connection(asyncio.Protocol):
         return bool(self.peer_build.max_level) and not self.protocol_version
 
     @property
+    def max_frame_bytes(self) -> int:
+        return self._options.max_frame_bytes
+
+    @property
     def buffered_bytes(self) -> int:
         """What `send` has accepted and the socket has not."""
         return 0 if self.is_closed else self._unsent_bytes + self._transport.get_write_buffer_size()

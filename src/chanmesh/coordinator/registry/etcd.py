@@ -42,12 +42,15 @@ _MAX_LOG_ENTRY_COUNT = 1_000
 _REWRITE_RATIO = 0.5
 """Old bytes rewritten for each new byte. The log then holds at most about three times the state."""
 _COMPACTION_INTERVAL_BYTES = 16 * 2**20
-_PAGE_KEY_COUNT = 256
+_PAGE_KEY_COUNT = 64
+"""etcd builds a whole page in memory before it replies, and so many chunks are 32 MiB."""
 _MIN_PAGE_KEY_COUNT = 7
 """So many chunks fit in 4 MiB, the largest reply that the gateway of some etcd 3.4 releases relays."""
 _RENEWAL_INTERVAL_S = 0.5
 _REQUEST_DEADLINE_S = 6.0
 """Outlasts an election in etcd, and ends the term of a leader that is cut off from it."""
+_MIN_UPLOAD_BYTES_PER_S = 8 * 2**10
+"""A write's deadline grows with its size. The renewal of the lease still detects a partition."""
 
 _entry_decoder = msgspec.msgpack.Decoder(dict[str, bytes | None])
 
@@ -204,12 +207,11 @@ class EtcdLease:
             request = {"key": key, "range_end": end_key, "limit": key_count, "revision": revision}
             try:
                 reply = await self._call("kv/range", request, timeout_s=3.0)
-            except EtcdRefusalError:
+            except RegistryError:
                 if key_count <= _MIN_PAGE_KEY_COUNT:
                     raise
-                key_count = _MIN_PAGE_KEY_COUNT
+                key_count = max(key_count // 4, _MIN_PAGE_KEY_COUNT)
                 continue
-            key_count = min(2 * key_count, _PAGE_KEY_COUNT)
             for pair in reply.get("kvs", ()):
                 key = b64decode(pair["key"])
                 chunks.setdefault(key.rpartition(b"/")[0], []).append(b64decode(pair["value"]))
@@ -270,7 +272,8 @@ class EtcdLease:
             "success": operations,
             "failure": [{"request_range": {"key": self._head_key}}],
         }
-        reply = await self._call("kv/txn", transaction)
+        value_bytes = sum(len(each["request_put"]["value"]) for each in operations if "request_put" in each)
+        reply = await self._call("kv/txn", transaction, upload_s=value_bytes / _MIN_UPLOAD_BYTES_PER_S)
         if not reply.get("succeeded"):
             pairs = reply["responses"][0]["response_range"].get("kvs")
             if not pairs or b64decode(pairs[0]["value"]) != new_head_value:
@@ -284,6 +287,8 @@ class EtcdLease:
         except RegistryError as error:
             logger.warning("etcd compaction failed", extra={"error": str(error)})
 
-    async def _call(self, method: str, request: dict[str, Any], timeout_s: float = 1.0) -> dict[str, Any]:
-        deadline = asyncio.get_running_loop().time() + _REQUEST_DEADLINE_S
+    async def _call(
+        self, method: str, request: dict[str, Any], timeout_s: float = 1.0, upload_s: float = 0.0
+    ) -> dict[str, Any]:
+        deadline = asyncio.get_running_loop().time() + _REQUEST_DEADLINE_S + upload_s
         return await self._gateway.call_until(deadline, method, request, timeout_s)

@@ -51,15 +51,21 @@ class EtcdGateway:
         await self._session.close()
 
     async def call(self, method: str, request: dict[str, Any], timeout_s: float) -> dict[str, Any]:
-        """Send one request. After a failure, whose outcome is unknown, the next call uses another member."""
+        """Send one request. After a failure, whose outcome is unknown, the next call uses another member.
+
+        `timeout_s` bounds the wait for each part of the reply, so a large one can arrive over a slow link.
+        """
         index, error_type = self._index, RegistryError
         url = f"{self._urls[index]}/v3/{method}"
         try:
             async with (
-                asyncio.timeout(timeout_s),
+                asyncio.timeout(timeout_s) as timeout,
                 self._session.post(url, data=msgspec.json.encode(request)) as response,
             ):
-                content = await response.read()
+                content = bytearray()
+                async for chunk in response.content.iter_any():
+                    content += chunk
+                    timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
                 # A missing lease also has the status 404.
                 if response.status == 404 and b"etcdserver:" not in content:
                     raise aiohttp.ClientError("HTTP 404; set `enable-grpc-gateway: true` in etcd's file")
