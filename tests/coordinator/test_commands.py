@@ -71,7 +71,7 @@ def test_policy_commands_show_what_they_published(shell):
     shell.run(*shell.run("cooperative", "invite", "relay1").stdout.split()[-2:], "--data-dir", "relay1")
     assert "relay1" in shell.run("cooperative", "members", "--condition", "never_started").stdout
     assert shell.read_json("cooperative", "relays", "relay1") == ["relay1"]
-    level = shell.read_json("cooperative", "feature-level")["feature_level"]
+    level = shell.read_json("cooperative", "feature-level")["max_feature_level"]
     assert "upgrade" in shell.run("cooperative", "feature-level", str(level + 1), exit_codes=(1,)).stderr
     assert "rotating to number 2" in shell.run("cooperative", "rotate-ca", "start").stdout
     shell.run("cooperative", "rotate-ca", "finish", exit_codes=(1,))

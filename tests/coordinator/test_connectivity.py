@@ -10,6 +10,7 @@ from chanmesh.coordinator.replica_links import LeaderAddress
 from chanmesh.net import pki
 from chanmesh.net.connection import connect
 from chanmesh.net.revocations import Revocation, encode_statement
+from chanmesh.versions import get_build
 from tests.coordinator.helpers import (
     Cooperative,
     create_document,
@@ -55,7 +56,7 @@ async def test_agent_below_the_feature_level_loses_its_session_and_is_told_why(t
         host = await start_agent_host(cooperative, cooperative.provision("alder"))
         await wait_for_state(host, "alder", "connected")
         replica = cooperative.replicas[0]
-        level = replica.router.policy.feature_level + 1
+        level = get_build().max_level + 1
         replica.router.publish(uplink.Publication(policy=replace(replica.router.policy, feature_level=level)))
         assert f"requires level {level}; upgrade" in await wait_for_state(host, "alder", "outdated")
         await wait_until(lambda: replica.counters["refused_claims"])

@@ -86,7 +86,7 @@ async def test_feature_level_names_the_member_that_it_leaves_behind(tmp_path, mo
         await cooperative.start_replica()
         await cooperative.connect_host(cooperative.provision("birch"))
         status = await cooperative.client.get_status()
-        assert status.feature_level == status.max_feature_level == BUILD.max_level
+        assert (status.feature_level, status.max_feature_level) == (BUILD.min_level, BUILD.max_level)
         with pytest.raises(ConflictError, match=": alder; with --force"):
             await cooperative.client.raise_feature_level(NEXT_BUILD.max_level)
         await cooperative.client.raise_feature_level(NEXT_BUILD.max_level, is_forced=True)
