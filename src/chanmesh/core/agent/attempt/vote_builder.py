@@ -10,11 +10,30 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay, TentativeLink
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
-from chanmesh.core.agent.link.sealing import seal_link_update
-from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, build_end, compute_link_digest
+from chanmesh.core.agent.link.sealing import UNSEALED_UPDATE, seal_link_update
+from chanmesh.core.agent.link.state import (
+    UNKNOWN_END,
+    Link,
+    LinkEnd,
+    build_end,
+    compute_link_digest,
+    map_values,
+)
 from chanmesh.core.agent.storage.rows import Candidate, LinkChange
-from chanmesh.wire.control import LinkVote, Revision, SkipReason, Vote
+from chanmesh.wire.control import LinkVote, Presence, Revision, SkipReason, Vote
 from chanmesh.wire.peer import DIGEST_MODULUS, AttemptKind
+
+
+def _removes_only_constraints(old: LinkEnd, new: LinkEnd) -> bool:
+    """Return whether `new` is `old` without some own constraints, and without the cells that those shared."""
+    before, after = old.declaration, new.declaration
+    return (
+        set(after.constraints) < set(before.constraints)
+        and map_values(new).items() <= map_values(old).items()
+        and after.accepted == before.accepted
+        and set(after.cells) - set(after.restricted) == set(before.cells) - set(before.restricted)
+        and not after.is_suspended
+    )
 
 
 class VoteBuilder:
@@ -116,11 +135,18 @@ class VoteBuilder:
                 may_be_lost = committed.is_in_force and self._context.peers.is_unrecorded(peer)
                 self._skipped[peer] = SkipReason.UNRECORDED if may_be_lost else SkipReason.ABSENT
             return LinkChange(own) if was_named or own.declaration.cells else None
+        if self._is_removal(peer, own, base):
+            return LinkChange(own)
         # Neither the nonce, which a new disk replaces, nor a refusal affects what binds.
         kept = replace(base.own.declaration, nonce=own.declaration.nonce, declined=own.declaration.declined)
         if base.own == UNKNOWN_END or own != LinkEnd(kept, base.own.values):
             self._skipped[peer] = SkipReason.UNVERIFIED
         return None if own == base.own else LinkChange(own)
+
+    def _is_removal(self, peer: str, own: LinkEnd, base: Link) -> bool:
+        """Return whether `own` fits every end of the offline `peer` that the committed own end fits."""
+        is_offline = self._context.peers.presence.get(peer) is Presence.OFFLINE
+        return is_offline and self._context.committed.is_in_force and _removes_only_constraints(base.own, own)
 
     def _build_link_vote(self, peer: str, change: LinkChange) -> LinkVote:
         link, operator = self._overlay.links[peer], self._context.operator
@@ -131,6 +157,12 @@ class VoteBuilder:
             sealed, key = b"", self._overlay.get_recovery_key(link)
             if self._attempt.kind is not AttemptKind.WHAT_IF:
                 sealed = seal_link_update(link.base, change.own, operator, key, self._attempt.tag)
+        elif (
+            change.peer is None
+            and link.base is not None
+            and _removes_only_constraints(link.base.own, change.own)
+        ):
+            sealed = UNSEALED_UPDATE
         return LinkVote(digest, sealed, self._skipped.get(peer, SkipReason.NONE))
 
     def cast_vote(self, revision: Revision, waiting_for: tuple[str, ...]) -> Vote:

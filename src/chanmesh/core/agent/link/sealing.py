@@ -17,6 +17,8 @@ from chanmesh.wire.fields import Channel
 from chanmesh.wire.peer import Digest
 
 BLOCK_BYTES = 256
+UNSEALED_UPDATE = b"\0"
+"""Stands for the new end of a link that its sender has not verified. The receiver unverifies it too."""
 UNKNOWN_CONSENT = Declaration(bytes(16), (), ())
 """Stands for a refuted declaration of which it is only known that it has no constraint."""
 

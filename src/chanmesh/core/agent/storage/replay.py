@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import iterate_violated
-from chanmesh.core.agent.link.sealing import open_exclusion, open_link_update
+from chanmesh.core.agent.link.sealing import UNSEALED_UPDATE, open_exclusion, open_link_update
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkState, build_end
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.storage.history import Entry
@@ -142,7 +142,8 @@ class LogReplayer:
             link = open_link_update(link, sealed, peer, self._operator, old_epoch)
         except PeerProtocolError:
             link = replace(link, state=LinkState.UNVERIFIED)
-        self._counters["bad_link_update_count" if link.state else "link_update_count"] += 1
+        is_bad = link.state and sealed != UNSEALED_UPDATE
+        self._counters["bad_link_update_count" if is_bad else "link_update_count"] += 1
         self._committed.set_link(peer, link)
 
     def _commit_candidate(self, vote_id: bytes, joint: set[str], epoch: int) -> list[Move]:
