@@ -135,6 +135,50 @@ def test_refusal_of_a_backup_yields_to_the_returned_acceptance():
     assert_bound(cooperative, True)
 
 
+@pytest.mark.parametrize("offline", "bc")
+@pytest.mark.parametrize("is_applied_again", [False, True])
+def test_no_copy_undoes_a_withdrawal_while_the_replacement_waits(offline, is_applied_again):
+    other = {"c/a": create_separation("x", "c/x")}
+    neighbours = (create_document(name, [1], differs_from="a") for name in "bc")
+    cooperative = Cooperative(document := OTHER_DOCUMENT | {"accepted": ACCEPTED | other}, *neighbours)
+    store, _ = create_backups(cooperative)
+    commit_patch(cooperative, "a", {"cells": {"x": {"channels": [9], "current": None}}})
+    cooperative.stop_agent(offline)
+    restore_backups(cooperative, store)
+    save_document(cooperative, document, keeps_consent=True)
+    save_document(cooperative, document | {"accepted": other}, is_replacement=False)
+    if is_applied_again:
+        save_document(cooperative, document | {"accepted": other}, keeps_consent=True)
+    cooperative.start_agent(offline)
+    cooperative.run_for(20)
+    assert list(cooperative.agents["a"].agent.document_in_force.accepted) == ["c/a"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no remaining disk has the withdrawal")
+def test_file_without_the_section_regains_no_consent_that_a_lost_epoch_withdrew():
+    cooperative = create_cooperative(accepted=ACCEPTED)
+    cooperative.read_statuses()
+    cooperative.stop_agent("b")
+    commit_patch(cooperative, "a", {"accepted": None})
+    restore_backups(cooperative, {}, {registry_rows.RESTORED_KEY: b""})
+    save_document(cooperative, OTHER_DOCUMENT, keeps_consent=True)
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert_bound(cooperative, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running process knows of the neighbour")
+def test_restored_member_is_not_solved_beside_an_offline_neighbour_that_joined_after_both_backups():
+    cooperative = Cooperative(OTHER_DOCUMENT)
+    backups = create_backups(cooperative)
+    cooperative.add_member(create_document("b", [1], differs_from="a"))
+    commit_patch(cooperative, "a", {"accepted": ACCEPTED})
+    cooperative.stop_agent("b")
+    restore_backups(cooperative, *backups)
+    result = cooperative.read_latest("a")
+    assert (result.status, result.assignment) != ("solved", {"x": 1})
+
+
 @pytest.mark.parametrize("is_revoked", [False, True])
 def test_acceptance_of_a_backup_is_dropped_if_its_link_is_gone(is_revoked):
     cooperative = create_cooperative(accepted=ACCEPTED)

@@ -43,6 +43,20 @@ def test_refusal_of_a_backup_does_not_unbind_a_later_acceptance(operators):
     assert a.get_result().status == "solved"
 
 
+def test_latest_export_replaces_a_backup_that_has_withdrawn_consent(operators):
+    a, b = operators
+    b.run_command("accept a k --wait")
+    b.run_command("backup b.backup")
+    b.run_command("unshare y a --wait")
+    a.run_command("remove constraint k --wait")
+    export = b.read_json("get document")
+    b.stop_agent()
+    b.run_command("restore b.backup --force")
+    b.start_agent()
+    b.run_command("apply - --wait", stdin=json.dumps(export))
+    assert b.read_json("get accepted") == {}
+
+
 def test_export_after_a_withdrawal_takes_no_consent_from_an_outdated_neighbour(live, operators):
     a, b = operators
     b.run_command("accept a k --wait")

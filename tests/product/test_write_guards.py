@@ -25,9 +25,11 @@ WITHDRAWALS = {
 DECLARATION = json.dumps({"constraints": {"k": create_separation("y", "a/x")}})
 
 
-def add_neighbours(live, kind):
-    b = live.add_operator("b", cells={"y": {"channels": [3], "shared_with": ["a"]}})
-    return live.add_operator("a", **CONSENT[kind]), b
+def add_neighbours(live, kind, shared_with="a"):
+    b = live.add_operator("b", cells={"y": {"channels": [3], "shared_with": list(shared_with)}})
+    a = live.add_operator("a")
+    a.apply_document(exit_code=5 if kind == "mirrored" and not shared_with else 0, **CONSENT[kind])
+    return a, b
 
 
 def patch_document(operator, patch, **options):
@@ -36,8 +38,8 @@ def patch_document(operator, patch, **options):
 
 @pytest.mark.parametrize(("kind", "patch"), [*WITHDRAWALS.items(), ("standing", {"cells": {"x": None}})])
 def test_silent_connection_passes_no_guard_and_no_what_if(live, monkeypatch, kind, patch):
-    a, b = add_neighbours(live, kind)
-    monkeypatch.setattr(service, "REFRESH_TIMEOUT_S", 0.1, raising=False)
+    a, b = add_neighbours(live, kind, shared_with=())
+    monkeypatch.setattr(service, "REFRESH_TIMEOUT_S", 0.1)
     monkeypatch.setattr(a.host.runners["a"].core, "receive_control", lambda update: None)
     b.run_command("patch - --wait", stdin=DECLARATION)
     with pytest.raises(ConsentChangeError):
@@ -46,9 +48,18 @@ def test_silent_connection_passes_no_guard_and_no_what_if(live, monkeypatch, kin
     assert patch_document(a, {"cells": {"z": {"channels": [9]}}}).revision == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write only names the unknown mirror")
+def test_unknown_mirror_of_a_consented_constraint_needs_confirmation(live, monkeypatch):
+    a, b = add_neighbours(live, "mirrored")
+    monkeypatch.setattr(service, "REFRESH_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(a.host.runners["a"].core, "receive_control", lambda update: None)
+    b.run_command("patch - --wait", stdin=DECLARATION)
+    a.run_command("remove constraint j", exit_code=2)
+
+
 @pytest.mark.parametrize("kind", CONSENT)
 def test_unverified_link_of_a_restored_store_passes_no_guard(live, tmp_path, kind):
-    a, b = add_neighbours(live, kind)
+    a, b = add_neighbours(live, kind, shared_with=())
     a.run_command(f"backup {tmp_path}/a.backup")
     b.run_command("patch - --wait", stdin=DECLARATION)
     a.get_result()

@@ -194,13 +194,41 @@ def _find_unbindings(
                 if name
                 else f"removes {peer} from shared_with of {cell!r}"
             )
-    for name in sorted(find_changed_names(old.constraints, new.constraints)) if stale_peers else ():
-        if (terms := old.constraints.get(name)) is None or have_same_terms(new.constraints.get(name), terms):
-            continue
+
+
+def _list_dropped_terms(old: Document, new: Document) -> list[str]:
+    """Return the constraints of `old` whose terms `new` lacks, and that are its only consent to a mirror."""
+    names = []
+    for name in sorted(find_changed_names(old.constraints, new.constraints).keys() & old.constraints.keys()):
+        terms = old.constraints[name]
         cell, peer = terms.cells[0], split_reference(terms.cells[1])[0]
         is_standing = any(cell in each.cells and peer in each.cells[cell].shared_with for each in (old, new))
-        if peer in stale_peers and not is_standing and (peer, cell) not in reported:
-            yield f"may unbind a constraint of {peer} that mirrors {name!r}, which cannot be checked now"
+        if not (is_standing or have_same_terms(new.constraints.get(name), terms)):
+            names.append(name)
+    return names
+
+
+def depends_on_links(old: Document, new: Document) -> bool:
+    """Return whether replacing `old` by `new` could unbind a neighbour's constraint."""
+    has_dropped_acceptance = not old.accepted.keys().isdisjoint(
+        find_changed_names(old.accepted, new.accepted)
+    )
+    return has_dropped_acceptance or bool(subtract_grants(old, new) or _list_dropped_terms(old, new))
+
+
+def _find_unknown_mirrors(
+    old: Document, new: Document, links: Mapping[str, Link], stale_peers: Collection[str]
+) -> Iterator[ConsentChange]:
+    """Mirroring is a way to consent, so only a constraint without known consent needs confirmation."""
+    bound: dict[str, set[Constraint]] = {}
+    for name in _list_dropped_terms(old, new) if stale_peers else ():
+        terms = old.constraints[name]
+        if (peer := split_reference(terms.cells[1])[0]) in stale_peers:
+            if peer not in bound:
+                ends = links[peer].own.declaration, links[peer].peer.declaration
+                bound[peer] = {each.constraint for each in bind_constraints(*ends) if each.is_own}
+            message = f"may unbind a constraint of {peer} that mirrors {name!r}, which cannot be checked now"
+            yield ConsentChange("drop" if terms in bound[peer] else "unbind", message)
 
 
 def _find_resharings(
@@ -239,6 +267,7 @@ def find_consent_changes(
     """
     unbindings = _find_unbindings(old, new, links, is_strict, stale_peers)
     changes = [ConsentChange("unbind", message) for message in unbindings]
+    changes += _find_unknown_mirrors(old.document, new, links, stale_peers)
     if withdrawals:
         changes += [
             ConsentChange("reshare", each) for each in _find_resharings(old, new, links, set(withdrawals))

@@ -5,9 +5,8 @@ import contextlib
 from collections.abc import Iterator, Mapping
 
 from chanmesh.agent.consent import find_withdrawn
-from chanmesh.core.agent import Agent, Link
-from chanmesh.core.agent.link.state import UNKNOWN_END
-from chanmesh.core.agent.lost_entries import describe_omissions
+from chanmesh.core.agent import Agent
+from chanmesh.core.agent.lost_entries import find_omissions
 from chanmesh.model.band_plan import BandPlan, find_violations
 from chanmesh.model.consent import ConsentChange
 from chanmesh.model.derived_dict import find_changed_names
@@ -17,17 +16,13 @@ COPY_TIMEOUT_S = 5.0
 COPY_POLL_INTERVAL_S = 0.1
 
 
-def _list_uncopied(links: Mapping[str, Link]) -> list[str]:
-    return sorted(peer for peer, link in links.items() if link.own == UNKNOWN_END)
-
-
 def _format_peers(peers: list[str]) -> str:
     return min(peers) + (f" and {len(peers) - 1} more" if len(peers) > 1 else "")
 
 
 def _awaits_copy(core: Agent) -> bool:
     presence = core.get_status().neighbours
-    return any(presence.get(peer) in ("online", "unknown") for peer in _list_uncopied(core.links))
+    return any(presence.get(peer) in ("online", "unknown") for peer in core.list_uncopied_peers())
 
 
 async def wait_for_copies(core: Agent) -> None:
@@ -74,7 +69,7 @@ def find_removed_cells(new: Document, core: Agent, unknown_to: Document | None) 
             "drop" if unknown_to is None or cell in unknown_to.cells else "unbind",
             f"removes cell {cell!r}, which is in force and shared with {_format_peers(peers)}",
         )
-    if unknown_to is not None and (peers := _list_uncopied(core.links)):
+    if unknown_to is not None and (peers := core.list_uncopied_peers()):
         message = f"may remove a cell that is shared with {_format_peers(peers)}, who cannot be asked now"
         yield ConsentChange("drop", message)
 
@@ -82,8 +77,7 @@ def find_removed_cells(new: Document, core: Agent, unknown_to: Document | None) 
 def find_lost_entries(new: Document, core: Agent, keeps_consent: bool) -> Iterator[ConsentChange]:
     """Yield the consent and constraints on remaining cells that the copies have and `new` lacks."""
     for peer, end in sorted(core.copied_ends.items()):
-        for clause in describe_omissions(end, peer, new, end.cells):
-            yield ConsentChange("unbind", clause)
+        yield from find_omissions(core.get_copy(peer), peer, new, end.cells)
         for name, entry in () if keeps_consent else end.accepted:
             if f"{peer}/{name}" not in new.accepted and (cell := entry.cells[0]) in new.cells:
                 yield ConsentChange(
@@ -97,9 +91,10 @@ def describe_withdrawals(core: Agent) -> Iterator[str]:
     A vote that the leader may have committed counts as in force.
     """
     saved, documents = core.document, (core.document_in_force, *core.list_voted_documents())
-    for peer, cell, name in sorted(
-        {grant for each in documents for grant in find_withdrawn(core.declarations, each, saved, core.links)}
-    ):
+    grants = {
+        grant for each in documents for grant in find_withdrawn(core.declarations, each, saved, core.links)
+    }
+    for peer, cell, name in sorted(grants.union(core.lost_state_withdrawals)):
         if cell in saved.cells:
             consent = f"consent to constraint {name!r} of {peer}" if name else f"standing consent to {peer}"
             yield f"Your {consent} on {cell!r} still holds, because its withdrawal is not in force."

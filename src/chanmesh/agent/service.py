@@ -296,7 +296,7 @@ class AgentService:
         if if_match is not None and if_match != core.saved_revision:
             raise RevisionMismatchError(f"the saved revision is {core.saved_revision}, not {if_match}")
         document, changes = self._check_edit(core, edit, bool(is_refreshed))
-        if is_refreshed is None and any(change.kind == "unbind" for change in changes):
+        if is_refreshed is None and consent.depends_on_links(core.document, document):
             is_refreshed = await self._refresh_links(REFRESH_TIMEOUT_S)
             return await self._save_edit(edit, if_match, idempotency, is_refreshed)
         if any(change.kind not in (*edit.confirmed, "drop") for change in changes):
@@ -330,7 +330,9 @@ class AgentService:
         if not (edit.is_replacement and self.has_lost_revisions):  # Those may list withdrawn channels.
             check_document(self.get_band_plan(), document, saved, core.document_in_force)
         is_strict = edit.is_replacement or not is_refreshed  # A replacement can withdraw by omission.
-        stale_peers = () if self.has_lost_revisions else _list_stale_peers(core, is_refreshed)
+        stale_peers = _list_stale_peers(core, is_refreshed)
+        if self.has_lost_revisions:  # The copies know more than `saved`, unless its state is in force.
+            is_strict, stale_peers = core.in_force is not None, core.list_uncopied_peers()
         changes = consent.find_consent_changes(
             core.declarations, document, core.links, _load_withdrawals(core), is_strict, stale_peers
         )

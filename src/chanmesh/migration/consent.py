@@ -124,9 +124,7 @@ class ConvertingAgent(Agent):
     def _compare_copies(self) -> Document | None:
         if (peers := self._unconverted_peers) and (old := self.document_in_force).cells:
             ends = {
-                peer: _select_bound(
-                    end, self._recovery.copier.replies[peer].sender_declaration, self.operator
-                )
+                peer: _select_bound(end, self.get_copy(peer).sender_declaration, self.operator)
                 for peer, end in self.copied_ends.items()
                 if peer in peers
             }

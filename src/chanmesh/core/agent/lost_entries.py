@@ -13,29 +13,51 @@ from chanmesh.core.agent.link.state import UNKNOWN_END
 from chanmesh.core.agent.link.superseded import build_entry, is_declared
 from chanmesh.core.agent.storage.rows import CopyCheck
 from chanmesh.errors import InputError
-from chanmesh.model.consent import restore_accepted
+from chanmesh.model.consent import ConsentChange, restore_accepted
+from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Document, split_reference
+from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
 from chanmesh.wire.control import Standing
 from chanmesh.wire.declaration import Declaration, NamedConstraints
 from chanmesh.wire.peer import CopyReply
 
 
-def describe_omissions(
-    end: Declaration, peer: str, document: Document, known_cells: Collection[str]
-) -> Iterator[str]:
-    """Yield a clause for each cell, standing consent and constraint of the own `end` that `document` lacks.
+def _list_unconsented_cells(copy: CopyReply, end: Declaration, peer: str) -> set[str]:
+    """Return the cells on which a constraint of `peer` may bind by standing consent alone."""
+    if copy.sender_declaration is None:
+        return set(end.cells)
+    accepted, mirrored = dict(end.accepted), set(map(get_terms, dict(end.constraints).values()))
+    entries = ((name, mirror_constraint(terms, peer)) for name, terms in copy.sender_declaration.constraints)
+    return {
+        entry.cells[0]
+        for name, entry in entries
+        if not have_same_terms(accepted.get(name), entry) and get_terms(entry) not in mirrored
+    }
+
+
+def find_omissions(
+    copy: CopyReply, peer: str, document: Document, known_cells: Collection[str]
+) -> Iterator[ConsentChange]:
+    """Yield each cell, standing consent and constraint of the own end in `copy` that `document` lacks.
 
     The operator may remove the `known_cells` without confirmation.
     """
+    if (end := copy.declaration) is None:
+        return
+    needed = _list_unconsented_cells(copy, end, peer)
     for cell in end.cells:
         if cell not in document.cells:
             if cell not in known_cells:
-                yield f"removes cell {cell!r}, which is in force and shared with {peer}"
+                yield ConsentChange(
+                    "unbind", f"removes cell {cell!r}, which is in force and shared with {peer}"
+                )
         elif cell not in end.restricted and peer not in document.cells[cell].shared_with:
-            yield f"removes {peer} from shared_with of {cell!r}"
+            yield ConsentChange(
+                "unbind" if cell in needed else "drop", f"removes {peer} from shared_with of {cell!r}"
+            )
     for name, terms in end.constraints:
         if terms.cells[0] in document.cells and not is_declared(document, name, peer):
-            yield f"removes your constraint {name!r} on {peer}, which is in force"
+            yield ConsentChange("unbind", f"removes your constraint {name!r} on {peer}, which is in force")
 
 
 def _remove_metadata(end: Declaration) -> Declaration:
@@ -48,6 +70,8 @@ class LostEntries:
         self._committed = context.committed
         self._header = context.committed.header
         self._compared: dict[str, CopyReply] = {}
+        self._restored: Document | None = None
+        """The last result of `compare_copies`. Saving it is no decision of the operator."""
 
     # Events
 
@@ -82,20 +106,52 @@ class LostEntries:
     ) -> None:
         """With `is_recovery`, `document` may replace lost revisions. Its `kept` sections are the store's."""
         header, saved = self._header, self._context.revisions.saved_document
-        if is_replacement and (is_recovery or header.copy_check is CopyCheck.RESTORED):
+        is_pending = header.has_unchecked_replacement or not self._committed.is_in_force
+        is_repeat = header.copy_check > CopyCheck.RESTORED and (
+            bool(header.loss_cause) if header.lost_revision else is_pending
+        )
+        if is_replacement and not is_repeat and (is_recovery or header.copy_check is CopyCheck.RESTORED):
             header.awaits_consent |= bool(header.restored_epoch)
-            header.restored_consent = () if "accepted" in kept else None
-            header.inherited_accepted = tuple(document.accepted) if "accepted" in kept else ()
-            header.inherited_declined = tuple(document.declined) if "declined" in kept else ()
-            header.copy_check = CopyCheck.CONFIRMED if is_confirmed else CopyCheck.UNCONFIRMED
-            header.removed_cells, self._compared = (), {}
+            header.restored_consent = header.removed_cells = ()
+            header.inherited_accepted, header.inherited_declined = (
+                tuple(document.accepted),
+                tuple(document.declined),
+            )
+            header.withdrawn = () if header.lost_revision else header.withdrawn
+            header.copy_check, is_repeat = CopyCheck.UNCONFIRMED, True
+        if is_replacement:
+            self._compared = {}
+            if is_repeat and is_confirmed:
+                header.copy_check = CopyCheck.CONFIRMED
+            if "accepted" not in kept:  # No copy may undo what the operator states.
+                header.restored_consent, header.awaits_consent, header.inherited_accepted = None, False, ()
+            if "declined" not in kept:
+                header.inherited_declined = ()
         if header.copy_check is CopyCheck.UNCONFIRMED and saved.cells is not document.cells:
             header.removed_cells = tuple(
                 sorted((saved.cells.keys() - document.cells).union(header.removed_cells))
             )
-        if header.awaits_consent:  # No copy may undo what the operator states or withdraws.
-            is_stated = is_replacement and "accepted" not in kept
-            header.awaits_consent = not (is_stated or saved.accepted.keys() - document.accepted)
+        if (
+            header.restored_consent is not None
+            and not header.lost_revision
+            and document is not self._restored
+        ):
+            self._record_decisions(saved, document)
+
+    def _record_decisions(self, saved: Document, document: Document) -> None:
+        """Keep the copies from undoing what the operator decides after the replacement."""
+        header, changed = self._header, find_changed_names(saved.accepted, document.accepted)
+        if not changed:
+            return
+        index = self._committed.get_index(self._context.revisions.saved).derive_index(document)
+        withdrawn = {each for each in header.withdrawn if f"{each[0]}/{each[2]}" not in document.accepted}
+        for key in changed.keys() - document.accepted.keys():
+            (peer, name), cell = split_reference(key), saved.accepted[key].cells[0]
+            withdrawn.add((peer, cell, name))
+            if cell not in index.get_declaration(peer).cells:
+                withdrawn.add((peer, cell, ""))
+        header.withdrawn = tuple(sorted(withdrawn))
+        header.inherited_accepted = tuple(key for key in header.inherited_accepted if key not in changed)
 
     # Copies
 
@@ -161,7 +217,8 @@ class LostEntries:
         committed, header, end = self._committed, self._header, copy.declaration
         saved = committed.get_index(self._context.revisions.saved)
         if header.copy_check is CopyCheck.UNCONFIRMED and end is not None:
-            clause = next(describe_omissions(end, peer, saved.document, header.removed_cells), "")
+            omissions = find_omissions(copy, peer, saved.document, header.removed_cells)
+            clause = next((each.message for each in omissions if each.kind == "unbind"), "")
             return clause and f"and the replacement {clause}"
         if header.copy_check is not CopyCheck.RESTORED or (end is not None and end.is_suspended):
             return ""
@@ -191,8 +248,19 @@ class LostEntries:
     def _restore_consent(self, held: dict[str, NamedConstraints]) -> Document | None:
         header, saved = self._header, self._context.revisions.saved_document
         header.restored_consent = (*(header.restored_consent or ()), *held)
+        withdrawn = set(header.withdrawn)
+        held = {
+            peer: tuple(
+                (name, entry)
+                for name, entry in entries
+                if withdrawn.isdisjoint((peer, entry.cells[0], each) for each in (name, ""))
+            )
+            for peer, entries in held.items()
+        }
         try:
-            document = restore_accepted(saved, held, header.inherited_accepted, header.inherited_declined)
+            document = self._restored = restore_accepted(
+                saved, held, header.inherited_accepted, header.inherited_declined
+            )
         except InputError:
             return None  # The constraints then wait for consent, and their declarers report that.
         return None if document is saved else document

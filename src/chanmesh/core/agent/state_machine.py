@@ -21,7 +21,7 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.leader_session import LeaderSession
 from chanmesh.core.agent.link.copies import build_copy
 from chanmesh.core.agent.link.declarations import DeclarationIndex
-from chanmesh.core.agent.link.state import Link, LinkEnd, LinkState
+from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.status import build_status
 from chanmesh.core.agent.storage.replay import LogReplayer
@@ -186,6 +186,21 @@ class Agent:
             for peer, end in self.copied_ends.items()
             if (other := replies[peer].sender_declaration) is not None
         }
+
+    def get_copy(self, peer: str) -> CopyReply:
+        return self._recovery.copier.replies[peer]
+
+    def list_uncopied_peers(self) -> list[str]:
+        """Return the neighbours that have not said which cells a lost state shares with them."""
+        unlinked = {peer for peer, copy in self._recovery.copier.replies.items() if copy.is_unlinked}
+        return sorted(
+            peer for peer, link in self.links.items() if link.own == UNKNOWN_END and peer not in unlinked
+        )
+
+    @property
+    def lost_state_withdrawals(self) -> list[tuple[str, str, str]]:
+        """(peer, cell, name) of each acceptance that was withdrawn while a lost state is in force."""
+        return [each for each in self._committed.header.withdrawn if each[2] and self.in_force is None]
 
     @property
     def state_epoch(self) -> int:

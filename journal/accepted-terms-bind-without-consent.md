@@ -1,0 +1,16 @@
+# Any terms under `accepted` bound the declarer
+
+**Found by** the `privacy` tester (a model). A neighbour wrote an offset under the name of another's separation. It bound, retuned that operator, and revealed its list.
+
+**Cause.** Accepted terms that differed from the declared ones were assumed to be an earlier version of them.
+
+**Fix.** The declarer stores a digest of the terms that each edit supersedes, until it removes the constraint, and sends those digests with its end. Only listed terms bind.
+At an upgrade it lists what binds on its links. After a lost disk it takes the list from the neighbour's copy. A stored proof that used earlier terms is derived again.
+
+**Cost.** One more entry in each end that declares or accepts, and 25 bytes and a name for each edit. A link keeps 256 edits besides the accepted ones. After the upgrade,
+each agent commits its new ends once, without retuning. A link keeps the old rule, and so the bug, until both ends run 0.6.0.
+
+**Rejected.** 0.5.0 would drop a new field of the declaration, so the two digests of a link would differ. The list therefore travels as a reserved item of `declined`.
+If one end applied the new rule alone, the other would find the link violated. A new section of the document would break clients of 0.5.0, which refuse unknown fields.
+
+**Test.** `tests/core/test_superseded_terms.py::test_terms_that_were_never_declared_do_not_bind`.

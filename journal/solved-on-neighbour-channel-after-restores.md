@@ -1,0 +1,17 @@
+# `solved` on a neighbour's channel after two restores
+
+**Found by** a review of the checkers, and repeated by the `tools` tester (both models). A store and the registry were restored from before an acceptance. The member was `solved` on its neighbour's channel, and the repair then dropped the consent.
+
+**Cause.** A restored store was trusted like an intact one, for its neighbours and for its document.
+
+**Fix.** A restored or replaced store beside a recovering registry lists every member that has not reported as `unverified`. Before a repair, it asks for the neighbour's copy.
+A later copy that differs from its document shows a lost revision: the agent answers 503 until the operator supplies a document, which regains the acceptances.
+Saving them without the operator was rejected, because the document is then known not to be the latest.
+
+**Cost.** That member waits until no other has reported for 4 s, and is `incomplete` until every member has reported or is revoked.
+
+**Open.** Take both backups, restore them, and start `a`. In one execution nothing happened in between. In the other, `b` joined, `a` accepted its constraint, and `b` is offline.
+Every running process has the same state in both, and in the first `a` must be `solved`. In the second that is wrong until `b` returns.
+`test_restored_member_is_not_solved_beside_an_offline_neighbour_that_joined_after_both_backups` shows it. An old disk that `restore` did not mark is not compared.
+
+**Test.** `tests/core/test_lost_entries.py::test_neighbour_shows_a_revision_that_both_backups_lack`.
