@@ -50,6 +50,9 @@ class Node:
     def on_presence_changed(self, operator, peer, presence):
         self.presence[operator, peer] = presence
 
+    def on_peer_transfer(self, operator, peer):
+        pass
+
     def on_peer_reconnected(self, operator, peer):
         self.reconnections.append((operator, peer))
 

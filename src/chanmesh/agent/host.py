@@ -126,6 +126,9 @@ class Host:
     def on_peer_reconnected(self, operator: str, peer: str) -> None:
         self.runners[operator].on_peer_reconnected(peer)
 
+    def on_peer_transfer(self, operator: str, peer: str) -> None:
+        self.runners[operator].on_peer_transfer(peer)
+
     def watch_directory(self, names: list[str]) -> None:
         self._control.watch(names)
 

@@ -162,6 +162,9 @@ class AgentRunner:
     def on_peer_reconnected(self, peer: str) -> None:
         self._notify_core(lambda core: core.on_peer_reconnected(peer))
 
+    def on_peer_transfer(self, peer: str) -> None:
+        self._notify_core(lambda core: core.attempts.on_peer_transfer(peer, time.monotonic()))
+
     def set_band_plan(self, published: VersionedBandPlan) -> None:
         if published.version > self.band_plan.version:
             self.band_plan = published

@@ -16,7 +16,7 @@ from ipaddress import ip_address
 from typing import cast
 
 from chanmesh.errors import ChanmeshError, InputError, PeerProtocolError
-from chanmesh.net.framing import HEADER, PING, PONG, FrameDecoder
+from chanmesh.net.framing import HEADER, PING, PONG, PROGRESS, PROGRESS_PROTOCOL_VERSION, FrameDecoder
 from chanmesh.net.monitor import ConnectionMonitor
 from chanmesh.net.preface import VersionMismatchError, decode_preface, encode_preface, negotiate_version
 from chanmesh.net.sockets import get_peer_host, open_transport, start_server
@@ -29,6 +29,8 @@ CertificateCheck = Callable[[bytes], object]
 """Gets the peer's DER certificate after TLS has verified it. Raises ChanmeshError to fail the handshake."""
 
 _MAX_UNREAD_FRAMES = 65536
+_MAX_UNANSWERED_BYTES = 1024
+"""More input without any output gets a `PONG`, because the sender's ping may be queued behind its frames."""
 _UNCONNECTED = asyncio.Transport()
 
 
@@ -111,6 +113,8 @@ class Connection(asyncio.Protocol):
         """Called when the buffer has room again after `send` dropped a frame."""
         self.on_tick: Callable[[], None] | None = None
         """Called once a second. A timer of its own would wake an idle process once more."""
+        self.on_transfer: Callable[[], None] | None = None
+        """Called about once a second while a frame is partly delivered, in either direction."""
         self._loop = asyncio.get_running_loop()
         self._transport = _UNCONNECTED
         self._options = options
@@ -128,7 +132,8 @@ class Connection(asyncio.Protocol):
         self._unsent: list[bytes] = []
         self._unsent_bytes = 0
         self._is_congested = self._has_dropped = self._has_sent = self._is_input_queued = False
-        self._silent_ticks = self._ping_ticks = 0
+        self._silent_ticks = self._ping_ticks = self._queued_ticks = self._unanswered_bytes = 0
+        self._is_transfer_reported = False
 
     @property
     def _monitor(self) -> ConnectionMonitor:
@@ -229,6 +234,8 @@ class Connection(asyncio.Protocol):
 
     def check_liveness(self) -> None:
         """Advance the heartbeat by one tick."""
+        if self.is_established:
+            self._answer_pending_input()
         self._silent_ticks += 1
         options = self._options
         if not self.is_established:
@@ -242,6 +249,7 @@ class Connection(asyncio.Protocol):
                 self.close(f"no heartbeat reply within {options.heartbeat_timeout_s} s")
         elif self._silent_ticks >= (2 if self._has_sent else options.heartbeat_interval_s):
             self.send_ping()
+        self.flush()  # Under overload, a heartbeat could wait in the monitor's queue until its timeout.
         if self.on_tick is not None and self.close_reason is None:
             self.on_tick()
 
@@ -258,6 +266,7 @@ class Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._tls.feed_ciphertext(data)
+        self._unanswered_bytes += len(data)
         if self._is_input_queued:
             self._transport.pause_reading()
         elif self._is_handshaking:
@@ -271,7 +280,7 @@ class Connection(asyncio.Protocol):
             self.process_input()
 
     def resume_input(self) -> None:
-        self._is_input_queued = False
+        self._is_input_queued, self._queued_ticks = False, 0
         if self.close_reason is None and not self._transport.is_closing():
             self._transport.resume_reading()
             self.process_input()
@@ -291,6 +300,9 @@ class Connection(asyncio.Protocol):
             if self.is_established:
                 self._silent_ticks = self._ping_ticks = 0
                 self._has_sent = False
+            if self._decoder.has_progress_report:
+                self._decoder.has_progress_report = False
+                self._report_transfer()
             if self._decoder.is_pinged and not self._is_congested:
                 self._decoder.is_pinged = False
                 self._queue_write(PONG)
@@ -317,9 +329,30 @@ class Connection(asyncio.Protocol):
         self._monitor.connections.discard(self)
         self._wake_receiver()
         callbacks, self._close_callbacks = self._close_callbacks, []
-        self._on_frame = self.on_drain = self.on_tick = None
+        self._on_frame = self.on_drain = self.on_tick = self.on_transfer = None
         for callback in callbacks:
             callback(self)
+
+    def _answer_pending_input(self) -> None:
+        """Keep both ends from timing out while input arrives slowly or waits for the CPU."""
+        self._is_transfer_reported = False
+        is_receiving = self._decoder.has_partial_frame and not self._silent_ticks
+        if self._is_input_queued:
+            self._silent_ticks = self._ping_ticks = 0
+            self._queued_ticks += 1
+        if is_receiving:
+            self._report_transfer()
+        is_answer_due = (
+            is_receiving or self._queued_ticks > 1 or self._unanswered_bytes > _MAX_UNANSWERED_BYTES
+        )
+        if is_answer_due and not self._is_congested:
+            is_supported = self.protocol_version >= PROGRESS_PROTOCOL_VERSION
+            self._queue_write(PROGRESS if is_receiving and is_supported else PONG)
+
+    def _report_transfer(self) -> None:
+        if self.on_transfer is not None and not self._is_transfer_reported:
+            self._is_transfer_reported = True
+            self.on_transfer()
 
     def _continue_handshake(self) -> bool:
         self._has_started_handshake = True
@@ -363,6 +396,7 @@ class Connection(asyncio.Protocol):
 
     def _write_ciphertext(self) -> None:
         if (data := self._tls.take_ciphertext()) and not self._transport.is_closing():
+            self._unanswered_bytes = 0
             self._transport.write(data)
 
     def _handle_error(self, error: Exception) -> None:

@@ -1,4 +1,4 @@
-"""A frame is its length in four big-endian bytes, then its content. Two lengths are heartbeats."""
+"""A frame is its length in four big-endian bytes, then its content. Three lengths are heartbeats."""
 
 import struct
 
@@ -6,18 +6,25 @@ from chanmesh.errors import PeerProtocolError
 
 HEADER = struct.Struct(">I")
 PING, PONG = 0xFFFFFFFF, 0xFFFFFFFE
+PROGRESS = 0xFFFFFFFD
+"""An unrequested `PONG` from a peer that is in the middle of receiving a frame."""
+PROGRESS_PROTOCOL_VERSION = 6
 
 
 class FrameDecoder:
     """Splits a byte stream into frames. It never buffers a frame above `max_frame_bytes`."""
 
-    __slots__ = ("_buffer", "_required_bytes", "is_pinged", "max_frame_bytes")
+    __slots__ = ("_buffer", "_required_bytes", "has_progress_report", "is_pinged", "max_frame_bytes")
 
     def __init__(self, max_frame_bytes: int) -> None:
         self.max_frame_bytes = max_frame_bytes
-        self.is_pinged = False
+        self.is_pinged = self.has_progress_report = False
         self._buffer = bytearray()
         self._required_bytes = 0
+
+    @property
+    def has_partial_frame(self) -> bool:
+        return bool(self._buffer)
 
     def feed(self, data: bytes) -> list[bytes]:
         """Return the frames that `data` completes."""
@@ -31,9 +38,10 @@ class FrameDecoder:
         while offset + 4 <= size:
             (length,) = HEADER.unpack_from(data, offset)
             if length > self.max_frame_bytes:
-                if length < PONG:
+                if length < PROGRESS:
                     raise PeerProtocolError(f"frame of {length} bytes exceeds {self.max_frame_bytes} bytes")
                 self.is_pinged |= length == PING
+                self.has_progress_report |= length == PROGRESS
                 offset += 4
                 continue
             end = offset + 4 + length

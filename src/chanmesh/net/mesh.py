@@ -45,6 +45,9 @@ class MeshListener(Protocol):
 
     def on_peer_reconnected(self, operator: str, peer: str) -> None: ...
 
+    def on_peer_transfer(self, operator: str, peer: str) -> None:
+        """The connection to `peer` is busy with a large frame, so that acknowledgements are late."""
+
     def watch_directory(self, names: list[str]) -> None:
         """Ask for the entries of `names`. Pass each answer, and each later change, to `Mesh.update_entry`."""
 
@@ -229,6 +232,11 @@ class Mesh:
     def report_recovery(self, host: PeerHost) -> None:
         for peer in host.operators:
             self._report_reconnection(peer)
+
+    def report_transfer(self, host: PeerHost) -> None:
+        for peer in host.operators:
+            for operator in self._senders.get(peer, ()):
+                self._listener.on_peer_transfer(operator, peer)
 
     def request_connection(self, peer: str) -> None:
         self._metrics["connection_request_count"] += 1

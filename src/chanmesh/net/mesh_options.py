@@ -23,6 +23,8 @@ class MeshOptions:
     """After dialling for this long without success, the host's operators are reported as offline."""
     fallback_delay_s: float = 0.3
     """If TCP has not connected in this time, the peer is asked to dial back. The dial continues."""
+    handshake_fallback_delay_s: float = 1.0
+    """The same for the handshake's two round trips, since a proxy can accept TCP for a closed port."""
     dial_delay_s: float = 2.0
     """With nothing to send, the host with the higher id waits this long for the other to dial."""
     startup_s: float = 10.0

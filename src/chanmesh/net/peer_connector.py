@@ -1,7 +1,7 @@
 """Establishes a connection to one peer by the first path that works.
 
 1. This host dials the peer's address.
-2. If that fails or TCP stays silent, it sends the peer a *connection request* through the coordinator.
+2. If that fails or gets no answer, it sends the peer a *connection request* through the coordinator.
    The peer then dials this host.
 3. If that fails too, the peer's own connection request arrives, and both hosts go to a relay.
 
@@ -202,13 +202,19 @@ class PeerConnector:
                 await options.delay_handshake(False)
             self.is_handshaking = True
             timer = loop.call_later(options.fallback_delay_s, handle_silence)
+
+            def restart_timer() -> None:
+                nonlocal timer
+                timer.cancel()
+                timer = loop.call_later(options.handshake_fallback_delay_s, self._start_fallback)
+
             try:
                 connection = await connect(
                     owner.address,
                     environment.identity.context,
                     options.connection,
                     check_certificate=self._check_certificate,
-                    on_connected=timer.cancel,
+                    on_connected=restart_timer,
                 )
             finally:
                 timer.cancel()

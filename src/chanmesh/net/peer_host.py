@@ -26,6 +26,9 @@ class PeerHostListener(Protocol):
     def report_recovery(self, host: "PeerHost") -> None:
         """Frames may have been lost, and new ones can be sent."""
 
+    def report_transfer(self, host: "PeerHost") -> None:
+        """A frame is being delivered slowly, and later ones wait behind it."""
+
     def report_reachability(self, host: "PeerHost") -> None: ...
 
     def request_connection(self, peer: str) -> None: ...
@@ -122,7 +125,7 @@ class PeerHost:
             if is_lower or not connector.is_handshaking:
                 connector.cancel_dial()
         established_at = asyncio.get_running_loop().time()
-        connection.on_drain = self._report_recovery
+        connection.on_drain, connection.on_transfer = self._report_recovery, self._report_transfer
         connection.start(
             self._handle_frame, lambda: self._remove_connection(connection, path, established_at)
         )
@@ -209,6 +212,9 @@ class PeerHost:
         if self._has_lost_frames:
             self._has_lost_frames = False
             self._listener.report_recovery(self)
+
+    def _report_transfer(self) -> None:
+        self._listener.report_transfer(self)
 
     def _take_queue(self) -> list[bytes]:
         queue, self._queue, self._queue_bytes = self._queue, [], 0

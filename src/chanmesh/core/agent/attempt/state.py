@@ -129,6 +129,13 @@ class AttemptState:
                 self._timer_at = min(self._timer_at, now + self._context.options.peer_timeout_s)
             self._start_timer(now)
 
+    def on_peer_transfer(self, peer: str, now: float) -> None:
+        """Restart the timers, because a retransmission or a retry would queue behind the frame in transit."""
+        if (session := self._exchange.sessions.get(peer)) is not None:
+            session.sent_at, session.silent_since = now + self._context.options.ack_delay_s, now
+            if self._is_needed(peer):
+                self.report_progress(now)
+
     def rebase(self, peers: dict[str, None], is_state_changed: bool, now: float) -> None:
         """An epoch has changed the committed links to `peers`, and with `is_state_changed` the own state."""
         overlay, committed, run = self._overlay, self._context.committed, self._run

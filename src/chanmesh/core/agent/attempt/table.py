@@ -52,6 +52,10 @@ class AttemptTable:
             if each.vote and each.vote.can_commit and each.vote.vote_id not in candidates
         ]
 
+    def on_peer_transfer(self, peer: str, now: float) -> None:
+        for state in self.open.values():
+            state.on_peer_transfer(peer, now)
+
     def start_attempt(
         self,
         kind: AttemptKind,
