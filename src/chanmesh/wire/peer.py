@@ -41,6 +41,10 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     yield_count: Annotated[int, Meta(ge=0, le=32)] | bool = 0
     """How many turns of its initiator have yielded to a joint attempt. 0.4.0 stored a flag here."""
 
+    def __post_init__(self) -> None:
+        if self.kind is AttemptKind.WHAT_IF and len(self.initiators) != 1:
+            raise ValueError(f"a what-if has {len(self.initiators)} initiators; expected 1")
+
     @property
     def is_joint(self) -> bool:
         return len(self.initiators) > 1
