@@ -1,6 +1,7 @@
 """Lets a merge patch give channels and distances as text, such as "409.875 MHz", in place of numbers."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any
 
 import msgspec
@@ -9,7 +10,7 @@ from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.diagnostics import format_value
 from chanmesh.model.document import Document
 from chanmesh.model.notation import NumberFormat, build_relation, parse_channel, parse_channels
-from chanmesh.model.parsing import apply_patch, prefix_errors
+from chanmesh.model.parsing import apply_patch, check_entry_count, prefix_errors
 
 _Fields = dict[str, Any]
 
@@ -34,7 +35,7 @@ def _convert_relation(fields: _Fields, saved: object, numbers: NumberFormat) -> 
         return fields
     if isinstance(fields.get("direction"), str):
         texts["direction"] = fields["direction"]
-    type_name = fields.get("type", msgspec.to_builtins(saved or {}).get("type"))
+    type_name = fields.get("type", saved.__struct_config__.tag if isinstance(saved, msgspec.Struct) else None)
     converted = build_relation(str(type_name), (), texts, numbers)
     return fields | {name: value for name, value in converted.items() if name not in ("type", "cells")}
 
@@ -51,28 +52,55 @@ def _count_converted_channels(fields: _Fields, converted: _Fields) -> int:
     return sum(len(converted[name]) for name in names if not isinstance(converted[name], str))
 
 
-def apply_text_patch(
-    document: Document,
-    patch: object,
-    plan: BandPlan | None,
-    check_channel_count: Callable[[int], None] = lambda channel_count: None,
-) -> Document:
-    """Return `apply_patch` of `patch` with its texts converted. That function refuses a malformed patch.
+@dataclass(eq=False)
+class TextPatch:
+    """A merge patch whose texts are converted once, however often it is applied."""
 
-    A short text can name many channels, so `check_channel_count` gets their total after each such entry.
-    """
-    if not isinstance(patch, dict):
-        return apply_patch(document, patch)
-    converted, numbers, channel_count = dict(patch), NumberFormat(plan), 0
-    for section, convert_entry in _CONVERTERS.items():
-        if isinstance(entries := patch.get(section), dict):
-            converted[section] = dict(entries)
-            for name, fields in entries.items():
-                if isinstance(fields, dict):
-                    with prefix_errors(f"{section[:-1]} {format_value(name)}"):
-                        saved = getattr(document, section).get(name)
-                        entry = converted[section][name] = convert_entry(fields, saved, numbers)
-                    if added_count := _count_converted_channels(fields, entry):
-                        channel_count += added_count
-                        check_channel_count(channel_count)
-    return apply_patch(document, converted)
+    _patch: object
+    _plan: BandPlan | None
+    _check_channel_count: Callable[[int], None] = lambda channel_count: None
+    """A short text can name many channels, so this gets their total after each such entry."""
+
+    def __post_init__(self) -> None:
+        self._converted: dict[tuple[str, str, type], _Fields] = {}
+        self._channel_count = 0
+
+    def apply_to(self, document: Document) -> Document:
+        """Return `apply_patch` of the converted patch. That function refuses a malformed patch."""
+        if not isinstance(patch := self._patch, dict):
+            return apply_patch(document, patch)
+        sections = [section for section in _CONVERTERS if isinstance(patch.get(section), dict)]
+        for section in sections:
+            names = getattr(document, section)
+            growth = sum([(fields is not None) - (name in names) for name, fields in patch[section].items()])
+            check_entry_count(section, len(names) + growth)
+        converted = {
+            section: {
+                name: self._convert_entry(document, section, name, fields)
+                for name, fields in patch[section].items()
+            }
+            for section in sections
+        }
+        return apply_patch(document, patch | converted)
+
+    def _convert_entry(self, document: Document, section: str, name: str, fields: object) -> object:
+        if not isinstance(fields, dict):
+            return fields
+        saved = getattr(document, section).get(name)
+        if (key := (section, name, type(saved))) not in self._converted:
+            if isinstance(text := fields.get("tuples"), str):
+                self._add_channels(min(len(text) // 2, sum(map(text.count, " ,;|\n")) + 1))
+            with prefix_errors(f"{section[:-1]} {format_value(name)}"):
+                entry = _CONVERTERS[section](fields, saved, NumberFormat(self._plan))
+            self._add_channels(_count_converted_channels(fields, entry))
+            self._converted[key] = entry
+        return self._converted[key]
+
+    def _add_channels(self, channel_count: int) -> None:
+        if channel_count:
+            self._channel_count += channel_count
+            self._check_channel_count(self._channel_count)
+
+
+def apply_text_patch(document: Document, patch: object, plan: BandPlan | None) -> Document:
+    return TextPatch(patch, plan).apply_to(document)

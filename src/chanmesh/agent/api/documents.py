@@ -1,5 +1,6 @@
 """Handlers of the requests that read or edit the document."""
 
+import asyncio
 from collections.abc import Callable
 from functools import partial
 
@@ -16,8 +17,8 @@ from chanmesh.agent.api.requests import (
     parse_timeout,
     read_write_request,
 )
-from chanmesh.agent.memory import require_channel_memory
-from chanmesh.errors import ConflictError, InputError, RevisionMismatchError
+from chanmesh.agent.memory import require_channel_memory, translate_memory_error
+from chanmesh.errors import ChanmeshError, ConflictError, InputError, RevisionMismatchError, UndecidedError
 from chanmesh.model import consent
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.diagnostics import format_value
@@ -28,6 +29,10 @@ from chanmesh.model.replies import ErrorReply
 from chanmesh.net.responses import create_json_response
 
 DEFAULT_WHAT_IF_TIMEOUT_S = 30.0
+THREADED_EDIT_BYTES = 2_048
+"""Each 30 bytes of a patch can expand to 4,096 channels."""
+THREADED_EDIT_ATTEMPT_COUNT = 3
+"""After this many concurrent saves, the converted patch is applied on the event loop."""
 
 
 def _parse_replacement(operator: str, data: object) -> Edit:
@@ -44,9 +49,9 @@ def _parse_replacement(operator: str, data: object) -> Edit:
 
 
 def _parse_patch(plan: BandPlan | None, data: object) -> Edit:
-    from chanmesh.model.patch_notation import apply_text_patch  # On demand, to save an agent's memory.
+    from chanmesh.model.patch_notation import TextPatch  # On demand, to save an agent's memory.
 
-    return Edit(lambda saved: apply_text_patch(saved, data, plan, require_channel_memory))
+    return Edit(TextPatch(data, plan, require_channel_memory).apply_to)
 
 
 def _parse_decision(data: object) -> Edit:
@@ -73,6 +78,39 @@ def _parse_what_if(operator: str, plan: BandPlan | None, data: object) -> Edit:
     )
 
 
+async def _prepare_edit(service: Backend, write: WriteRequest, parse_edit: Callable[[object], Edit]) -> Edit:
+    """Return the edit of `write`. A large one is applied in a thread, and then only repeats that outcome."""
+    edit = await write.parse_body(parse_edit)
+    if edit.is_replacement or len(write.body) <= THREADED_EDIT_BYTES:
+        return edit
+    try:
+        _, latest = await service.get_document()
+        for _ in range(THREADED_EDIT_ATTEMPT_COUNT):
+            base = latest
+            outcome = await asyncio.to_thread(_try_edit, edit, base)
+            if (latest := (await service.get_document())[1]) is base:
+                break
+    except (ConflictError, UndecidedError):
+        return edit  # The agent has no document to edit, which the service reports.
+
+    def repeat_outcome(saved: Document) -> Document:
+        if saved is not base:
+            return edit.apply(saved)
+        if isinstance(outcome, ChanmeshError):
+            raise outcome  # Not earlier, because the repeat of a saved write succeeds.
+        return outcome
+
+    return edit._replace(apply=repeat_outcome)
+
+
+def _try_edit(edit: Edit, saved: Document) -> Document | ChanmeshError:
+    try:
+        with translate_memory_error("the change"):
+            return edit.apply(saved)
+    except ChanmeshError as error:
+        return error.with_traceback(None)
+
+
 async def _write_document(
     request: web.Request, operator: str, service: Backend, parse_edit: Callable[[object], Edit]
 ) -> web.Response:
@@ -80,7 +118,7 @@ async def _write_document(
     check_query(request, ("force",))
     is_forced = parse_flag(request, "force")
     write = await read_write_request(request)
-    return await _save_edit(service, write, await write.parse_body(parse_edit), is_forced)
+    return await _save_edit(service, write, await _prepare_edit(service, write, parse_edit), is_forced)
 
 
 async def _save_edit(service: Backend, write: WriteRequest, edit: Edit, is_forced: bool) -> web.Response:
@@ -144,7 +182,7 @@ async def run_what_if(request: web.Request, operator: str, service: Backend) -> 
     is_local, timeout_s = parse_flag(request, "local"), parse_timeout(request) or DEFAULT_WHAT_IF_TIMEOUT_S
     is_disclosing = parse_flag(request, "disclose")
     parse_edit = partial(_parse_what_if, operator, service.get_band_plan())
-    edit = await (await read_write_request(request)).parse_body(parse_edit)
+    edit = await _prepare_edit(service, await read_write_request(request), parse_edit)
     return create_json_response(await service.run_what_if(edit, is_local, timeout_s, is_disclosing))
 
 
