@@ -21,6 +21,8 @@ STORE_VERSION = 2
 MAX_STATEMENT_ROW_COUNT = 333
 """A row has three parameters, and SQLite before 3.32 allows 999."""
 
+MIN_RELEASED_BYTES = 8 * 2**20
+
 _COOPERATIVE_KEY = "cooperative"
 _PUT, _DELETE, _DELETE_PREFIX = 0, 1, 2
 
@@ -235,6 +237,17 @@ class Store:
                 self._connection.execute(
                     f"INSERT INTO changes {source}", [item for row in batch for item in row]
                 )
+        if prefixes:
+            self._release_free_pages()
+
+    def _release_free_pages(self) -> None:
+        """Shrink a file that is mostly free, as after a long search. A failure leaves it as it is."""
+        with contextlib.suppress(sqlite3.Error, MemoryError):
+            query = "SELECT * FROM pragma_freelist_count, pragma_page_count, pragma_page_size"
+            ((free_count, page_count, page_bytes),) = self._connection.execute(query).fetchall()
+            if free_count * page_bytes >= MIN_RELEASED_BYTES and 4 * free_count >= 3 * page_count:
+                self._connection.execute("VACUUM")
+                self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
 
     def close(self) -> None:
         self._resources.close()
