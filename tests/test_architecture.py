@@ -66,7 +66,7 @@ ALLOWED_IMPORTS = {
 """For each package or module, what it may import besides itself. `cli` may import anything."""
 SEARCH_LAYERS = (
     {"arc_consistency", "interface", "options", "sealing"},
-    {"derivation", "priority", "ticker"},
+    {"derivation", "log_budget", "priority", "ticker"},
     {"problem"},
     {"assignment", "cliques", "keyring", "outbox"},
     {"disclosure", "local_solver"},

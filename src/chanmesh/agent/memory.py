@@ -6,13 +6,14 @@ The sizes below are measured peaks, rounded up. journal/operator-guards.md has t
 import contextlib
 import resource
 from collections.abc import Iterator
+from math import comb
 from pathlib import Path
 
 from chanmesh.errors import InputError
 from chanmesh.model.derived_dict import find_changed_names
 from chanmesh.model.document import Cell, Document
 from chanmesh.model.editing import CONSENT_SECTIONS, SECTIONS, get_section
-from chanmesh.model.rules import Allowed, Forbidden, Separation
+from chanmesh.model.rules import Allowed, Forbidden, Intermodulation, Separation
 
 MIN_CHECKED_BYTES = 2**20
 """A smaller need passes unchecked, because a check reads several files."""
@@ -22,8 +23,12 @@ _CGROUP_LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}
 """By controller: version 2, then version 1."""
 _BYTES_PER_DELIMITER = {b",": 70, b"[": 130, b"{": 190, b'"': 30, b"=": 100}
 _CHANNEL_BYTES = 100
-_RULE_BYTES = 800
-_LINK_ENTRY_BYTES = 3_000
+_ENTRY_BYTES = 3_000
+_PAIR_BYTES = 800
+"""The search holds one rule for each pair of separated cells."""
+_PRODUCT_BYTES = 64
+_MAX_SOLVER_BYTES = 192 * 2**20
+"""The search and the audit discard a formula that reaches their limit of its size."""
 
 
 class InsufficientMemoryError(InputError):
@@ -64,18 +69,27 @@ def estimate_decoded_bytes(body: bytes) -> int:
     )
 
 
-def _estimate_entry_bytes(section: str, entry: object) -> int:
+def _estimate_entry_bytes(entry: object) -> int:
     if entry is None:
         return 0
     if isinstance(entry, Cell):
-        return _CHANNEL_BYTES * len(entry.channels) + _LINK_ENTRY_BYTES * len(entry.shared_with)
-    size = _RULE_BYTES if section == "rules" else _LINK_ENTRY_BYTES
+        return _CHANNEL_BYTES * len(entry.channels) + _ENTRY_BYTES * len(entry.shared_with)
+    size = _ENTRY_BYTES
     if isinstance(entry, Allowed | Forbidden):
         return size + _CHANNEL_BYTES * len(entry.tuples) * len(entry.cells)
     if isinstance(entry, Separation):
-        return (
-            size * len(entry.cells) * (len(entry.cells) - 1) // 2
-        )  # The search holds one rule for each pair.
+        return size + _PAIR_BYTES * (comb(len(entry.cells), 2) - 1)
+    return size
+
+
+def _estimate_solver_bytes(document: Document) -> int:
+    """Return the memory of one SAT solver, in a search or an audit, for the rules of `document`."""
+    size = 0
+    for rule in document.rules.values():
+        channel_count = sum([len(document.cells[name].channels) for name in rule.cells])
+        size += channel_count**2 * (_PRODUCT_BYTES if isinstance(rule, Intermodulation) else 1)
+        if size >= _MAX_SOLVER_BYTES:
+            return _MAX_SOLVER_BYTES
     return size
 
 
@@ -85,8 +99,10 @@ def estimate_growth_bytes(old: Document, new: Document) -> int:
     for section in (*SECTIONS, *CONSENT_SECTIONS):
         before, after = get_section(old, section), get_section(new, section)
         for name in find_changed_names(before, after):
-            growth_bytes += _estimate_entry_bytes(section, after.get(name))
-            growth_bytes -= _estimate_entry_bytes(section, before.get(name))
+            growth_bytes += _estimate_entry_bytes(after.get(name))
+            growth_bytes -= _estimate_entry_bytes(before.get(name))
+    if growth_bytes > 0:
+        growth_bytes += _estimate_solver_bytes(new) - _estimate_solver_bytes(old)
     return growth_bytes
 
 

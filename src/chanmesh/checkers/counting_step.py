@@ -4,14 +4,14 @@ What one rule or constraint states outright is checked here, which usually leave
 This module restates footprints on purpose, and searches for nothing: it shares no logic with the agents.
 """
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Mapping, Sequence
-from itertools import combinations, product
+from itertools import accumulate, combinations
 from typing import NamedTuple
 
-from chanmesh.checkers.derivation_step import CHANNEL_LIMIT, Membership, Terms
 from chanmesh.checkers.problem import JsonObject
+from chanmesh.checkers.step_formula import CHANNEL_LIMIT, Membership, Terms
 
 
 class Occupant(NamedTuple):
@@ -28,6 +28,14 @@ class Occupant(NamedTuple):
         if self.width:
             return -self.width <= unit - 2 * channel < self.width
         return 0 <= unit < len(self.slots) and bisect_right(self.slots[unit], channel) % 2 == 1
+
+    def find_occupied(self, channel: int, units: Sequence[int]) -> list[range]:
+        """Return the indices of the sorted `units` that `cell` occupies on `channel`."""
+        if self.width:
+            return [range(*(bisect_left(units, 2 * channel + sign * self.width) for sign in (-1, 1)))]
+        return [
+            range(index, index + 1) for index, unit in enumerate(units) if self.occupies_unit(channel, unit)
+        ]
 
 
 class CellFacts(NamedTuple):
@@ -136,20 +144,29 @@ class CountingReduction:
         if not _have_same_units(occupants) or any(weight < 0 for _, weight in weights):
             return []
         outside: list[Membership] = []
-        occupying: list[list[Membership]] = [[] for _ in weights]
+        weights = sorted(weights)
+        units, totals = [unit for unit, _ in weights], [0, *accumulate(weight for _, weight in weights)]
+        placements: list[tuple[str, int, range]] = []
         for index, (occupant, channels) in enumerate(members):
             demands = dict.fromkeys(channels, 0)
-            for channel, ((unit, weight), atoms) in product(demands, zip(weights, occupying, strict=True)):
-                if occupant.occupies_unit(channel, unit):
-                    demands[channel] += weight
-                    atoms.append(Membership(occupant.cell, (channel, channel + 1)))
+            for channel in demands:
+                for indices in occupant.find_occupied(channel, units):
+                    demands[channel] += totals[indices.stop] - totals[indices.start]
+                    placements.append((occupant.cell, channel, indices))
             slack -= min(demands.values(), default=0)
             outside += self._list_outside(occupant.cell, channels)
             self._add_exclusions(occupant, (), occupants[index + 1 :], channels)
         if slack < 0:
             return [outside]
+        occupying: dict[int, dict[str, list[int]]] = {
+            index: defaultdict(list) for index, (_, weight) in enumerate(weights) if weight > slack
+        }
+        for cell, channel, indices in placements:
+            for index in filter(occupying.__contains__, indices):
+                occupying[index][cell].append(channel)
         return [
-            outside + atoms for (_, weight), atoms in zip(weights, occupying, strict=True) if weight > slack
+            outside + [Membership(cell, _unite_channels(channels)) for cell, channels in by_cell.items()]
+            for by_cell in occupying.values()
         ]
 
     def _list_outside(self, cell: str, channels: Sequence[int]) -> list[Membership]:
@@ -191,7 +208,7 @@ class CountingReduction:
             )
             if definition["type"] == "separation":
                 reach = definition["distance"] - 1
-                is_forbidden = all(
+                is_forbidden = (first.width > 0 and (first.width + second.width - 1) // 2 <= reach) or all(
                     channel - reach <= others.start and others.stop - 1 <= channel + reach
                     for channel, others in intervals
                 )

@@ -3,8 +3,9 @@
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from functools import lru_cache
-from itertools import chain, combinations, permutations
+from functools import cached_property, lru_cache
+from itertools import chain, combinations, pairwise, permutations
+from math import gcd, inf
 from typing import Literal, Protocol
 
 from msgspec import Struct
@@ -20,11 +21,15 @@ from chanmesh.model.channel_sets import (
     build_union,
     complement_set,
     has_channel,
-    unite_sets,
 )
 from chanmesh.model.diagnostics import format_value
+from chanmesh.model.row_index import MAX_SCANNED_ROW_COUNT, RowIndex, match_rows
 
 Direction = Literal["either", "above", "below"]
+Domains = Sequence[Sequence[int]]
+
+_CLAUSE_COST = 4
+"""In `estimate_encoding_cost`, whose unit is one literal or one examined pair of channels."""
 
 
 class Formula(Protocol):
@@ -65,17 +70,15 @@ def _list_other_channels(index: int, channels: Sequence[int | None]) -> list[int
     return [channel for other, channel in enumerate(channels) if other != index and channel is not None]
 
 
+def _map_other_channels(index: int, channels: Sequence[int | None]) -> dict[int, int]:
+    return {
+        other: channel for other, channel in enumerate(channels) if other != index and channel is not None
+    }
+
+
 @lru_cache(maxsize=1_024)
 def _exclude_pair(first: int, second: int) -> ChannelSet:
     return complement_set(build_set((first, second)))
-
-
-def _match_rows(tuples: Iterable[Sequence[int]], index: int, channels: Sequence[int | None]) -> ChannelSet:
-    """Return column `index` of the rows that agree with the other assigned `channels`."""
-    for other, channel in enumerate(channels):
-        if other != index and channel is not None:
-            tuples = [row for row in tuples if row[other] == channel]
-    return build_set(row[index] for row in tuples)
 
 
 def _list_row_variables(
@@ -167,6 +170,30 @@ class BaseRule(Struct, frozen=True, tag_field="type", forbid_unknown_fields=True
         """
         raise NotImplementedError
 
+    @property
+    def conflict_cost(self) -> int:
+        """The work of one call of `get_conflicts`. The unit takes about a microsecond."""
+        return len(self.cells)
+
+    def explain_conflict(self, index: int, channels: Sequence[int | None]) -> dict[int, ChannelSet]:
+        """Return sets, by cell index, that contain `channels` and of which every combination is a violation.
+
+        `channels[index]` is in `get_conflicts`, and the other assigned channels have no violation.
+        """
+        culprits = set(self._list_culprits(index, channels))
+        kept = [channel if other in culprits else None for other, channel in enumerate(channels)]
+        sets = {other: build_set([channel]) for other, channel in enumerate(kept) if channel is not None}
+        return sets | {index: self.get_conflicts(index, kept)}
+
+    def _list_culprits(self, index: int, channels: Sequence[int | None]) -> Iterable[int]:
+        """Return the indices of other cells whose `channels` suffice to exclude `channels[index]`."""
+        return _map_other_channels(index, channels)
+
+    def estimate_encoding_cost(self, domains: Domains) -> float:
+        """Return about how much `encode` does with the sorted `domains` of `cells`."""
+        first, second = map(len, domains)
+        return (2 + _CLAUSE_COST // 2) * first * second + 2 * _CLAUSE_COST * (first + second)
+
     def encode(self, formula: Formula) -> None:
         """Add the clauses of one result of `split`. This default serves any rule over two cells."""
         for index in (0, 1):
@@ -198,7 +225,7 @@ class Separation(BaseRule, frozen=True, tag="separation"):
         _check_range("distance", self.distance, 0)
 
     def holds(self, channels: Sequence[int]) -> bool:
-        return all(abs(a - b) >= self.distance for a, b in combinations(channels, 2))
+        return all(b - a >= self.distance for a, b in pairwise(sorted(channels)))
 
     def split(self) -> Iterable[BaseRule]:
         if len(self.cells) == 2:
@@ -210,7 +237,23 @@ class Separation(BaseRule, frozen=True, tag="separation"):
         if len(channels) == 2 and (other := channels[1 - index]) is not None:
             return build_interval(other - distance + 1, other + distance)
         others = _list_other_channels(index, channels)
-        return unite_sets([build_interval(other - distance + 1, other + distance) for other in others])
+        return build_union([(other - distance + 1, other + distance) for other in others])
+
+    def explain_conflict(self, index: int, channels: Sequence[int | None]) -> dict[int, ChannelSet]:
+        own = channels[index]
+        assert own is not None
+        other, channel = min(
+            _map_other_channels(index, channels).items(), key=lambda item: abs(item[1] - own)
+        )
+        start = min(own, channel)
+        return dict.fromkeys((other, index), build_interval(start, start + self.distance))
+
+    def estimate_encoding_cost(self, domains: Domains) -> float:
+        if len(domains) > 2:
+            return inf
+        first, second = map(len, domains)
+        clause_count = first * min(2 * self.distance, second // 2)
+        return first * second + _CLAUSE_COST * (clause_count // 2 + first + second)
 
 
 class Offset(BaseRule, frozen=True, tag="offset", omit_defaults=True):
@@ -237,37 +280,60 @@ class Offset(BaseRule, frozen=True, tag="offset", omit_defaults=True):
         )
         return _exclude_pair(channel, channel)
 
+    def estimate_encoding_cost(self, domains: Domains) -> float:
+        first, second = map(len, domains)
+        return 2 * first * second + 2 * _CLAUSE_COST * (first + second)
 
-class Forbidden(BaseRule, frozen=True, tag="forbidden"):
+
+class _Table(BaseRule, frozen=True, dict=True):
     tuples: tuple[tuple[int, ...], ...]
 
     def validate(self) -> None:
         _check_table(self.cells, self.tuples)
 
+    @cached_property
+    def _row_index(self) -> RowIndex:
+        return RowIndex(self.tuples)
+
+    @cached_property
+    def _scanned_row_count(self) -> int:
+        return self._row_index.count_scanned_rows()
+
+    def _match_rows(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
+        if len(self.tuples) <= MAX_SCANNED_ROW_COUNT:
+            return match_rows(self.tuples, index, channels)
+        return self._row_index.match_rows(index, channels)
+
+    @property
+    def conflict_cost(self) -> int:
+        if len(self.tuples) <= MAX_SCANNED_ROW_COUNT:
+            return len(self.cells) * (1 + len(self.tuples) // 64)
+        return len(self.cells) * (1 + self._scanned_row_count // 8)
+
+    def estimate_encoding_cost(self, domains: Domains) -> float:
+        return _CLAUSE_COST * (len(self.tuples) * (len(self.cells) + 1) + sum(map(len, domains)))
+
+
+class Forbidden(_Table, frozen=True, tag="forbidden"):
     def holds(self, channels: Sequence[int]) -> bool:
         return tuple(channels) not in self.tuples
 
     def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
         if len(_list_other_channels(index, channels)) < len(channels) - 1:
             return NO_CHANNELS
-        return _match_rows(self.tuples, index, channels)
+        return self._match_rows(index, channels)
 
     def encode(self, formula: Formula) -> None:
         for variables in _list_row_variables(self.tuples, [formula.get_variables(c) for c in self.cells]):
             formula.add_clause([-variable for variable in variables])
 
 
-class Allowed(BaseRule, frozen=True, tag="allowed"):
-    tuples: tuple[tuple[int, ...], ...]
-
-    def validate(self) -> None:
-        _check_table(self.cells, self.tuples)
-
+class Allowed(_Table, frozen=True, tag="allowed"):
     def holds(self, channels: Sequence[int]) -> bool:
         return tuple(channels) in self.tuples
 
     def get_conflicts(self, index: int, channels: Sequence[int | None]) -> ChannelSet:
-        return complement_set(_match_rows(self.tuples, index, channels))
+        return complement_set(self._match_rows(index, channels))
 
     def encode(self, formula: Formula) -> None:
         columns = [formula.get_exclusive_variables(cell) for cell in self.cells]
@@ -296,6 +362,13 @@ class MaxDistinct(BaseRule, frozen=True, tag="max_distinct"):
         if len(used) < self.count:
             return NO_CHANNELS
         return complement_set(build_set(used)) if len(used) == self.count else ALL_CHANNELS
+
+    def _list_culprits(self, index: int, channels: Sequence[int | None]) -> Iterable[int]:
+        return {channel: other for other, channel in _map_other_channels(index, channels).items()}.values()
+
+    def estimate_encoding_cost(self, domains: Domains) -> float:
+        counter_size = self.count * max(0, len(set().union(*domains)) - self.count)
+        return _CLAUSE_COST * (sum(map(len, domains)) + 3 * counter_size)
 
     def encode(self, formula: Formula) -> None:
         usage = _add_usage_variables(formula, _group_variables(formula, self.cells))
@@ -337,6 +410,36 @@ class Intermodulation(BaseRule, frozen=True, tag="intermodulation", omit_default
         totals = {a + b for a, b in combinations(others, 2)}
         intervals += [((total - reach + 1) // 2, (total + reach) // 2 + 1) for total in totals]
         return build_union(intervals)
+
+    @property
+    def conflict_cost(self) -> int:
+        count = len(self.cells)
+        return count * count * (2 if self.transmitters == 2 else 2 + count // 2)
+
+    def _list_culprits(self, index: int, channels: Sequence[int | None]) -> Iterable[int]:
+        own, others = channels[index], _map_other_channels(index, channels)
+        assert own is not None
+        for (i, a), (j, b) in permutations(others.items(), 2):
+            if min(abs(2 * a - b - own), abs(2 * own - a - b)) < self.distance:
+                return i, j
+        return next(
+            (i, j, k)
+            for (i, a), (j, b), (k, c) in permutations(others.items(), 3)
+            if abs(a + b - c - own) < self.distance
+        )
+
+    def estimate_encoding_cost(self, domains: Domains) -> float:
+        channels = sorted(set().union(*domains))
+        if not channels:
+            return 0
+        step = gcd(*(channel - channels[0] for channel in channels)) or 1
+        pair_count, span = len(channels) ** 2 // 2, channels[-1] - channels[0]
+        # An upper bound of the channels, or of their differences, in one window of `distance`.
+        window_size = min(-(-min(self.distance, span) // step), pair_count)
+        if self.transmitters == 2:
+            window_size = min(window_size, len(channels))
+        clause_count = pair_count * window_size * (1 if self.transmitters == 2 else 8)
+        return _CLAUSE_COST * (clause_count + 6 * sum(map(len, domains)))
 
     def encode(self, formula: Formula) -> None:
         # The clauses are over channels, not cells, and quadratic in their number.

@@ -7,7 +7,7 @@ and not its constraints. It never writes to the problem, and is dropped with its
 from collections.abc import Iterable, Mapping
 
 from chanmesh.search.options import MAX_CACHE_SIZE
-from chanmesh.search.problem import Arc, Cell, Clause, LocalProblem, Peer
+from chanmesh.search.problem import Arc, Cell, Clause, LocalProblem, Peer, find_unchecked_cells
 
 
 class _Values(dict[Cell, int]):
@@ -71,9 +71,7 @@ class Assignment:
 
     def check_rules(self) -> None:
         """Remove from `unchecked_cells` those that have a value and satisfy their rules."""
-        self.unchecked_cells = {
-            cell: None for cell in self.unchecked_cells if not cell.satisfies_rules(self.channels.get)
-        }
+        self.unchecked_cells = find_unchecked_cells(self.unchecked_cells, self.channels.get)
 
     def raise_rank(self, peer: Peer, rank: int) -> None:
         self.ranks[peer] = rank

@@ -7,9 +7,10 @@ bit `cell.offset + index` is one channel of one cell.
 """
 
 from bisect import bisect_right
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from copy import copy
 from dataclasses import dataclass, field
+from math import comb
 from operator import attrgetter
 
 from chanmesh.model.channel_sets import ChannelSet, has_channel
@@ -18,7 +19,7 @@ from chanmesh.model.document import Document
 from chanmesh.model.rules import BaseRule, Constraint, Rule
 from chanmesh.search.arc_consistency import compute_mask, prune_domains
 from chanmesh.search.interface import BoundConstraint
-from chanmesh.search.options import MAX_CACHE_SIZE
+from chanmesh.search.options import MAX_CACHE_SIZE, MAX_SPLIT_RULE_COUNT, REPAIR_WORK
 from chanmesh.search.priority import compute_tie_break
 
 Clause = tuple[int, ...]
@@ -50,6 +51,8 @@ class Cell:
     """(rule, index of this cell in it, its cells) for each split rule."""
     rule_masks: dict[int, int] = field(default_factory=dict)
     """The cache of `get_rule_mask`."""
+    conflict_cost: int = 0
+    """The sum over `rules`."""
 
     def compute_mask(self, channels: ChannelSet) -> int:
         return compute_mask(self.channels, channels)
@@ -80,6 +83,19 @@ class Cell:
             has_channel(rule.get_conflicts(index, list(map(get_channel, cells))), channel)
             for rule, index, cells in self.rules
         )
+
+
+def find_unchecked_cells(
+    cells: Iterable[Cell], get_channel: Callable[[Cell], int | None]
+) -> dict[Cell, None]:
+    """Return the `cells` that have no channel or violate a rule, and those that exceed `REPAIR_WORK`."""
+    unchecked: dict[Cell, None] = {}
+    work = 0
+    for cell in cells:
+        if work > REPAIR_WORK or not cell.satisfies_rules(get_channel):
+            unchecked[cell] = None
+        work += cell.conflict_cost
+    return unchecked
 
 
 class Peer:
@@ -129,6 +145,7 @@ class LocalProblem:
     def __init__(self) -> None:
         self.cells: dict[str, Cell] = {}
         self._rule_parts: dict[str, list[BaseRule]] = {}
+        self._part_count = 0
         self.peers: dict[str, Peer] = {}
         self.bit_count = 0
         self._cells_by_offset: list[Cell] = []
@@ -168,18 +185,22 @@ class LocalProblem:
 
     @property
     def rules(self) -> list[BaseRule]:
-        """The split rules."""
+        """The split rules. A separation whose pairs exceed `MAX_SPLIT_RULE_COUNT` stays whole."""
         return [part for parts in self._rule_parts.values() for part in parts]
 
     def _replace_rule(self, name: str, rule: Rule | None) -> dict[Cell, None]:
         """Return the cells of the rule `name`, before and after it becomes `rule`."""
         parts = self._rule_parts.pop(name, ())
+        self._part_count -= len(parts)
         removed_ids = set(map(id, parts))
         changed = {self._get_or_create_cell(cell): None for part in parts for cell in part.cells}
         for cell in changed:
             cell.rules = [entry for entry in cell.rules if id(entry[0]) not in removed_ids]
         if rule is not None:
-            self._rule_parts[name] = list(copy(rule).split())  # Two names can share one rule object.
+            rule = copy(rule)  # Two names can share one rule object.
+            is_split = self._part_count + comb(len(rule.cells), 2) <= MAX_SPLIT_RULE_COUNT
+            self._rule_parts[name] = list(rule.split()) if is_split else [rule]
+            self._part_count += len(self._rule_parts[name])
             for part in self._rule_parts[name]:
                 cells = tuple(map(self._get_or_create_cell, part.cells))
                 for index, cell in enumerate(cells):
@@ -205,7 +226,9 @@ class LocalProblem:
             cell.name: sorted(set(entries[cell.name].domain)) for cell in changed if cell.name in entries
         }
         domains = {name: cell.channels for name, cell in self.cells.items()} | restored
-        prune_domains(domains, lambda name: [rule for rule, _, _ in self.cells[name].rules], restored)
+        prune_domains(
+            domains, lambda name: [rule for rule, _, _ in self.cells[name].rules], restored, REPAIR_WORK
+        )
         for name, cell in known.items():
             if (channels := domains.get(name, [])) != cell.channels:
                 changed[cell] = None
@@ -215,6 +238,7 @@ class LocalProblem:
                 self._set_initial_channel(cell, cell.initial_channel)
         for cell in changed:
             cell.rule_masks = {}
+            cell.conflict_cost = sum([rule.conflict_cost for rule, _, _ in cell.rules])
         self.initial_unchecked_cells = {
             cell: None for cell in self.initial_unchecked_cells | changed if cell.name in entries
         }
@@ -277,9 +301,7 @@ class LocalProblem:
             if channel is not None:
                 channels[name] = channel
         get_channel = attrgetter("initial_channel")
-        self.initial_unchecked_cells = {
-            cell: None for cell in self.initial_unchecked_cells if not cell.satisfies_rules(get_channel)
-        }
+        self.initial_unchecked_cells = find_unchecked_cells(self.initial_unchecked_cells, get_channel)
 
     def _set_initial_channel(self, cell: Cell, channel: int | None) -> None:
         cell.initial_value = cell.find_value(channel)

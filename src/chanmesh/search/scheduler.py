@@ -11,6 +11,7 @@ Backtracking goes on beside a small region, and is suspended in a dense or large
 is at rest there. It resumes when the region ends, and when min-conflicts has no conflict left.
 
 Backtracking stays complete: the suggestions are finitely many, and no suspension exceeds `max_suspension_s`.
+Each pause for `log_budget` is finite too.
 """
 
 from collections import Counter
@@ -167,6 +168,7 @@ class Scheduler:
     def step(self, now: float) -> None:
         scope, assignment = self.scope, self.scope.assignment
         scope.started_at = min(scope.started_at, now)
+        scope.log_budget.record_time(now)
         self._is_deferring = self._may_defer and self._should_defer(now)
         if not self._is_deferring and self._list_regions():
             self._may_defer = False
@@ -181,7 +183,10 @@ class Scheduler:
             return
         is_suspended = self._is_suspended(now)
         moves = self._repair_conflicts(now) if is_suspended and is_tick and not adopted else {}
-        self.backtracking.step(now, adopted or moves, self._get_resume_time(is_suspended, now))
+        resume_at = self._get_resume_time(is_suspended, now)
+        if pause_s := scope.log_budget.compute_pause_s(is_space=False):
+            resume_at = max(resume_at, now + pause_s + self._options.tick_s)
+        self.backtracking.step(now, adopted or moves, resume_at)
         if scope.is_refuted:
             return
         if is_suspended and assignment.unchecked_cells:

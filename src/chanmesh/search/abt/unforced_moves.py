@@ -38,11 +38,11 @@ class UnforcedMoves:
         self._optional_move_arcs: set[Arc] = set()
         self._restoration_counts: dict[Cell, int] = {}
 
-    def absorb_own_change(self, conflicts: list[tuple[Cell, ...]]) -> Mapping[Cell, int]:
-        """Return values that end `conflicts` and those of an own change, as a local what-if promises."""
+    def absorb_own_change(self, conflicts: list[tuple[Cell, ...]]) -> Repair | None:
+        """Return a repair of `conflicts` and those of an own change, as a local what-if promises."""
         arcs = self._scope.assignment.changed_arcs
         if any(self._scope.get_priority(arc.peer) != UNKNOWN_PRIORITY for arc in arcs):
-            return {}
+            return None
         accepted: set[Reason] = {arc for arc in arcs if _is_awaiting_declarer(self._scope, arc)}
         return self._repair_alone(conflicts + [(arc.cell,) for arc in arcs if arc not in accepted], accepted)
 
@@ -55,15 +55,16 @@ class UnforcedMoves:
             and not self._scope.context.has_peer_moved(arc.peer.name, arc.peer_cell, arc.peer_channel)
         ):
             self._yielded_arcs.add(arc)
-            return self._repair_alone([(arc.cell,)], set())
+            if repair := self._repair_alone([(arc.cell,)], set()):
+                return repair.values
         return {}
 
-    def _repair_alone(self, conflicts: list[tuple[Cell, ...]], ignored: Set[Reason]) -> Mapping[Cell, int]:
-        """Return values that end `conflicts` and violate no arc outside `ignored` anew, or none."""
+    def _repair_alone(self, conflicts: list[tuple[Cell, ...]], ignored: Set[Reason]) -> Repair | None:
+        """Return a repair of `conflicts` that violates no arc outside `ignored` anew, or None."""
         if not conflicts:
-            return {}
+            return None
         repair = Repair(Restrictions(self._scope.assignment, (), -1, ignored))
-        return repair.values if repair.repair_conflicts(conflicts) else {}
+        return repair if repair.repair_conflicts(conflicts) else None
 
     def list_optional_moves(self) -> list[Cell]:
         """Return the cells that may end a new conflict with a lower agent, if that is cheaper for both.

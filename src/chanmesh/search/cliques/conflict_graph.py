@@ -7,6 +7,7 @@ channels. So a clique stays visible when an operator shows each neighbour anothe
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property, partial
+from heapq import nsmallest
 from itertools import islice, pairwise
 
 from chanmesh.limits import MAX_CHANNEL
@@ -24,8 +25,12 @@ from chanmesh.model.rules import Allowed, BaseRule, Forbidden, MaxDistinct, Offs
 from chanmesh.search.arc_consistency import compute_mask
 from chanmesh.search.cliques.footprints import compute_overlaps
 from chanmesh.search.derivation import Footprint
+from chanmesh.search.options import MAX_COUNTING_WORK
 from chanmesh.search.problem import Cell, LocalProblem
 from chanmesh.wire.fields import Slots
+
+_MAX_SAMPLED_CELL_COUNT = 160
+"""Of a separation that the problem keeps whole, the graph has the cells with the shortest lists."""
 
 
 class Vertex:
@@ -42,6 +47,14 @@ class Vertex:
     @property
     def is_private(self) -> bool:
         return not any(cell.arcs for cell in self.cells)
+
+    def is_countable(self, constraints: Sequence[BaseRule] = ()) -> bool:
+        """Return whether a count over the rules and `constraints` of this vertex fits into one step."""
+        relations = [*constraints, *(rule for vertex in self.linked for rule, _, _ in vertex.rules)]
+        work = len(relations) * len(self.channels)
+        if len(self.linked) > 1 or any(isinstance(each, Allowed | Forbidden) for each in relations):
+            work = work * max(len(self.channels), 64) // 64  # Those compare all pairs of channels.
+        return work <= MAX_COUNTING_WORK
 
     @cached_property
     def edges(self) -> "dict[Vertex, Edge]":
@@ -187,6 +200,7 @@ def build_vertices(problem: LocalProblem) -> dict[Cell, Vertex]:
                 (rule, index, problem.cells[rule.cells[1 - index]])
             )
     vertices: dict[Cell, Vertex] = {}
+    image_work = 0
     for first in rules:
         if first in vertices:
             continue
@@ -195,7 +209,10 @@ def build_vertices(problem: LocalProblem) -> dict[Cell, Vertex]:
         for cell in queue:
             groups.setdefault(images[cell], []).append(cell)
             for rule, index, other in rules[cell]:
+                if image_work > MAX_COUNTING_WORK:
+                    break
                 if other not in images and (image := _find_image(rule, index, images[cell], other)):
+                    image_work += len(image)
                     images[other] = image
                     queue.append(other)
         linked = [Vertex(cells, channels) for channels, cells in groups.items()]
@@ -208,11 +225,18 @@ def build_vertices(problem: LocalProblem) -> dict[Cell, Vertex]:
 
 
 def _iterate_binary_rules(problem: LocalProblem) -> Iterator[BaseRule]:
+    sampled_count = 0
     for rule in problem.rules:
         if isinstance(rule, MaxDistinct) and rule.count == 1:
             yield from (Offset(pair, 0) for pair in pairwise(rule.cells))
         elif len(rule.cells) == 2:
             yield rule
+        elif isinstance(rule, Separation) and sampled_count < _MAX_SAMPLED_CELL_COUNT * 4:
+            cells = nsmallest(
+                _MAX_SAMPLED_CELL_COUNT, rule.cells, lambda name: len(problem.cells[name].channels)
+            )
+            sampled_count += len(cells)
+            yield from Separation(tuple(cells), rule.distance).split()
 
 
 def _find_image(rule: BaseRule, index: int, channels: Sequence[int], other: Cell) -> tuple[int, ...]:

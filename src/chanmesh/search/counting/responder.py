@@ -68,6 +68,8 @@ class Responder:
 
         If `is_translated`, a neighbour may be wider, and take twice the room.
         """
+        if not vertex.is_countable([arc.constraint for cell in vertex.cells for arc in cell.arcs]):
+            return False
         capacities, min_degree = self._graph.get_capacities(vertex), self._scope.options.min_clique_size - 1
         if len(capacities) < min_degree:
             return False

@@ -17,6 +17,15 @@ from chanmesh.wire.search.local_search import LaneValues
 _EDGE_WORK = 8
 _JOINT_RULE_WORK = 512
 """In array elements for each lane: the overhead of an edge, and that of a rule over three or more cells."""
+_CONFLICT_WORK = 32
+"""The array elements that take as long as one unit of `BaseRule.conflict_cost`."""
+
+
+def estimate_lane_work(cell: Cell) -> int:
+    """Return the array elements that a step handles for each lane of `cell`, at most."""
+    joint_costs = [rule.conflict_cost for rule, _, cells in cell.rules if len(cells) > 2]
+    edge_work = (len(cell.arcs) + len(cell.rules)) * (len(cell.channels) + _EDGE_WORK)
+    return edge_work + sum([max(_JOINT_RULE_WORK, _CONFLICT_WORK * cost) for cost in joint_costs])
 
 
 class CellLanes:
@@ -31,9 +40,7 @@ class CellLanes:
             for neighbour in edge.neighbours:
                 self.edge_indices.setdefault(neighbour, []).append(index)
         self.operators = {operator for operator, _ in self.edge_indices}
-        self.lane_work = len(self.edges) * (len(cell.channels) + _EDGE_WORK)
-        """The array elements that a step handles for each lane, at most."""
-        self.lane_work += _JOINT_RULE_WORK * sum(len(edge.neighbours) > 1 for edge in self.edges)
+        self.lane_work = estimate_lane_work(cell)
         first_index = value.bit_length() - 1
         self.lanes = Lanes(len(cell.channels), len(self.edges), first_index, scope.options.lanes, random)
         self.shown = ShownChannels(scope, cell, first_index)

@@ -10,7 +10,7 @@ from chanmesh.model.rules import Separation
 from chanmesh.search.local_solver.ejection_chain import Repair
 from chanmesh.search.local_solver.restrictions import CellRestrictions, Restrictions
 from chanmesh.search.options import CONFLICT_COST
-from chanmesh.search.problem import Arc, Cell, iterate_bits
+from chanmesh.search.problem import Arc, Cell
 from chanmesh.search.scope import AttemptScope
 
 _VIOLATION_COST = 8 * CONFLICT_COST
@@ -46,7 +46,7 @@ class _WeightedRestrictions(Restrictions):
         return [
             (other, cell.get_rule_mask(rule_index, channel))
             for rule_index, (rule, index, cells) in enumerate(cell.rules)
-            if isinstance(rule, Separation)
+            if isinstance(rule, Separation) and len(cells) == 2
             for other in [cells[1 - index]]
             if (channel := other.get_channel(self.moved.get(other, self.assignment.values[other])))
             is not None
@@ -59,7 +59,7 @@ class _WeightedRestrictions(Restrictions):
 
     def _compute_cell(self, cell: Cell) -> CellRestrictions:
         result = CellRestrictions(cell)
-        costs = result.costs = [self._random.randrange(3 * _VIOLATION_COST // 2) for _ in cell.channels]
+        result.costs = [self._random.randrange(3 * _VIOLATION_COST // 2) for _ in cell.channels]
         mask_costs: dict[int, float] = {}
         masks = self.list_masks(cell)
         # A larger operator's cell is harder to move, so its constraint starts with a higher weight.
@@ -74,9 +74,7 @@ class _WeightedRestrictions(Restrictions):
         for arc in cell.arcs:
             if arc.peer in self._offline_peers:
                 result.blocked |= arc.mask
-        for mask, weight in mask_costs.items():
-            for index in iterate_bits(mask):
-                costs[index] += int(weight * _VIOLATION_COST)
+        result.add_costs([(mask, int(weight * _VIOLATION_COST)) for mask, weight in mask_costs.items()])
         return result
 
 
@@ -96,6 +94,8 @@ class MinConflicts:
         restrictions = _WeightedRestrictions(scope, weights, self._random)
         repair = Repair(restrictions)
         for cell in cells:
+            if repair.is_exhausted:
+                break
             if cell not in self._moved and self._random.random() < options.move_probability:
                 repair.repair_cells((cell,), _NODE_COUNT)
                 restrictions.record_moves(repair.values)

@@ -48,7 +48,17 @@ class Population:
         for neighbour, indices in member.edge_indices.items():
             self._readers.setdefault(neighbour, []).append((member, indices))
         self._publish_values(member, ())
+        if any(len(edge.neighbours) > 1 for edge in member.edges):
+            self._limit_lanes()
         return member
+
+    def _limit_lanes(self) -> None:
+        """A rule over three cells is evaluated in each lane, so excess lanes cannot wait for a wave."""
+        if (lane_count := 2 * self.compute_max_lane_count()) < self._lane_count:
+            self._lane_count = lane_count
+            for member in self.cells.values():
+                member.lanes.resample(np.arange(lane_count))
+                self._publish_values(member, ())
 
     def remove_cell(self, cell: Cell) -> None:
         member = self.cells.pop(cell)

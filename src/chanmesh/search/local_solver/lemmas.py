@@ -4,18 +4,19 @@ Each becomes a lemma for the solver. In an overfull clique, some cell has a chan
 In an exactly full one, that holds or every unit is occupied, which also keeps other cells off those units.
 """
 
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Mapping, Sequence
-from itertools import combinations
+from itertools import accumulate, combinations
 from typing import NamedTuple
 
-from chanmesh.model.channel_sets import NO_CHANNELS, has_channel
+from chanmesh.model.channel_sets import NO_CHANNELS, list_intervals
 from chanmesh.search.cliques.conflict_graph import Vertex, build_vertices
 from chanmesh.search.cliques.conjectures import NO_FOOTPRINT, guess_further_slots, iterate_conjectures
 from chanmesh.search.cliques.footprints import compute_capacity, compute_max_demand, compute_units
 from chanmesh.search.cliques.full_cliques import Candidate, FullClique, iterate_full_cliques
 from chanmesh.search.derivation import Certificate, CountedCell, Footprint
-from chanmesh.search.options import SearchOptions
+from chanmesh.search.options import MAX_COUNTING_WORK, SearchOptions
 from chanmesh.search.problem import Cell, LocalProblem
 
 
@@ -41,9 +42,11 @@ class LocalCounting:
         """
         root, options = self._roots[0], self._options
         self._roots.rotate(-1)
+        if not root.is_countable():
+            return []
         vertices = [root, *root.edges]
         lists = [_list_allowed_channels(vertex, blocked) for vertex in vertices]
-        lemmas = []
+        lemmas: list[Lemma] = []
         for footprints in iterate_conjectures(root.channels, list(root.edges.values())):
             if sum(map(compute_max_demand, footprints)) < compute_capacity(footprints[0], lists[0]):
                 continue
@@ -53,9 +56,12 @@ class LocalCounting:
             adjacency = _build_adjacency(vertices, footprints)
             for clique in iterate_full_cliques(candidates, adjacency, 0, options.max_clique_search_nodes):
                 if len(clique.members) >= options.min_clique_size:
-                    lemmas.append(_build_lemma(clique, vertices, candidates))
-                    if len(lemmas[-1].clauses) == 1:
-                        return lemmas[-1:]
+                    lemma = _build_lemma(clique, vertices, candidates)
+                    if len(lemma.clauses) == 1:
+                        return [lemma]
+                    if not lemma.clauses:
+                        return lemmas
+                    lemmas.append(lemma)
         return lemmas
 
 
@@ -94,22 +100,32 @@ def _build_adjacency(vertices: Sequence[Vertex], footprints: Sequence[Footprint]
 
 
 def _build_lemma(clique: FullClique, vertices: Sequence[Vertex], candidates: Sequence[Candidate]) -> Lemma:
-    """Count each member on all channels where it occupies at least as much as on its allowed ones."""
-    counted, uncounted, occupying = [], 0, [0] * len(clique.weights)
+    """Count each member on all channels where it occupies at least as much as on its allowed ones.
+
+    The lemma has no clauses if the clique is exactly full, and they would exceed `MAX_COUNTING_WORK`.
+    """
+    counted, uncounted = [], 0
+    units = [unit for unit, _ in clique.weights]
+    totals = [0, *accumulate(weight for _, weight in clique.weights)]
+    placements: list[tuple[int, range]] = []  # (bit of a channel, indices of the units that it occupies)
     excess = -sum([weight for _, weight in clique.weights])
     for member in clique.members:
         cell, (footprint, allowed) = vertices[member].cells[0], candidates[member]
         demands = dict.fromkeys(cell.channels, 0)
         for bit, channel in enumerate(cell.channels, cell.offset):
-            units = compute_units(footprint, channel)
-            for index, (unit, weight) in enumerate(clique.weights):
-                if has_channel(units, unit):
-                    demands[channel] += weight
-                    occupying[index] |= 1 << bit
+            for interval in list_intervals(compute_units(footprint, channel)):
+                start, stop = (bisect_left(units, bound) for bound in interval)
+                demands[channel] += totals[stop] - totals[start]
+                placements.append((bit, range(start, stop)))
         least = min([demands[channel] for channel in allowed])
         excess += least
         uncounted |= sum([1 << bit for bit, each in enumerate(demands.values(), cell.offset) if each < least])
         channels = tuple([channel for channel, demand in demands.items() if demand >= least])
         counted.append(CountedCell(cell.name, footprint, channels))
-    clauses = [uncounted] if excess > 0 else [uncounted | mask for mask in occupying]
+    clauses = [uncounted] if excess > 0 else []
+    if excess <= 0 and sum([len(indices) for _, indices in placements]) <= MAX_COUNTING_WORK // 4:
+        clauses = [uncounted] * len(units)
+        for bit, indices in placements:
+            for index in indices:
+                clauses[index] |= 1 << bit
     return Lemma(clauses, Certificate(tuple(counted), clique.weights))

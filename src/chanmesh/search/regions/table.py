@@ -4,13 +4,19 @@ from collections.abc import Callable, Iterable
 from math import inf
 from random import Random
 
+from chanmesh.search.local_search.cell_lanes import estimate_lane_work
+from chanmesh.search.options import MAX_STEP_WORK
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.regions.joining import list_joining_cells
 from chanmesh.search.regions.region import Region
 from chanmesh.search.scope import AttemptScope
+from chanmesh.wire.fields import MAX_CODE_COUNT
 from chanmesh.wire.search import RegionItem
 from chanmesh.wire.search.local_search import LaneValues
 from chanmesh.wire.search.regions import Echo, Phase, Plan, Probe
+
+_MAX_LONG_LIST_WORK = 2**15
+"""Edges times channels. The spaces visit each of those for every code of a neighbour."""
 
 
 class RegionTable:
@@ -28,6 +34,8 @@ class RegionTable:
         """By region: the items that await its next tick."""
 
     def start_region(self, cell: Cell, now: float) -> None:
+        if not self._is_affordable(cell):
+            return
         region = Region(self._scope, None, self._random, now)
         self.regions[region.plan.region] = region
         self._scope.counters["region_count"] += 1
@@ -41,10 +49,20 @@ class RegionTable:
                 owner and (owner.plan.region == plan.region or owner.plan.rank > plan.rank)
             ):
                 continue
+            if not (owner or self._is_affordable(cell)):
+                continue
             if (region := self.regions.get(plan.region)) is None:
                 region = self.regions[plan.region] = Region(self._scope, plan, self._random, now)
             if not region.is_over:
                 self._move_cell(cell, region)
+
+    def _is_affordable(self, cell: Cell) -> bool:
+        """Return whether a tick of the spaces, and of one lane of every member, can include `cell`."""
+        channel_count, edge_count = len(cell.channels), len(cell.arcs) + len(cell.rules)
+        if channel_count > MAX_CODE_COUNT and channel_count * edge_count > _MAX_LONG_LIST_WORK:
+            return False
+        members = (member for region in self.regions.values() for member in region.lanes.cells.values())
+        return estimate_lane_work(cell) + sum([member.lane_work for member in members]) <= MAX_STEP_WORK
 
     def _move_cell(self, cell: Cell, region: Region) -> None:
         if (owner := self.cell_regions.get(cell)) is not None and not owner.is_over:

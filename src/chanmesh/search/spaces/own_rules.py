@@ -5,7 +5,7 @@ A violation becomes a reason over member cells alone, so a private cell never ha
 
 from collections.abc import Mapping
 
-from chanmesh.search.options import MAX_CACHE_SIZE
+from chanmesh.search.options import MAX_CACHE_SIZE, MAX_WIDENING_CALL_COUNT
 from chanmesh.search.problem import Cell
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.spaces.reasons import Reason
@@ -74,9 +74,10 @@ class OwnRules:
         members = sorted((self._members[cell] for cell in masks), key=lambda member: member.variable.rank)
         for member in members:
             cell, mask = member.cell, member.cell.full_mask
-            while (
-                result := self._scope.get_solver().probe(_exclude_others(masks | {cell: mask}), [cell])
-            ).values:
+            for _ in range(MAX_WIDENING_CALL_COUNT):
+                result = self._scope.get_solver().probe(_exclude_others(masks | {cell: mask}), [cell])
+                if not result.values:
+                    break
                 mask &= ~result.values[cell]
             if result.core is not None:
                 masks[cell] = mask

@@ -66,7 +66,8 @@ class SpaceSearch:
         return self._rules.complete_values({cell: value for cell, value in values.items() if value})
 
     def is_due(self, round_number: int) -> bool:
-        return round_number > 0 and (self.has_work or round_number > self._round_number)
+        is_due = round_number > 0 and (self.has_work or round_number > self._round_number)
+        return is_due and not self._scope.log_budget.compute_pause_s(is_space=True)
 
     def run_tick(self, round_number: int) -> None:
         table, members = self._table, self._members.values()

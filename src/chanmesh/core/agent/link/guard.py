@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping
 
 from chanmesh.core.agent.link.binding import bind_constraints
-from chanmesh.core.agent.link.state import LinkEnd
+from chanmesh.core.agent.link.state import LinkEnd, map_values
 from chanmesh.model.document import Document
 from chanmesh.search.interface import BoundConstraint
 
@@ -21,8 +21,9 @@ def satisfies_link(own: LinkEnd, peer: LinkEnd) -> bool:
 
 
 def iterate_violated(own: LinkEnd, peer: LinkEnd) -> Iterator[BoundConstraint]:
+    own_values, peer_values = map_values(own), map_values(peer)
     for bound in bind_constraints(own.declaration, peer.declaration):
-        own_value = own.values[own.declaration.cells.index(bound.own_cell)]
-        peer_value = peer.values[peer.declaration.cells.index(bound.peer_cell)]
+        own_value = own_values[bound.own_cell]
+        peer_value = peer_values[bound.peer_cell]
         if not bound.constraint.holds((own_value, peer_value) if bound.is_own else (peer_value, own_value)):
             yield bound
