@@ -160,3 +160,13 @@ def test_old_registry_commits_no_cell_onto_the_channel_of_an_offline_member(mark
     cooperative.set_channels("n", [3])
     cooperative.run_for(10)
     assert cooperative.read_latest("n").channels == {"x": 2}
+
+
+def test_constraint_of_a_refuted_newcomer_is_named_again_after_a_restore():
+    cooperative = Cooperative(create_document("a", [1], "b"))
+    cooperative.add_member(create_document("b", [1], differs_from="a"))
+    cooperative.run_for(5)
+    cooperative.replace_registry(cooperative.cluster.registry | RESTORED)
+    cooperative.run_for(30)
+    assert cooperative.read_latest("a").excluded == ("b/a",)
+    cooperative.check_promises()

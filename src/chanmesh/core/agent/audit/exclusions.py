@@ -10,7 +10,7 @@ from math import inf
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion, seal_exclusion
-from chanmesh.wire.control import Presence
+from chanmesh.wire.control import NO_REVISION, Presence
 from chanmesh.wire.peer import NonceMessage
 
 OFFER_INTERVAL_S = 10.0
@@ -80,6 +80,8 @@ class ExclusionSealer:
         context, committed = self._context, self._context.committed
         index = committed.get_index(context.revisions.saved)
         base = committed.index if committed.is_in_force else None
+        if not committed.header.state_epoch:  # The declarations in force are empty, and not unknown.
+            base = committed.get_index(NO_REVISION)
         nonces = {peer: end.nonce for core in owned for peer, end in core.declarations.items()} | self._nonces
         nonces |= {peer: end.nonce for peer, end in committed.collect_verified_declarations().items()}
         self._sealed, self._sealed_for = {}, self._get_versions()
