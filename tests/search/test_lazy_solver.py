@@ -3,6 +3,7 @@
 from dataclasses import replace
 from itertools import product
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from msgspec import structs
@@ -89,9 +90,19 @@ def test_lazy_solver_derives_valid_nogoods(options, max_formula_size, request):
     assert call_count > 60
 
 
-@pytest.mark.parametrize(("cell_count", "channel_count", "distance"), [(11, 4096, 450), (2000, 30, 1)])
+@pytest.mark.parametrize(
+    ("cell_count", "channel_count", "distance"), [(11, 4096, 450), (2000, 30, 1), (300, 299, 1)]
+)
 def test_overfull_separation_that_is_too_large_to_encode_is_refuted(cell_count, channel_count, distance):
     cells = {f"c{index}": Cell(tuple(range(channel_count))) for index in range(cell_count)}
     network = SearchNetwork([Document("solo", cells, {"site": Separation(tuple(cells), distance)})]).start()
     assert network.run() == "unsatisfiable"
     check_derivations(network)
+
+
+def test_odd_ring_of_offsets_takes_fewer_models_than_it_has_channels(monkeypatch):
+    cells = {name: Cell(tuple(range(1024))) for name in NAMES}
+    rules = {name: Offset((name, NAMES[index - 1]), 7) for index, name in enumerate(NAMES)}
+    monkeypatch.setattr(lazy_solver, "Completion", completion := Mock(wraps=lazy_solver.Completion))
+    assert SearchNetwork([Document("solo", cells, rules)]).start().run() == "unsatisfiable"
+    assert 0 < completion.call_count < 200

@@ -5,10 +5,10 @@ A violation adds clauses that exclude the model. Each generator yields its work,
 """
 
 from collections import Counter
-from collections.abc import Generator, Mapping
+from collections.abc import Generator, Iterator, Mapping
 from dataclasses import dataclass, field
 
-from chanmesh.model.rules import BaseRule
+from chanmesh.model.rules import Allowed, BaseRule, Forbidden, Offset
 from chanmesh.search.local_solver.lazy_formula import LazyFormula
 from chanmesh.search.options import SolverOptions
 from chanmesh.search.problem import Cell
@@ -19,6 +19,21 @@ _MAX_PAIR_COST = 8_000
 """A rule over two cells with a larger encoding needs only one clause for each violated channel."""
 _MAX_CLAUSE_COUNT = 64
 """The violations of one cell that one check excludes."""
+_BATCH_SIZE = 64
+
+
+def _iterate_variants(
+    rule: BaseRule, index: int, cells: tuple[Cell, ...], channels: list[int | None]
+) -> Iterator[list[int | None]]:
+    """Yield `channels`. Where a clause covers one channel of another cell, also yield adjacent ones."""
+    yield channels
+    others = [other for other, channel in enumerate(channels) if other != index and channel is not None]
+    if others and isinstance(rule, Offset | Allowed | Forbidden):
+        cell, other = cells[others[-1]], others[-1]
+        start = (cell.find_value(channels[other]).bit_length() - 1) // _BATCH_SIZE * _BATCH_SIZE
+        for channel in cell.channels[start : start + _BATCH_SIZE]:
+            if channel != channels[other]:
+                yield [*channels[:other], channel, *channels[other + 1 :]]
 
 
 @dataclass(eq=False)
@@ -69,31 +84,33 @@ class Completion:
             conflicts = cell.compute_mask(rule.get_conflicts(index, channels))
             free &= ~conflicts
             if conflicts & checked_value and clause_count < _MAX_CLAUSE_COUNT:
-                clause_count, previous_size = clause_count + 1, self._formula.size
+                clause_count += 1
                 channels[index] = cell.get_channel(checked_value)
-                self._exclude_violation(rule, index, cells, channels)
-                yield rule.conflict_cost + self._formula.size - previous_size
+                yield from self._exclude_violation(rule, index, cells, channels)
             yield rule.conflict_cost
         return free
 
     def _exclude_violation(
         self, rule: BaseRule, index: int, cells: tuple[Cell, ...], channels: list[int | None]
-    ) -> None:
+    ) -> Iterator[int]:
         formula, max_size = self._formula, self._options.max_formula_size
         if formula.size > max_size and self._has_added_clause:
             return
-        self._has_added_clause = True
+        self._has_added_clause, previous_size = True, formula.size
         if id(rule) not in formula.violated_rule_ids:
             formula.violated_rule_ids.add(id(rule))
             if self._is_encodable(rule, cells, max_size * 2 // 3 - formula.size):
                 rule.encode(formula)
+                yield formula.size - previous_size
                 return
-        formula.add_clause(
-            [
-                formula.get_exclusion(cells[other], cells[other].compute_mask(channel_set))
-                for other, channel_set in rule.explain_conflict(index, channels).items()
-            ]
-        )
+        for variant in _iterate_variants(rule, index, cells, channels):
+            sets = rule.explain_conflict(index, variant)
+            masks = {cells[other]: cells[other].compute_mask(each) for other, each in sets.items()}
+            if all(masks.values()):
+                formula.add_clause([formula.get_exclusion(*item) for item in masks.items()])
+            yield rule.conflict_cost + formula.size - previous_size
+            if (previous_size := formula.size) > max_size:
+                return
 
     @staticmethod
     def _is_encodable(rule: BaseRule, cells: tuple[Cell, ...], max_cost: int) -> bool:

@@ -47,6 +47,7 @@ class LocalCounting:
         vertices = [root, *root.edges]
         lists = [_list_allowed_channels(vertex, blocked) for vertex in vertices]
         lemmas: list[Lemma] = []
+        work = 0
         for footprints in iterate_conjectures(root.channels, list(root.edges.values())):
             if sum(map(compute_max_demand, footprints)) < compute_capacity(footprints[0], lists[0]):
                 continue
@@ -59,9 +60,10 @@ class LocalCounting:
                     lemma = _build_lemma(clique, vertices, candidates)
                     if len(lemma.clauses) == 1:
                         return [lemma]
-                    if not lemma.clauses:
+                    lemmas += [lemma] if lemma.clauses else []
+                    work += sum([len(vertices[member].channels) for member in clique.members])
+                    if work > 2 * MAX_COUNTING_WORK:
                         return lemmas
-                    lemmas.append(lemma)
         return lemmas
 
 
