@@ -5,7 +5,6 @@
 **Cause.** The agent kept the cancellation in memory. A finished repair ended it too.
 
 **Fix.** The store has the cancelled revision in a row `cancelled`, which is durable before the agent reports that state. Only a save or a nightly run ends it.
-
-**Not covered.** An agent that crashes before it hears of the cancellation. The change is then never listed as `cancelled`.
+A crash or a failover can also lose the closure, so the registry keeps a row `cancellation/OWNER` and repeats it until the owner has it (`core/leader/cancellations.py`).
 
 **Test.** `tests/core/test_change_verdicts.py`.

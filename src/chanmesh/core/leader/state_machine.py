@@ -14,6 +14,7 @@ from math import inf
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader.attempts import MAX_LISTED_NAME_COUNT, AttemptTable, OpenAttempt
 from chanmesh.core.leader.audits import RepeatedAudit
+from chanmesh.core.leader.cancellations import CancellationTable
 from chanmesh.core.leader.changes import ChangeTable
 from chanmesh.core.leader.commit import CommitRule
 from chanmesh.core.leader.decisions import AttemptDecider
@@ -71,6 +72,7 @@ class Leader:
         self._attempts = AttemptTable(self._sessions, registry.header.cluster_id, random_bytes)
         self._proofs = ProofTable(registry, self._sessions)
         self._changes = ChangeTable(registry, self._sessions, wall_clock)
+        self._cancellations = CancellationTable(registry.transaction, self._sessions, self._attempts)
         rows.clear()  # The tables are loaded, and the transaction would keep outdated rows alive.
         state = (registry, self._sessions, self._attempts, self._proofs, self._changes)
         self._tables = tables = LeaderTables(*state, options, self.counters)
@@ -153,7 +155,7 @@ class Leader:
         attempts = {format_attempt_id(number): attempt for number, attempt in self._attempts.open.items()}
         if attempt_id not in attempts:
             raise ConflictError(f"no attempt {attempt_id!r} is open")
-        self._attempts.close_attempt(attempts[attempt_id], Outcome.CANCELLED)
+        self._cancellations.cancel_attempt(attempts[attempt_id])
 
     def request_audit(self) -> int:
         """Have the participants of every standing refutation recheck it. Return the audit's round."""
@@ -287,6 +289,7 @@ class Leader:
         if sessions.sessions[operator].is_confirmed:
             self._changes.add_revision(operator, sync.saved)
         self._decider.handle_sync(operator, sync, is_new_session, now)
+        self._cancellations.on_sync(operator, sync)
         self._solves.update_member(operator, now)
         self._proofs.update_roles(operator)
         self._continue_audit(operator, sync, is_new_session)
@@ -328,6 +331,7 @@ class Leader:
         """Start or finish the nightly run. Return when it times out."""
         header, sessions = self._registry.header, self._sessions
         if self._nightly is None and header.is_nightly_due and not sessions.reconnect_deadline:
+            self._cancellations.remove_cancellations()
             quiet_s = self._options.nightly_quiet_s
             self._nightly = NightlyRun(sessions.take_number(), sessions.sessions, quiet_s, now)
             self._sessions.add_recipients(sessions.sessions, is_broadcast=True)
