@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import chain
 from math import inf
 
+from chanmesh import limits
 from chanmesh.backoff import Backoff
 from chanmesh.core.leader.attempts import OpenAttempt
 from chanmesh.core.leader.combinations import CombinationFinder
@@ -53,6 +54,23 @@ def _iterate_postorder(
             stack.append((successor, iter(edges[successor])))
 
 
+def _extend_cycles(
+    cycles: list[tuple[str, ...]], dependencies: Mapping[str, Collection[str]]
+) -> list[tuple[str, ...]]:
+    """Return each cycle that has outgrown a pair, with the operators that wait for it alone.
+
+    A proof adds only one neighbour to a hub's cycle, so a swap with all of them would take an attempt each.
+    """
+    indexes = {name: index for index, cycle in enumerate(cycles) if len(cycle) > 2 for name in cycle}
+    added: dict[int, list[str]] = {}
+    for operator, needed in dependencies.items() if indexes else ():
+        awaited = set(map(indexes.get, needed))
+        if operator not in indexes and len(awaited) == 1 and (index := awaited.pop()) is not None:
+            added.setdefault(index, []).append(operator)
+    groups = (tuple(sorted((*cycles[index], *names))) for index, names in added.items())
+    return [group for group in groups if len(group) <= limits.MAX_NOGOOD_TERM_COUNT]
+
+
 class JointScheduler:
     def __init__(self, tables: LeaderTables) -> None:
         self._registry, self._sessions, self._attempts, self._proofs, self._changes, *_ = tables
@@ -94,7 +112,9 @@ class JointScheduler:
         owners = list(dependencies)
         self._update_dependencies(dependencies)
         finder = CombinationFinder(self._proofs.proofs.values() if owners else ())
-        parts = (part for cycle in find_cycles(dependencies) for part in self._split_cycle(cycle, finder))
+        components = find_cycles(dependencies)
+        parts = _extend_cycles(components, dependencies)
+        parts += (part for cycle in components for part in self._split_cycle(cycle, finder))
         cycles = [each for each in dict.fromkeys(parts) if not self._is_contradictory(each)]
         groups = chain(
             self._iterate_awaited(owners, dependencies, finder),
