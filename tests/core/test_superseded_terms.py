@@ -123,6 +123,14 @@ def test_terms_that_bind_at_an_upgrade_keep_binding(monkeypatch, order, upgraded
     assert_earlier_distance(cooperative, 2)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both ends of a link must apply the same rule")
+def test_neighbour_that_has_not_upgraded_binds_no_undeclared_terms(monkeypatch):
+    run_as_0_5_0(monkeypatch, {"b"})
+    cooperative = create_cooperative()
+    commit_patch(cooperative, "b", {"accepted": {"a/k": {"distance": 4}}})
+    assert_earlier_distance(cooperative, None)
+
+
 @pytest.mark.parametrize("order", ["ab", "ba"])
 def test_upgrade_ends_a_refutation_by_terms_that_were_never_declared(monkeypatch, order):
     run_as_0_5_0(monkeypatch, old_operators := {"a", "b"})
