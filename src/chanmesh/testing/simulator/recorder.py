@@ -149,7 +149,9 @@ class Recorder(Observer):
         for revision, saved in self._revisions.items():
             if agent.revisions.find_document(revision) is not None:
                 entries = agent._committed.superseded.get_entries(revision.number)
-                saved.document[SUPERSEDED] = read_superseded_terms(entries, submitted)
+                superseded = saved.document[SUPERSEDED]  # Its copies for deferred members share it.
+                superseded.clear()
+                superseded.update(read_superseded_terms(entries, submitted))
 
     def has_lost_revision(self, driver: AgentDriver, revision: SavedRevision) -> bool:
         name = format_number(revision.number)
