@@ -220,15 +220,15 @@ def _find_unknown_mirrors(
     old: Document, new: Document, links: Mapping[str, Link], stale_peers: Collection[str]
 ) -> Iterator[ConsentChange]:
     """Mirroring is a way to consent, so only a constraint without known consent needs confirmation."""
-    bound: dict[str, set[Constraint]] = {}
+    bound: dict[str, set[str]] = {}
     for name in _list_dropped_terms(old, new) if stale_peers else ():
         terms = old.constraints[name]
         if (peer := split_reference(terms.cells[1])[0]) in stale_peers:
             if peer not in bound:
                 ends = links[peer].own.declaration, links[peer].peer.declaration
-                bound[peer] = {each.constraint for each in bind_constraints(*ends) if each.is_own}
+                bound[peer] = {each.name for each in bind_constraints(*ends) if each.is_own}
             message = f"may unbind a constraint of {peer} that mirrors {name!r}, which cannot be checked now"
-            yield ConsentChange("drop" if terms in bound[peer] else "unbind", message)
+            yield ConsentChange("drop" if name in bound[peer] else "unbind", message)
 
 
 def _find_resharings(
