@@ -50,3 +50,13 @@ def test_retuning_of_an_offline_agent_outlasts_the_timeline_of_the_leader(monkey
     cooperative.start_agent("a")
     result = cooperative.agents["a"].agent.history.find_result(epoch)
     assert result and (result.assignment, result.refuted_count) == ({"x": 2}, standing_count)
+
+
+def test_feed_has_a_change_that_begins_at_a_skipped_number():
+    history = History("a", Transaction(MemoryRows()), 1000)
+    history.add_verdicts([(1, 0), (3, UNKNOWN), (10, 0)])
+    history.append(Entry(1, 1, {"x": 1}))
+    history.append(Entry(3, 1, {"x": 1}, unverified=("b",), refuted_count=None))
+    history.append(Entry(12, 1, {"x": 1}))
+    result = history.find_next_result(1)
+    assert (result.epoch, result.status) == (10, "incomplete")

@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable
+from itertools import zip_longest
 from sys import intern
 
 from msgspec import Struct
@@ -112,7 +113,19 @@ class History:
     def find_next_result(self, after_epoch: int) -> Result | None:
         """Return the first result above `after_epoch` that differs from the one before it."""
         index = bisect_right(self._entries, after_epoch, key=lambda entry: entry.epoch)
-        return next(filter(None, (self.find_result(entry.epoch) for entry in self._entries[index:])), None)
+        for entry, following in zip_longest(self._entries[index:], self._entries[index + 1 :]):
+            if (result := self.find_result(entry.epoch)) is not None:
+                return result
+            epoch = self._verdicts.find_next_known_epoch(
+                entry.epoch
+            )  # An entry can begin at a skipped number.
+            if (
+                epoch
+                and (following is None or epoch < following.epoch)
+                and (result := self.find_result(epoch))
+            ):
+                return result
+        return None
 
     def list_retunings(self) -> list[Retuning]:
         retunings: list[Retuning] = []

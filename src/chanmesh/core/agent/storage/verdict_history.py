@@ -4,6 +4,7 @@ Every member's refutations change the verdict, so the leader's `VerdictTimeline`
 """
 
 from collections.abc import Iterable
+from itertools import chain
 
 from msgspec import Raw, msgpack
 
@@ -42,6 +43,13 @@ class VerdictHistory:
         if first is None:
             return UNKNOWN
         return VerdictTimeline(msgpack.decode(self._segments[first], type=_Changes)).get_verdict(epoch)
+
+    def find_next_known_epoch(self, epoch: int) -> int | None:
+        """Return the first epoch above `epoch` at which the verdict changes to a known one."""
+        first = max((each for each in self._segments if each <= epoch), default=0)
+        segments = (msgpack.decode(row, type=_Changes) for key, row in self._segments.items() if key >= first)
+        changes = chain(chain.from_iterable(segments), self._recent.changes)
+        return next((number for number, verdict in changes if number > epoch and verdict != UNKNOWN), None)
 
     def _archive_segment(self, oldest_epoch: int | None) -> None:
         changes, segments = self._recent.changes, self._segments
