@@ -170,3 +170,22 @@ def test_constraint_of_a_refuted_newcomer_is_named_again_after_a_restore():
     cooperative.run_for(30)
     assert cooperative.read_latest("a").excluded == ("b/a",)
     cooperative.check_promises()
+
+
+def test_past_epochs_list_a_name_that_has_joined_again_before_the_member_returns():
+    cooperative = Cooperative(create_document("n", [1, 2], "m"), create_document("other", [7]))
+    snapshot, old_disk = dict(cooperative.cluster.registry), dict(cooperative.agents["n"].store.rows)
+    channel = cooperative.read_latest("n").assignment["x"]
+    cooperative.add_member(create_document("m", [channel], differs_from="n"))
+    assert cooperative.wait_for_commit("m", 5)
+    cooperative.read_latest("m")
+    cooperative.stop_agent("m", {})
+    cooperative.stop_agent("n", old_disk)
+    cooperative.replace_registry(snapshot)
+    epoch = cooperative.read_latest("other").epoch
+    cooperative.start_agent("m")
+    cooperative.clients.supply_lost_document("m")
+    assert cooperative.wait_for_commit("m", 10)
+    cooperative.start_agent("n")
+    assert find_result(cooperative, "n", epoch).unverified == ("m",)
+    cooperative.check_promises()

@@ -335,6 +335,8 @@ class LogEntry(Struct, array_like=True, gc=False):
     """The neighbours that hold another link than the member, which is therefore unverified."""
     refuted_count: int = 0
     """That of the epoch. The leader's timeline may no longer have it when the member returns."""
+    join_epochs: dict[str, int] = {}
+    """From `listed_epoch` on, the results also list these neighbours, until each came into force."""
 
 
 ALL_MEMBERS = ""

@@ -157,6 +157,14 @@ class RegistryRecovery:
             entry.unknown_epoch = session.unchecked_epoch
             if operator not in self._released:
                 entry.listed_epoch = max(entry.unknown_epoch, self._first_epoch, registry.header.base_epoch)
+        joined = {
+            peer: registry.join_epochs[peer]
+            for peer in sorted(registry.join_epochs.keys() & set(session.unconfirmed))
+        }
+        if joined and operator not in self._released:
+            entry = registry.open_entry(operator)
+            entry.listed_epoch = entry.listed_epoch or max(session.unchecked_epoch, self._first_epoch)
+            entry.unknown_epoch, entry.join_epochs = entry.unknown_epoch or entry.listed_epoch, joined
         session.unchecked_epoch, session.unconfirmed = 0, []
         self._released.add(operator)
         self._sessions.add_recipients((operator,))

@@ -69,6 +69,8 @@ class RegistryState:
         self._listers: defaultdict[str, set[str]] = defaultdict(set)
         """For each other name, the members that may list it as unverified."""
         self._outdated_listers: set[str] = set()
+        self.join_epochs: dict[str, int] = {}
+        """The names that this leader has confirmed only by putting them in force, each with that epoch."""
         self._deferrers: defaultdict[str, set[str]] = defaultdict(set)
         """For each name, the members whose revision in force defers it."""
         for name, record in self.records.items():
@@ -202,6 +204,8 @@ class RegistryState:
     ) -> None:
         if not self.is_in_force(operator):
             self.resend_exclusions(operator)
+            if self.select_unconfirmed((operator,)):
+                self.join_epochs[operator] = state_epoch
         self.confirm_member(operator)
         self._update_deferrers(operator, self.get_record(operator).in_force, summary.in_force)
         self.update_record(

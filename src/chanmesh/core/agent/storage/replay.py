@@ -114,17 +114,23 @@ class LogReplayer:
         if entry.unconfirmed is not None:
             header.unconfirmed = entry.unconfirmed
         if entry.unknown_epoch:  # A delayed sync of an earlier start may have caused it.
-            self._revise_results(max(entry.unknown_epoch, header.applied_epoch + 1), entry.listed_epoch)
+            self._revise_results(max(entry.unknown_epoch, header.applied_epoch + 1), entry)
         if header.standing is not Standing.UNREPORTED:
             self._record_result(entry.epoch, tuple(moves), entry.refuted_count)
 
-    def _revise_results(self, unknown_epoch: int, listed_epoch: int) -> None:
-        """Drop the results from `unknown_epoch` on. From `listed_epoch` on, they list `unconfirmed`."""
-        kept = self._history.list_entries_from(max(listed_epoch, unknown_epoch)) if listed_epoch else []
+    def _revise_results(self, unknown_epoch: int, entry: LogEntry) -> None:
+        """Drop the results from `unknown_epoch` on. From `entry.listed_epoch` on, add the listing."""
+        first_epoch = max(entry.listed_epoch, unknown_epoch)
+        results = self._history.list_entries_from(first_epoch) if entry.listed_epoch else []
+        kept = {each.epoch: each for each in results}
+        for epoch in set(entry.join_epochs.values()).difference(kept):
+            if epoch > first_epoch:
+                kept[epoch] = self._history.list_entries_from(epoch)[0]
         self._history.append(Entry(unknown_epoch))
         peers = set(self._committed.header.unconfirmed)
-        for each in kept:
-            unverified = tuple(sorted(peers.union(each.unverified))) if each.revision else ()
+        for epoch, each in sorted(kept.items()):
+            joining = (peer for peer, join_epoch in entry.join_epochs.items() if epoch < join_epoch)
+            unverified = tuple(sorted(peers.union(each.unverified, joining))) if each.revision else ()
             self._history.append(replace(each, unverified=unverified))
 
     def _unverify_link(self, peer: str) -> None:
