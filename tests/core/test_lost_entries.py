@@ -2,6 +2,7 @@
 
 import pytest
 
+from chanmesh.core.agent.lost_entries import LostEntries
 from chanmesh.core.agent.storage import rows as agent_rows
 from chanmesh.core.leader import rows as registry_rows
 from tests.core.cooperative import LEADER, Cooperative, create_document, create_separation
@@ -88,6 +89,16 @@ def test_neighbour_shows_a_revision_that_both_backups_lack(kind, is_offline):
     if kind == "accepted":
         save_document(cooperative, OTHER_DOCUMENT, keeps_consent=True, is_confirmed=False)
         assert_bound(cooperative, True)
+
+
+def test_checker_reports_consent_that_a_restore_drops(monkeypatch):
+    monkeypatch.setattr(LostEntries, "on_unconfirmed_restore", lambda *_: None)
+    cooperative = create_cooperative()
+    backups = create_backups(cooperative)
+    commit_patch(cooperative, "a", {"accepted": ACCEPTED})
+    restore_backups(cooperative, *backups)
+    with pytest.raises(AssertionError, match="drops the consent of a to b"):
+        cooperative.check_promises()
 
 
 def test_neighbour_shows_a_withdrawal_that_both_backups_lack():
@@ -177,6 +188,15 @@ def test_restored_member_is_not_solved_beside_an_offline_neighbour_that_joined_a
     restore_backups(cooperative, *backups)
     result = cooperative.read_latest("a")
     assert (result.status, result.assignment) != ("solved", {"x": 1})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a restored store asks for the copies")
+def test_unmarked_old_disk_drops_no_consent_beside_a_restored_registry():
+    cooperative = create_cooperative()
+    store, registry = dict(cooperative.agents["a"].store.rows), create_backups(cooperative)[1]
+    commit_patch(cooperative, "a", {"accepted": ACCEPTED})
+    restore_backups(cooperative, store, registry)
+    assert cooperative.read_latest("b").unbound == ()
 
 
 @pytest.mark.parametrize("is_revoked", [False, True])

@@ -4,7 +4,7 @@ A lock holds from its acknowledgement on, and no cell moves onto a channel that 
 """
 
 from collections.abc import Iterator
-from itertools import islice, pairwise, takewhile
+from itertools import islice, pairwise, product, takewhile
 from math import inf
 
 from chanmesh.checkers.problem import build_problem
@@ -23,6 +23,7 @@ from chanmesh.testing.simulator.history import (
 def check_protection(history: History) -> Iterator[str]:
     yield from _check_told_channels(history)
     yield from _check_told_states(history)
+    yield from _check_lost_consent(history)
     yield from _check_unverified_moves(history)
     yield from _check_locks(history)
     yield from _check_band_plans(history)
@@ -127,6 +128,47 @@ def _check_told_states(history: History) -> Iterator[str]:
             states = _list_uncovered_states(history, operator, max(numbers), epoch) if numbers else []
             if states:
                 yield from _check_neighbours(history, epoch, operator, states)
+
+
+def _check_lost_consent(history: History) -> Iterator[str]:
+    """An older revision that `restore` brings back withdraws no consent from an intact neighbour in force.
+
+    An unmarked old disk, a silent rollback and an unrecorded neighbour are known issues.
+    """
+    for operator, restored_at in history.restored_disks.items():
+        before = [each for each in history.epochs if each.time < restored_at]
+        for neighbour in history.saves.keys() - history.lost_disks.keys() if not history.rollbacks else ():
+            read_epochs = {each.result.epoch for each in history.reads if each.result.operator == neighbour}
+            told = [each for each in before if each.number in read_epochs and operator in each.in_force][-1:]
+            for old, epoch in product(told, history.epochs[len(before) :]):
+                if conflict := _find_lost_constraint(history, operator, neighbour, old, epoch):
+                    yield f"epoch {epoch.number} drops the consent of {operator} to {neighbour}: {conflict}"
+
+
+def _find_lost_constraint(
+    history: History, operator: str, neighbour: str, old: Epoch, epoch: Epoch
+) -> str | None:
+    lost, revision = old.in_force[operator], epoch.in_force.get(operator)
+    if (
+        revision is None
+        or neighbour not in old.in_force.keys() & epoch.in_force.keys()
+        or history.get_save_time(operator, revision) >= history.get_save_time(operator, lost)
+        or any(history.was_revoked(name, old.time, epoch.time) for name in (operator, neighbour))
+        or any(operator in each.unverified for each in history.results.get((neighbour, old.number), ()))
+    ):
+        return None
+    # Any of the lost revisions may have withdrawn the consent.
+    revisions = [
+        each.in_force[operator]
+        for each in history.epochs
+        if old.time <= each.time < history.restored_disks[operator] and operator in each.in_force
+    ]
+    for result in history.results.get((operator, epoch.number), ())[:1]:
+        for state in islice(history.iterate_states(neighbour, epoch), 1):
+            conflicts = [_find_conflict(state, each, result) for each in revisions]
+            if result.channels and neighbour not in result.unverified and all(conflicts):
+                return conflicts[0]
+    return None
 
 
 def _may_have_lost_channels(history: History, earlier: Read, read: Read, epochs: dict[int, Epoch]) -> bool:
