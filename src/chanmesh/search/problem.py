@@ -98,6 +98,19 @@ def find_unchecked_cells(
     return unchecked
 
 
+def find_connected_cells(cells: Iterable[Cell]) -> dict[Cell, None]:
+    """Return `cells`, and every cell that a chain of rules connects to one of them."""
+    connected, visited_ids = dict.fromkeys(cells), set()
+    pending = list(connected)
+    while pending:
+        for rule, _, others in pending.pop().rules:
+            if id(rule) not in visited_ids:
+                visited_ids.add(id(rule))
+                pending += [other for other in others if other not in connected]
+                connected.update(dict.fromkeys(others))
+    return connected
+
+
 class Peer:
     """A neighbour, or within an attempt any operator that a nogood or an item names."""
 

@@ -23,7 +23,7 @@ from typing import TYPE_CHECKING
 from chanmesh.search.abt.backtracking import Backtracking
 from chanmesh.search.local_search.min_conflicts import MinConflicts
 from chanmesh.search.options import SPARSE_ARC_COUNT
-from chanmesh.search.problem import Cell, Peer
+from chanmesh.search.problem import Cell, Peer, find_connected_cells
 from chanmesh.search.regions.joining import list_joining_cells
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.stall import StallDetector
@@ -101,9 +101,11 @@ class Scheduler:
     def rebase(self, changed_cells: dict[Cell, None]) -> None:
         """The committed channels changed, and the existence, domains or rules of `changed_cells`."""
         if changed_cells:
-            self.scope.update_cells(changed_cells)
+            connected = find_connected_cells(changed_cells)
+            self.scope.update_cells(changed_cells, connected)
             self.backtracking.invalidate_masks()
-            self._counting = None
+            if self._counting is not None:
+                self._counting.update_cells(connected)
         self.backtracking.follow_committed()
         if self._table is not None:
             self._table.update_cells()

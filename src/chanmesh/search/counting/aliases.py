@@ -34,6 +34,12 @@ class AliasGraph:
     def vertices(self) -> dict[Cell, Vertex]:
         return build_vertices(self._scope.problem)
 
+    def update_cells(self, cells: Collection[Cell]) -> None:
+        """Replace the vertices of `cells`, which no rule connects to another cell."""
+        previous, current = self.vertices, build_vertices(self._scope.problem)
+        self.vertices = {cell: each if cell in cells else previous[cell] for cell, each in current.items()}
+        self.clear_links()
+
     def clear_links(self) -> None:
         self._aliases, self._neighbours, self._capacities = {}, {}, {}
 

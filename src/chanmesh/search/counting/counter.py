@@ -4,7 +4,7 @@ Counting adds implied nogoods, and suggests each channel of a cell at most once.
 depend on it, and any of its state may be lost: a lost reply is a timeout, and a later `start` asks again.
 """
 
-from collections.abc import Generator, Iterable, Mapping
+from collections.abc import Collection, Generator, Iterable, Mapping
 from functools import partial
 
 from msgspec.structs import replace
@@ -22,8 +22,6 @@ _FIRST_REQUEST_ID_LIMIT = 2**62
 
 
 class CliqueCounter:
-    """Valid until the agent's cells, domains or rules change."""
-
     def __init__(self, scope: AttemptScope) -> None:
         self._scope = scope
         self._graph = AliasGraph(scope)
@@ -70,6 +68,17 @@ class CliqueCounter:
             self._count = None
         self._graph.clear_links()
         self._responder.forget_values(peer)
+
+    def update_cells(self, cells: Collection[Cell]) -> None:
+        """`cells` may have changed, and no rule connects them to another cell."""
+        if self._count is not None and self._count[0].cells[0] in cells:
+            self._count = None
+        self._graph.update_cells(cells)
+        self._responder.forget_cells(cells)
+        for times in (self._first_count_at, self._next_count_at):
+            for vertex in [vertex for vertex in times if vertex.cells[0] in cells]:
+                del times[vertex]
+        self._exhausted_vertices = {each for each in self._exhausted_vertices if each.cells[0] not in cells}
 
     def step(self, now: float) -> Mapping[Cell, int]:
         """Return the masks of the values that the candidate should take and hold, finitely often."""

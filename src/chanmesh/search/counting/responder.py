@@ -1,6 +1,6 @@
 """Answers a counting request with held values and with yes or no, and never with another channel."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import cache, partial
 from random import Random
 from typing import NamedTuple
@@ -49,6 +49,14 @@ class Responder:
         self._reported_counts = {}
         for vertex in self._graph.index_shared_vertices(peer).values() if self._held_values else ():
             self._held_values.pop(vertex, None)
+
+    def forget_cells(self, cells: Collection[Cell]) -> None:
+        """The vertices of `cells` were replaced."""
+        self._reported_counts = {}
+        self._held_values = {
+            key: each for key, each in self._held_values.items() if key.cells[0] not in cells
+        }
+        self._suggested = {each for each in self._suggested if each[0].cells[0] not in cells}
 
     def _get_held_values(self, vertex: Vertex) -> set[int]:
         assignment = self._scope.assignment

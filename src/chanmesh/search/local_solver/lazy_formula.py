@@ -6,7 +6,7 @@ the rules imply, so its cores are valid, and its models must be checked against 
 """
 
 from bisect import bisect_left
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from chanmesh.search.local_solver.sat import encode_at_most
 from chanmesh.search.problem import Cell, LocalProblem, iterate_bits
@@ -25,6 +25,7 @@ class LazyFormula:
         self.variable_count = _TRUE
         self.conflict_count = 0
         self.violated_rule_ids: set[int] = set()
+        self.has_retired_clauses = False
         self._problem = problem
         self._solver = Solver(name="cadical195")
         self._thresholds: dict[Cell, tuple[list[int], list[int]]] = {}
@@ -32,6 +33,15 @@ class LazyFormula:
         self._exclusions: dict[tuple[Cell, int], int] = {}
         self._disjunctions: dict[tuple[int, ...], int] = {}
         self.add_clause([_TRUE])
+
+    def retire_cells(self, cells: Collection[Cell]) -> None:
+        """Give `cells` new variables from now on, as `LocalSolver.update_cells` does."""
+        self.has_retired_clauses |= any(map(self.has_cell, cells))
+        self.violated_rule_ids -= {id(rule) for cell in cells for rule, _, _ in cell.rules}
+        self.violated_rule_ids &= set(map(id, self._problem.rules))
+        self._thresholds = {cell: each for cell, each in self._thresholds.items() if cell not in cells}
+        self._intervals = {key: each for key, each in self._intervals.items() if key[0] not in cells}
+        self._exclusions = {key: each for key, each in self._exclusions.items() if key[0] not in cells}
 
     def add_variable(self) -> int:
         self.variable_count += 1

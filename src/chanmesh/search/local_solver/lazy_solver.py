@@ -7,8 +7,9 @@ A formula that reaches `max_formula_size` is discarded, and the query continues 
 channels, and then in the other. That depth-first search is finite, so the bound costs no completeness.
 """
 
+from bisect import bisect_left
 from collections import Counter
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Collection, Generator, Iterable, Mapping, Sequence
 from math import isqrt
 from operator import itemgetter
 from typing import NamedTuple
@@ -18,7 +19,7 @@ from chanmesh.search.local_solver.completion import Completion
 from chanmesh.search.local_solver.lazy_formula import LazyFormula
 from chanmesh.search.local_solver.lemmas import LocalCounting
 from chanmesh.search.local_solver.restrictions import Restrictions
-from chanmesh.search.local_solver.sat import Core, Probe, partition_exclusions
+from chanmesh.search.local_solver.sat import Core, Probe, has_any_cell, partition_exclusions
 from chanmesh.search.options import STEP_CONFLICT_COUNT, STEP_WORK, SearchOptions
 from chanmesh.search.problem import Cell, Clause, LocalProblem
 
@@ -43,6 +44,40 @@ _Outcome = dict[Cell, int] | list[_Premise]
 """A solution, or the premises that have none."""
 
 
+class _Edit:
+    """Translates the premises from before an edit of `cells`, which shifts the bits of wide masks."""
+
+    def __init__(self, cells: Collection[Cell], previous_offsets: Mapping[Cell, int]) -> None:
+        self.cells = cells
+        self._names = {cell.name for cell in cells}
+        self._kept = [(offset, cell) for cell, offset in previous_offsets.items() if cell not in cells]
+        self._kept_mask = sum([cell.full_mask << offset for offset, cell in self._kept])
+
+    def keeps_premise(self, premise: _Premise) -> bool:
+        if isinstance(premise, _Exclusion | _Split):
+            return premise.cell not in self.cells
+        if isinstance(premise, Certificate):
+            return not has_any_cell(premise, self._names)
+        return not any(part & ~self._kept_mask for part in premise)
+
+    def translate_mask(self, wide_mask: int) -> int:
+        result = 0
+        while wide_mask:
+            offset, cell = self._kept[bisect_left(self._kept, wide_mask.bit_length(), key=itemgetter(0)) - 1]
+            result |= wide_mask >> offset << cell.offset
+            wide_mask &= (1 << offset) - 1
+        return result
+
+    def translate_premises(self, premises: Iterable[_Premise]) -> list[_Premise]:
+        """Omit those that name an edited cell."""
+        return [
+            each
+            if isinstance(each, _Exclusion | _Split | Certificate)
+            else tuple(map(self.translate_mask, each))
+            for each in filter(self.keeps_premise, premises)
+        ]
+
+
 class _Query:
     """The search for values near `values` under `premises`."""
 
@@ -65,9 +100,22 @@ class _Query:
         self._assumed: list[int] = []
         """The literal of each of `premises`."""
         self._splits: list[_Split] = []
+        self._core: dict[_Premise, None] = {}
+        """The premises that refute the finished halves."""
         self._failure_counts = Counter[Cell]()
         self._allowed = {cell: cell.full_mask for cell in values}
         self._clause_cells: set[Cell] = set()
+
+    def apply_edit(self, edit: _Edit) -> None:
+        """Prepare a new `run_search`. It skips the finished halves, unless they depend on an edited cell."""
+        if not all(map(edit.keeps_premise, (*self._splits, *self._core))):
+            self._splits, self._core = [], {}
+        self.premises = edit.translate_premises(self.premises)
+        self._core = dict.fromkeys(edit.translate_premises(self._core))
+        self._values = {cell: value for cell, value in self._values.items() if cell not in edit.cells}
+        self._values |= {
+            each: each.initial_value for each in self._problem.cells.values() if each in edit.cells
+        }
 
     def _split_mask(self, wide_mask: int) -> list[tuple[Cell, int]]:
         cells = self._problem.find_cells((wide_mask,))
@@ -89,7 +137,6 @@ class _Query:
         return formula.get_disjunction([-formula.get_disjunction(part) for part in parts])
 
     def run_search(self) -> Generator[int, None, _Outcome]:
-        core: dict[_Premise, None] = {}
         while True:
             outcome = yield from self._search_subspace()
             if isinstance(outcome, dict):
@@ -98,13 +145,16 @@ class _Query:
                 self._add_split()
                 self.formula = LazyFormula(self._problem)
                 continue
+            if not outcome and self.formula.has_retired_clauses:  # They may be the contradictory ones.
+                self.formula = LazyFormula(self._problem)
+                continue
             if not any(isinstance(premise, _Split) for premise in outcome):
                 return outcome
-            core.update((premise, None) for premise in outcome if not isinstance(premise, _Split))
+            self._core.update((premise, None) for premise in outcome if not isinstance(premise, _Split))
             while self._splits and self._splits[-1].is_second_half:
                 self._splits.pop()
             if not self._splits:
-                return list(core)
+                return list(self._core)
             cell, mask, _ = self._splits.pop()
             self._splits.append(_Split(cell, cell.full_mask & ~mask, True))
 
@@ -186,6 +236,7 @@ class LazySolver:
         self._counting: LocalCounting | None = None
         self._lemmas: dict[Certificate, Sequence[int]] = {}
         self._slice_count = 0
+        self._offsets = {cell: cell.offset for cell in problem.cells.values()}
 
     @property
     def is_exhausted(self) -> bool:
@@ -193,6 +244,30 @@ class LazySolver:
 
     def begin_step(self) -> None:
         self._step_work = 0
+
+    def update_cells(self, cells: Collection[Cell]) -> bool:
+        edit, query = _Edit(cells, self._offsets), self._query
+        self._offsets = {cell: cell.offset for cell in self._problem.cells.values()}
+        self._cores = {
+            frozenset(edit.translate_premises(key)): edit.translate_premises(core)
+            for key, core in self._cores.items()
+            if core and all(map(edit.keeps_premise, (*key, *core)))
+        }
+        self._lemmas = {
+            certificate: list(map(edit.translate_mask, clauses))
+            for certificate, clauses in self._lemmas.items()
+            if edit.keeps_premise(certificate)
+        }
+        self._probe_formula = None
+        if self._counting is not None:
+            self._counting.update_cells(cells)
+        if query is not None:
+            query.formula.retire_cells(cells)
+            if self._running is not None:
+                query.lemmas = self._lemmas
+                query.apply_edit(edit)
+                self._running = frozenset(edit.translate_premises(self._running[0])), query.run_search()
+        return True
 
     def _reuse_formula(self, formula: LazyFormula | None) -> LazyFormula:
         if formula is None or formula.size > self._options.solver.max_formula_size:

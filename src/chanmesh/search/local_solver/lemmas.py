@@ -6,7 +6,7 @@ In an exactly full one, that holds or every unit is occupied, which also keeps o
 
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from itertools import accumulate, combinations
 from typing import NamedTuple
 
@@ -28,12 +28,17 @@ class Lemma(NamedTuple):
 
 
 class LocalCounting:
-    """Valid while the document of `problem` is unchanged."""
-
     def __init__(self, problem: LocalProblem, options: SearchOptions) -> None:
-        vertices = dict.fromkeys(build_vertices(problem).values())
-        self._roots = deque(sorted(vertices, key=lambda vertex: -len(vertex.rules) / len(vertex.channels)))
+        self._problem = problem
         self._options = options
+        self._roots = deque[Vertex]()
+        self.update_cells(set(problem.cells.values()))
+
+    def update_cells(self, cells: Collection[Cell]) -> None:
+        """Replace the vertices of `cells`, which no rule connects to another cell. Their turns come last."""
+        vertices = {each: None for cell, each in build_vertices(self._problem).items() if cell in cells}
+        self._roots = deque(root for root in self._roots if root.cells[0] not in cells)
+        self._roots += sorted(vertices, key=lambda vertex: -len(vertex.rules) / (len(vertex.channels) or 1))
 
     def find_lemmas(self, blocked: Mapping[Cell, int]) -> list[Lemma]:
         """Search the cliques of the next vertex, without the channels in each cell's mask in `blocked`.
