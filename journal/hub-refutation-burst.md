@@ -6,6 +6,6 @@
 
 **Fix.** The first and the last use an index. The second skips the areas that are too small to be merged.
 
-**Result.** In one run of the tester's script on a shared machine, that member's changes took a median of 0.05 s and at most 0.1 s. The leaves were not all refuted when the script ended, after 121 s.
+**Result.** In one run of the tester's script on a shared machine, that member's changes took a median of 0.05 s and at most 0.1 s. The refutations themselves stay slow: in a longer run, at a load of 20 to 30 on 32 cores, the last one took 614 s. That was not profiled.
 
 **Test.** `tests/core/test_change_verdicts.py` covers the first scan.
