@@ -1,7 +1,14 @@
-"""The agent's search engines. Each serves one attempt at a time, and is updated only where it is outdated."""
+"""The agent's search engines. Each serves one attempt at a time, and is updated only where it is outdated.
 
+An attempt keeps its engine while it waits for a peer's. All agents therefore order attempts by their numbers,
+and the first few get an engine even beyond `max_search_count`. The lowest number never waits, so no cycle of
+waits lasts. Numbers are random, so the excess grows with the logarithm of the number of attempts.
+"""
+
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterable
+from itertools import takewhile
 
 from msgspec import Struct
 
@@ -15,6 +22,8 @@ from chanmesh.wire.declaration import Declaration
 
 MAX_IDLE_COUNT = 2
 """And as many for each busy engine, because a hub takes 0.1 to 0.4 s to build one."""
+EXEMPT_FRACTION = 1 / 6
+"""This fraction of `max_search_count` is how many of the lowest numbers are exempt from that limit."""
 _PLACEHOLDER_CELL = "(unknown)"
 
 
@@ -67,24 +76,49 @@ class SearchPool(Struct):
     _counters: Counter[str]
     _random_bytes: Callable[[int], bytes]
     idle: list[SearchAdapter] = []
-    _busy_count: int = 0
+    _busy: dict[SearchAdapter, int] = {}
+    """The number of each engine's attempt."""
+    _waiting: list[int] = []
+    """Attempt numbers, sorted."""
 
-    def acquire_adapter(self, linked_peers: Iterable[str]) -> SearchAdapter | None:
-        """Return an engine that no attempt uses, or None while `max_search_count` are in use."""
-        if self._busy_count >= self._options.max_search_count:
+    def acquire_adapter(self, number: int, linked_peers: Iterable[str]) -> SearchAdapter | None:
+        """Return an engine for the attempt `number`. With None, it is queued until `cancel_request`."""
+        index = bisect_left(self._waiting, number)
+        if not self._is_admissible(index, number):
+            self._waiting.insert(index, number)
             return None
-        self._busy_count += 1
         if self.idle:
-            return self.idle.pop()
-        seed = int.from_bytes(self._random_bytes(8))
-        engine = SearchEngine(self._operator, self._options.search, seed, self._counters)
-        return SearchAdapter(engine, linked_peers)
+            adapter = self.idle.pop()
+        else:
+            seed = int.from_bytes(self._random_bytes(8))
+            engine = SearchEngine(self._operator, self._options.search, seed, self._counters)
+            adapter = SearchAdapter(engine, linked_peers)
+        self._busy[adapter] = number
+        return adapter
+
+    def cancel_request(self, number: int) -> None:
+        index = bisect_left(self._waiting, number)
+        if self._waiting[index : index + 1] == [number]:
+            del self._waiting[index]
+
+    def list_admissible(self) -> list[int]:
+        """Return the numbers of the queued attempts that can have an engine now."""
+        return [
+            number
+            for _, number in takewhile(lambda each: self._is_admissible(*each), enumerate(self._waiting))
+        ]
+
+    def _is_admissible(self, queue_index: int, number: int) -> bool:
+        max_count = self._options.max_search_count
+        if queue_index + len(self._busy) < max_count:
+            return True
+        return queue_index + sum(each < number for each in self._busy.values()) < max_count * EXEMPT_FRACTION
 
     def release_adapter(self, adapter: SearchAdapter, changed_peers: Iterable[str]) -> None:
-        self._busy_count -= 1
+        del self._busy[adapter]
         adapter.outdated = dict.fromkeys(changed_peers)
         self.idle.append(adapter)
-        del self.idle[: -MAX_IDLE_COUNT * (1 + self._busy_count)]
+        del self.idle[: -MAX_IDLE_COUNT * (1 + len(self._busy))]
 
     def on_links_changed(self, peers: dict[str, None]) -> None:
         for adapter in self.idle:

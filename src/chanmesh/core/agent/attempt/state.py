@@ -211,6 +211,7 @@ class AttemptState:
         return self.id.is_global and self._context.load.inbox_delay_s > self._context.options.peer_timeout_s
 
     def close(self) -> None:
+        self._context.searches.cancel_request(self.id.number)
         self._exchange.record_last_values()
         if self._run is not None:
             self._run.close()
@@ -220,6 +221,8 @@ class AttemptState:
     def step(self, now: float) -> None:
         """Send this step's messages, and set `wake_at`."""
         self.is_vote_postponed = False
+        if self._run is None:
+            self._context.searches.cancel_request(self.id.number)  # `_start_search` renews it.
         if self.revision.deferred and not self._context.committed.may_defer(self.revision):
             self._request_abort()  # An older revision has bound a deferred member, and this would unbind it.
         if now >= self._timer_at:
@@ -283,7 +286,9 @@ class AttemptState:
                     overlay.request_reply(peer)
                     self._exchange.open_session(peer)
         is_ready = self.id.is_global or overlay.has_handshakes
-        if is_ready and (adapter := context.searches.acquire_adapter(context.committed.links)):
+        if is_ready and (
+            adapter := context.searches.acquire_adapter(self.id.number, context.committed.links)
+        ):
             self._run = SearchRun(overlay, adapter, self.start_values)
             self._run.start(now, self._is_resumed)
         self._propagate_changes(is_own_move=True)

@@ -192,6 +192,8 @@ class AttemptTable:
                 self._yield_attempts(now)
         elif now >= self._wake_at or not self.open:
             self._late_since = inf
+        for number in self._context.searches.list_admissible():
+            self.open[number].wake_at = now
         old, has_young = [], False
         for state in self.open.values():
             if now < state.wake_at and not state.is_vote_postponed:
