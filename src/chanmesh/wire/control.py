@@ -179,7 +179,7 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     session_id: Counter = 0
     """From the sender's last `Update`. A delayed sync of a replaced disk cannot have the current one."""
     voted_peers: tuple[OperatorName, ...] | None = None
-    """While it opens a session, unless it has restarted since the last one: the links of `stored_votes`."""
+    """The links of the stored votes, or None after a restart. Any delayed sync may open a new session."""
     gap_id: Identifier = b""
     """Drawn whenever the store misses epochs. Two copies of a store may have missed different ones."""
     link_report: LinkReport | None = None

@@ -1,0 +1,51 @@
+"""Which members list an unconfirmed neighbour after a change of leader in which nothing was lost."""
+
+import pytest
+
+from chanmesh.wire.control import Sync, Vote
+from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair
+
+
+def deliver_read_to_the_next_leader(cooperative, operator):
+    """A follower relays a delayed sync to whichever replica leads when it arrives."""
+    hold = cooperative.hold_messages(operator, LEADER, Sync)
+    cooperative.clients.read_latest(operator, lambda _: None)
+    assert cooperative.run_until(lambda: hold.deliveries, 1)
+    sync = cooperative.list_messages(Sync)[-1]
+    hold.discard()
+    cooperative.replace_leader()
+    cooperative.cluster.leader.leader.receive(operator, sync)
+    cooperative.cluster.leader.request_step()
+    cooperative.run_for(10)
+
+
+def test_running_member_stays_solved_if_its_read_reaches_the_next_leader():
+    cooperative = create_pair()
+    cooperative.stop_agent("b")
+    deliver_read_to_the_next_leader(cooperative, "a")
+    assert cooperative.read_latest("a").status == "solved"
+    cooperative.check_promises()
+
+
+def test_voter_lists_its_neighbour_if_its_read_reaches_the_next_leader():
+    cooperative = create_pair()
+    cooperative.stop_agent("b")
+    cooperative.hold_messages("a", LEADER, Vote)
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(0.5)
+    deliver_read_to_the_next_leader(cooperative, "a")
+    assert cooperative.read_latest("a").unverified == ("b",)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restart of both looks like a rollback past the name's join"
+)
+def test_member_that_shares_a_cell_with_a_non_member_is_solved_after_a_restart():
+    cooperative = Cooperative(create_document("a", [1], ["future"]))
+    cooperative.stop_agent("a")
+    cooperative.replace_leader()
+    cooperative.start_agent("a")
+    cooperative.cluster.leader.request_solve(is_cold=False)
+    cooperative.run_for(60)
+    result = cooperative.read_latest("a")
+    assert (result.status, result.unverified) == ("solved", ())
