@@ -11,4 +11,5 @@ directory numbers from 1. Any other starts from the clock, and one that has been
 **Limit.** A snapshot of the file system from before the first start is identical to the original. **Cost.** A new cooperative
 whose directory was moved does not start at epoch 1.
 
-**Test.** `tests/coordinator/test_lost_membership.py::test_epochs_continue_above_the_lost_ones`.
+**Test.** `tests/coordinator/test_lost_membership.py::test_epochs_continue_above_the_lost_ones`. The expected failure
+`tests/coordinator/test_repeated_recovery.py::test_epochs_grow_after_a_rollback_to_before_the_first_start` shows the limit.

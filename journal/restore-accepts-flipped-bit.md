@@ -10,4 +10,5 @@ force contradict its document, a link or its last result.
 **Limit.** In a backup of 0.5.0 or earlier, a flip that leaves a valid value with no second copy, such as an unused channel of a
 list, cannot be detected.
 
-**Test.** `tests/agent/test_backup_verification.py::test_flipped_channel_is_refused`.
+**Test.** `tests/agent/test_backup_verification.py::test_flipped_channel_is_refused`. The expected failure in
+`tests/agent/test_unchecked_backup.py` shows the limit.

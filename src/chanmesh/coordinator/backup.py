@@ -128,6 +128,12 @@ def _select_newer_rows(backup: Backup, replaced: dict[str, bytes]) -> dict[str, 
         if member.generation >= lowest:
             membership.members[name] = member
     membership.merge_revocations(newer.revocations, newer.removals)
+    for name, removal in membership.removals.items():
+        if not removal.has_valid_key:
+            # A leader of 0.5.0 removes a member only when a replica's copy raises its revocation.
+            # Later ones apply the removal record when they start.
+            writes.pop(f"{REVOCATION_TABLE}/{name}", None)
+            writes.pop(f"{MEMBER_TABLE}/{name}", None)
     return writes
 
 

@@ -9,6 +9,7 @@ the registry. One that is known to be behind therefore continues from a much hig
 """
 
 from collections.abc import Mapping
+from math import isqrt
 
 from chanmesh.coordinator.tables import Table
 
@@ -18,8 +19,6 @@ _CLOCK_CORRECTION_MARGIN = 1_000_000
 """A clock that went back does not measure the lost time, so the floor also skips this many epochs."""
 _RECOVERY_BASE = 10**12
 """Exceeds the ordinary floor of a clock that is 31 years ahead."""
-_RECOVERY_EPOCHS_PER_S = 1_000_000
-"""Puts each recovery above the earlier ones. The numbers stay below 2^53 for 285 years."""
 
 
 class EpochFloor:
@@ -33,19 +32,25 @@ class EpochFloor:
 
     def advance_past(self, epoch: int, now: float) -> int:
         """Return the floor at `now`. If it is not above `epoch`, first store an offset for later terms."""
-        elapsed_count = self._count_elapsed(now, MAX_EPOCHS_PER_S)
+        elapsed_count = self._count_elapsed(now)
         if elapsed_count + self._table.get("offset", 0) <= epoch:
             self._table["offset"] = epoch + _CLOCK_CORRECTION_MARGIN - elapsed_count
         return elapsed_count + self._table.get("offset", 0)
 
     def get_recovery_floor(self, now: float) -> int:
-        return _RECOVERY_BASE + self._count_elapsed(now, _RECOVERY_EPOCHS_PER_S)
+        """Return the floor without an offset, plus a lead of 1 to 3 times `_RECOVERY_BASE`.
+
+        The lead grows, to exceed a clock correction after an earlier recovery. It stays 44 years below
+        `MAX_EPOCH_LEAD`, above which a leader on an older registry ignores every member.
+        """
+        elapsed_count = self._count_elapsed(now)
+        return elapsed_count + _RECOVERY_BASE + 2 * isqrt(min(elapsed_count, _RECOVERY_BASE) * _RECOVERY_BASE)
 
     def continue_from(self, epoch: int, now: float) -> int:
         """Like `advance_past`, without a margin: a recovery has jumped to `epoch`, and no time is lost."""
-        offset = epoch + 1 - self._count_elapsed(now, MAX_EPOCHS_PER_S)
+        offset = epoch + 1 - self._count_elapsed(now)
         self._table["offset"] = max(offset, self._table.get("offset", 0))
         return self.advance_past(epoch, now)
 
-    def _count_elapsed(self, now: float, epochs_per_s: int) -> int:
-        return int(max(now - self._created_at, 0) * epochs_per_s) + 1
+    def _count_elapsed(self, now: float) -> int:
+        return int(max(now - self._created_at, 0) * MAX_EPOCHS_PER_S) + 1

@@ -101,10 +101,13 @@ class Membership:
         self._inherited_hashes = set(self._invited)
 
     def complete_removals(self, is_absent: Callable[[str], bool]) -> None:
-        """Give a removal record to each revocation that an earlier release has written.
+        """Give a removal record to each revocation that an earlier release has written, and the reverse.
 
         `is_absent` returns whether the core knows that a name has no state in force.
         """
+        for operator, removal in list(self.removals.items()):
+            if removal.generation > self.revocations.get(operator, 0):  # Written by `restore_backup`.
+                self._merge_removal(operator, removal)
         for operator, generation in self.revocations.items():
             if (known := self.removals.get(operator, NO_REMOVAL)).generation < generation:
                 epoch = self.get_epoch() + 1 if is_absent(operator) else known.epoch
@@ -202,7 +205,9 @@ class Membership:
         )
         # The certificate that is replaced may be unknown to a restored registry.
         if invitation.is_replacement or operator in self.revocations:
-            epoch = self.get_epoch() + 1 if self._is_removed(operator) else 0
+            # A known epoch stays, because a lost readmission may have followed that removal.
+            is_epoch_unknown = self._is_removed(operator) and not self.removals[operator].epoch
+            epoch = self.get_epoch() + 1 if is_epoch_unknown else 0
             self._retire_key(operator, generation, removal_epoch=epoch)
         self.add_member_names([operator])
         self.members[operator] = Member(

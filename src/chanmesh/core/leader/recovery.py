@@ -15,7 +15,7 @@ from enum import Enum, auto
 from math import inf
 
 from chanmesh.core.leader.registry_state import RegistryState
-from chanmesh.core.leader.removals import record_linked_member
+from chanmesh.core.leader.removals import is_removed_link, is_removed_state, record_linked_member
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import MemberSession
 from chanmesh.core.leader.tables import LeaderTables
@@ -206,6 +206,7 @@ class RegistryRecovery:
         # A restored record can hold a state that a later history revoked, or undid before it was applied.
         first_epoch = max(record.state_epoch + 1, registry.removal_epochs.get(operator, 0))
         is_later = max(state_epoch, summary.held_epoch) >= first_epoch
+        is_later &= not is_removed_state(registry, operator, state_epoch)
         is_equal = (state_epoch, summary.in_force) == (record.state_epoch, record.in_force)
         is_newer = was_unreported and is_later and not is_equal and bool(state_epoch or record.state_epoch)
         is_held = state_epoch > 0 and (is_newer or is_equal)
@@ -219,7 +220,7 @@ class RegistryRecovery:
         is_lost = not is_held and (registry.is_in_force(operator) or standing is not _CURRENT)
         entry, event = registry.open_entry(operator), Event.STATE_DIFFERS if is_lost else Event.STATE_MATCHES
         held_epoch = summary.held_epoch if is_held or not registry.is_in_force(operator) else 0
-        self._apply_event(operator, event, report_epoch=entry.epoch, held_epoch=held_epoch)
+        self._apply_event(operator, event, report_epoch=entry.epoch, held_epoch=held_epoch, linked_epoch=0)
         registry.resend_exclusions(operator)
         record, named = registry.get_record(operator), registry.find_neighbours(operator)
         reported = (sync.gap_id, state_epoch, summary.in_force)
@@ -271,7 +272,11 @@ class RegistryRecovery:
                 registry.open_entry(peer).verified_links[operator] = digest
             elif may_skip_link(registry, peer, SkipReason.ABSENT) or (is_dropped and not digest):
                 registry.open_entry(operator).verified_links[peer] = b""
-            elif digest and not record.state_epoch and record.held_epoch >= held_epoch > 0:
+            elif (
+                digest
+                and not record.state_epoch
+                and (record.held_epoch >= held_epoch > 0 or is_removed_link(registry, peer, held_epoch))
+            ):
                 # The peer had no state after this store's last epoch. It may have gained one since.
                 entry = registry.open_entry(operator)
                 entry.verified_links[peer], entry.possible_links[peer] = b"", False

@@ -11,17 +11,20 @@ from chanmesh.core.leader.tables import LeaderTables
 from chanmesh.wire.control import Standing
 
 
-def drop_removed_record(tables: LeaderTables, operator: str, is_new: bool) -> None:
-    """Delete an unreported record that the removal of `operator` has outdated.
+def drop_removed_record(tables: LeaderTables, operator: str) -> None:
+    """Drop an unreported state that the removal of `operator` has outdated.
 
-    One that `record_linked_member` created since the last recovery yields only to a removal that `is_new`.
+    The name keeps a record only if a neighbour's link has shown a readmission.
     """
     registry, record = tables.registry, tables.registry.get_record(operator)
-    is_removed = operator in registry.removed and (is_new or record.report_epoch < registry.header.base_epoch)
+    is_readmitted = _is_after_removal(registry, operator, record.linked_epoch)
+    is_removed = operator in registry.removed and (record.state_epoch > 0 or not is_readmitted)
     is_outdated = is_removed or 0 < record.state_epoch < registry.removal_epochs[operator]
     if record.standing is Standing.UNREPORTED and is_outdated:
         tables.changes.drop_change(operator, state_epoch=0)
         registry.remove_member(operator, is_announced=False)
+        if is_readmitted:
+            _create_linked_record(registry, operator, record.linked_epoch)
     tables.sessions.republish((operator,))
 
 
@@ -30,11 +33,37 @@ def record_linked_member(registry: RegistryState, operator: str, held_epoch: int
 
     Return whether that gave it a record, which reserves its name and protects its channels.
     """
-    if operator in registry.records or registry.get_reset_epoch(operator) >= registry.header.base_epoch:
+    linked_epoch = 0 if registry.has_decided(held_epoch) else held_epoch
+    if (record := registry.records.get(operator)) is not None:
+        if record.standing is Standing.UNREPORTED and linked_epoch > record.linked_epoch:
+            registry.update_record(operator, linked_epoch=linked_epoch)
         return False
-    is_later = held_epoch >= registry.removal_epochs.get(operator, 0) and not registry.has_decided(held_epoch)
-    if is_later or operator not in registry.removed:
-        registry.update_record(
-            operator, standing=Standing.UNREPORTED, report_epoch=registry.header.base_epoch
-        )
+    if registry.get_reset_epoch(operator) >= registry.header.base_epoch:
+        return False
+    if operator not in registry.removed or _is_after_removal(registry, operator, linked_epoch):
+        _create_linked_record(registry, operator, linked_epoch)
     return operator in registry.records
+
+
+def is_removed_link(registry: RegistryState, operator: str, held_epoch: int) -> bool:
+    """Return whether a lost epoch has dropped the link to `operator` that a store held in `held_epoch`."""
+    return 0 < held_epoch < registry.removal_epochs.get(operator, 0) <= registry.header.base_epoch
+
+
+def is_removed_state(registry: RegistryState, operator: str, state_epoch: int) -> bool:
+    """Return whether a removal has ended the state that `operator` reports."""
+    removal_epoch = registry.removal_epochs.get(operator, 0)
+    # A revoked key can commit in this history until a copy of its revocation arrives.
+    was_dropped = registry.has_decided(state_epoch) and not registry.is_in_force(operator)
+    return bool(state_epoch and removal_epoch) and (state_epoch < removal_epoch or was_dropped)
+
+
+def _is_after_removal(registry: RegistryState, operator: str, linked_epoch: int) -> bool:
+    return linked_epoch >= max(registry.removal_epochs.get(operator, 0), 1)
+
+
+def _create_linked_record(registry: RegistryState, operator: str, linked_epoch: int) -> None:
+    epoch = registry.header.base_epoch
+    registry.update_record(
+        operator, standing=Standing.UNREPORTED, report_epoch=epoch, linked_epoch=linked_epoch
+    )

@@ -128,12 +128,14 @@ class Leader:
         registry.removal_epochs[operator] = epoch
         (registry.removed.add if is_current else registry.removed.discard)(operator)
         has_state = record.state_epoch > 0 or record.standing is Standing.LOST
-        if is_current and has_state and record.standing is not Standing.UNREPORTED:
+        latest_epoch = registry.open_epoch().epoch if registry.has_open_epoch else self.epoch
+        is_in_force = has_state and record.standing is not Standing.UNREPORTED
+        if (is_current and is_in_force) or epoch > latest_epoch + 1:
             self._start_recovery(epoch)
         if is_current and is_new:
             self._events = [(operator, None), *(event for event in self._events if event[0] != operator)]
             registry.confirm_member(operator)
-        drop_removed_record(self._tables, operator, is_new)
+        drop_removed_record(self._tables, operator)
         self._recovery.recheck_links(operator)
 
     def skip_to_minimum_epoch(self) -> None:
@@ -319,7 +321,7 @@ class Leader:
             self._registry.update_header(is_cold_due=False)
         self._nightly = None
         for operator in self._registry.removal_epochs:
-            drop_removed_record(self._tables, operator, is_new=False)
+            drop_removed_record(self._tables, operator)
         for operator in filterfalse(self._registry.is_in_force, self._removed):
             self._registry.remove_member(operator)
         self._sessions.add_recipients(self._sessions.sessions, is_broadcast=True)

@@ -1,0 +1,37 @@
+"""A backup of 0.5.0 or earlier has no checksum."""
+
+import contextlib
+import sqlite3
+
+import msgspec
+import pytest
+
+from tests.agent.test_backup import run_command
+from tests.agent.test_backup_verification import CHANNEL, create_directory, remove_checksum
+from tests.core.cooperative import Cooperative
+
+
+@pytest.mark.parametrize(
+    "has_checksum",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the value has no second copy"
+            ),
+        ),
+    ],
+)
+def test_flipped_unused_channel_is_refused(tmp_path, has_checksum):
+    cooperative = Cooperative({"operator": "a", "cells": {"x": {"channels": [1, CHANNEL], "current": 1}}})
+    rows = dict(cooperative.agents["a"].store.scan(""))
+    directory, backup_path = create_directory(tmp_path / "a", rows), tmp_path / "a.backup"
+    assert run_command("backup", backup_path, "--data-dir", directory).exit_code == 0
+    if not has_checksum:
+        remove_checksum(backup_path)
+    key = max(key for key in rows if key.startswith("document/"))
+    flipped = rows[key].replace(*map(msgspec.msgpack.encode, (CHANNEL, CHANNEL ^ 1)))
+    with contextlib.closing(sqlite3.connect(backup_path, isolation_level=None)) as backup:
+        backup.execute("UPDATE entries SET value = ? WHERE key = ?", (flipped, key.encode()))
+    assert run_command("restore", backup_path, "--data-dir", directory, "--force").exit_code == 2
