@@ -74,3 +74,18 @@ def test_document_in_force_lacks_only_the_refuted_deferred_constraint(patch):
     cooperative.patch_document("a", {"cells": {"w": {"channels": [9]}}})
     cooperative.run_for(10)
     assert set(cooperative.agents["a"].agent.document_in_force.constraints) == {"c", "h"}
+
+
+@pytest.mark.parametrize("is_immediate", [False, True])
+def test_refuted_completion_is_retried_after_the_neighbour_extends_its_list(is_immediate):
+    cooperative = defer_members({"b": [1]})
+    cooperative.patch_document("a", {"cells": {"x": {"channels": [3]}, "u": {"channels": [6]}}})
+    cooperative.run_for(1)
+    cooperative.agents["b"].start()
+    assert cooperative.run_until(lambda: cooperative.sum_counters()["outdated_proof_count"], 10)
+    if not is_immediate:
+        cooperative.run_for(120)
+        assert cooperative.sum_counters()["outdated_proof_count"] == 1
+    cooperative.set_channels("b", [1, 2])
+    assert cooperative.run_until(lambda: not cooperative.agents["a"].agent.get_status().unbound, 120)
+    cooperative.check_promises()

@@ -99,7 +99,8 @@ class ChangeScheduler:
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, now: float) -> None:
         change, outcome = self._change, closure.outcome
         if attempt.id.number == self._repair_number:
-            self._completions.on_repair_closed(attempt.id.number)
+            if self._completions.on_repair_closed(attempt.id.number):
+                self._repair_at = max(self._repair_at, _get_pause_end(attempt, now))
             self._repair_blockers = closure.waiting_for
             self._relaxes_repair = bool(closure.waiting_for) and attempt.id.kind is AttemptKind.CHANGE
             if outcome is Outcome.SOLVED:
@@ -283,6 +284,7 @@ class ChangeScheduler:
         kind = AttemptKind.RELAXED if self._relaxes_repair else AttemptKind.CHANGE
         repair = self._attempts.start_attempt(kind, revision, min(self._repair_count, MAX_RETRY_COUNT), now)
         self._repair_number, self._repair_count = repair.id.number, self._repair_count + 1
+        self._completions.on_repair_started()
         self._repair_index += kind is AttemptKind.CHANGE
         self._repair_at = now + _BLOCKED_BACKOFF.get_delay_s(self._repair_count)
         return inf

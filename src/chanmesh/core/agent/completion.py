@@ -23,21 +23,28 @@ class CompletionSelector:
         """
         self._paused: list[tuple[object, UnsatCore]] = []
         """Those proofs, each with the state for which it is not searched for again."""
+        self._start_state: object = None
+        """The state at the start of the last repair."""
 
     def request_retry(self) -> None:
         self._paused = []
 
     def _get_state(self) -> object:
-        committed = self._context.committed
-        links = [committed.links.get(peer) for peer in committed.header.in_force.deferred]
-        return committed.header.in_force, self._context.revisions.saved, links
+        """Any epoch may change a participant's private entries, which no link shows."""
+        return self._context.committed.header.applied_epoch, self._context.revisions.saved
 
-    def on_repair_closed(self, number: int) -> None:
+    def on_repair_started(self) -> None:
+        self._start_state = self._get_state()
+
+    def on_repair_closed(self, number: int) -> bool:
+        """Return whether it ended in a proof that the leader does not keep."""
         proof = self._auditor.proofs.get(number) if self._context.committed.header.in_force.deferred else None
-        if proof is not None and not self._auditor.is_owned(proof):
-            peers = self._get_failed_peers().union(proof.core.constraints)
-            self._failed = (self._context.committed.header.in_force.whole, peers)
-            self._paused.append((self._get_state(), proof.core))
+        if proof is None or self._auditor.is_owned(proof):
+            return False
+        peers = self._get_failed_peers().union(proof.core.constraints)
+        self._failed = (self._context.committed.header.in_force.whole, peers)
+        self._paused.append((self._start_state, proof.core))
+        return True
 
     def _get_failed_peers(self) -> frozenset[str]:
         revision, peers = self._failed
