@@ -135,6 +135,25 @@ def test_replacement_beside_a_restored_registry_lists_the_members_that_have_not_
     assert_bound(cooperative, True)
 
 
+@pytest.mark.parametrize("is_in_force", [False, True])
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_acceptance_that_was_never_in_force_outlasts_a_restored_registry(is_in_force, is_restored):
+    cooperative = Cooperative(create_document("b", [1], differs_from="a"))
+    cooperative.cluster.add_agent("a")
+    if is_in_force:
+        save_document(cooperative, OTHER_DOCUMENT, is_replacement=False)
+    save_document(cooperative, create_document("a", [1]) | {"accepted": ACCEPTED}, is_replacement=False)
+    assert cooperative.list_refuted() == "a"
+    store, registry = create_backups(cooperative)
+    commit_patch(cooperative, "b", {"cells": {"other": {"channels": [9], "shared_with": ["a"]}}})
+    copies = cooperative.hold_messages("b", "a")
+    restore_backups(cooperative, store if is_restored else None, registry)
+    save_document(cooperative, OTHER_DOCUMENT | {"accepted": ACCEPTED}, keeps_consent=True)
+    copies.discard()
+    cooperative.run_for(60)
+    assert_bound(cooperative, True)
+
+
 def test_refusal_of_a_backup_yields_to_the_returned_acceptance():
     cooperative = create_cooperative(declined=ACCEPTED)
     store, _ = create_backups(cooperative)

@@ -113,10 +113,16 @@ class LostEntries:
         if is_replacement and not is_repeat and (is_recovery or header.copy_check is CopyCheck.RESTORED):
             header.awaits_consent |= bool(header.restored_epoch)
             header.restored_consent = header.removed_cells = ()
-            header.inherited_accepted, header.inherited_declined = (
-                tuple(document.accepted),
-                tuple(document.declined),
+            # No copy has an acceptance that was never in force, even if the backup is the latest.
+            base = (
+                self._committed.index.document
+                if header.restored_epoch and not header.lost_revision
+                else document
             )
+            header.inherited_accepted = tuple(
+                key for key, entry in document.accepted.items() if base.accepted.get(key) == entry
+            )
+            header.inherited_declined = tuple(document.declined)
             header.withdrawn = () if header.lost_revision else header.withdrawn
             header.copy_check, is_repeat = CopyCheck.UNCONFIRMED, True
         if is_replacement:
@@ -257,10 +263,10 @@ class LostEntries:
             )
             for peer, entries in held.items()
         }
+        is_old = header.restored_epoch or not self._context.revisions.contains(header.in_force)
+        inherited = (header.inherited_accepted, header.inherited_declined) if is_old else ((), ())
         try:
-            document = self._restored = restore_accepted(
-                saved, held, header.inherited_accepted, header.inherited_declined
-            )
+            document = self._restored = restore_accepted(saved, held, *inherited)
         except InputError:
             return None  # The constraints then wait for consent, and their declarers report that.
         return None if document is saved else document
