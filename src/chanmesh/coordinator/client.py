@@ -131,7 +131,8 @@ class ControlClient:
         self._failover_at = self._renewal_check_at = self._save_retry_at = 0.0
 
     def start(self, peer_address: str) -> None:
-        """Connect, and publish `peer_address` as the address of this host's operators."""
+        """Connect, and publish `peer_address` for the operators. Raise InputError if it is invalid."""
+        wire.resolve_advertised_address(peer_address)
         self._peer_address = peer_address
         self._task = self._loop.create_task(self._maintain_connection())
 
@@ -190,14 +191,16 @@ class ControlClient:
 
     async def _maintain_connection(self) -> None:
         while len(self.rejections) < len(self.files.credentials):
-            self._update_primary()
             connected_at = None
             try:
+                self._update_primary()
                 connection = await self._dialler.connect_next_replica()
                 connected_at = self._loop.time()
                 while True:
                     connection = await self._serve_connection(connection)
-            except OSError as error:
+            except Exception as error:
+                if not isinstance(error, OSError):
+                    logger.exception("the connection to the coordinator failed")
                 self._record_failure(self.replica_address or self._dialler.address, error)
             self.replica_address = None
             was_stable = connected_at is not None and self._loop.time() - connected_at > _STABLE_CONNECTION_S
@@ -224,7 +227,7 @@ class ControlClient:
             self._connection = self._outbox = None
             self._end_sessions()
 
-    def _record_failure(self, address: str, error: OSError) -> None:
+    def _record_failure(self, address: str, error: Exception) -> None:
         if isinstance(error, VersionMismatchError):
             self._required_build = error.peer_build
         cause = describe_error(error)

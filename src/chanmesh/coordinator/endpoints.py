@@ -14,6 +14,7 @@ from chanmesh.coordinator.hosts import HostServer
 from chanmesh.coordinator.leadership import Leadership
 from chanmesh.coordinator.replica_links import LeaderAddress, serve_follower
 from chanmesh.coordinator.router import Router
+from chanmesh.coordinator.wire import resolve_advertised_address
 from chanmesh.net import pki
 from chanmesh.net.connection import (
     Connection,
@@ -72,6 +73,8 @@ class Endpoints:
         With `replica_port` None, that port is `DEFAULT_REPLICA_PORT` beside `DEFAULT_PORT`, and otherwise a
         free one. There is none if the advertised port is a forwarded one, since no other port would be.
         """
+        if advertised_address:
+            resolve_advertised_address(advertised_address)
         with translate_bind_errors(listen_address):
             await self.listener.listen(listen_address)
         host, port = parse_address(self.listener.address)

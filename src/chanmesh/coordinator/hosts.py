@@ -16,9 +16,8 @@ from chanmesh.coordinator import admin, wire
 from chanmesh.coordinator.router import CALL_TIMEOUT_S, Host, Router
 from chanmesh.errors import ChanmeshError, InputError, PeerProtocolError, UndecidedError
 from chanmesh.net import pki
-from chanmesh.net.connection import Connection, ConnectionOptions, format_address, parse_address
+from chanmesh.net.connection import Connection, ConnectionOptions
 from chanmesh.net.rate_limit import RateLimit
-from chanmesh.net.sockets import WILDCARD_HOSTS
 from chanmesh.versions import get_build
 
 logger = logging.getLogger(__name__)
@@ -46,7 +45,11 @@ class HostServer:
         """Verify one frame of claims per event loop iteration, so that heartbeats continue meanwhile."""
         while True:
             session, registration = await self.registrations.get()
-            session.verify_claims(registration)
+            try:
+                session.verify_claims(registration)
+            except Exception as error:
+                logger.exception("cannot verify the claims", extra={"host": session.host.identity.name})
+                session.host.connection.close(str(error))
             await asyncio.sleep(0)
 
     def accept_host(self, connection: Connection, identity: pki.Identity) -> None:
@@ -219,10 +222,8 @@ class HostSession:
         if self.host not in self._router.hosts:
             raise PeerProtocolError("the host is leaving")
         try:
-            address_host, port = parse_address(registration.address)
-            if address_host in WILDCARD_HOSTS:
-                registration.address = format_address(self.host.connection.peer_host, port)
-            wire.validate_addresses([registration.address])
+            source_host = self.host.connection.peer_host
+            registration.address = wire.resolve_advertised_address(registration.address, source_host)
         except InputError as error:
             raise PeerProtocolError(str(error)) from error
         if all(claim.certificate == self.host.connection.peer_certificate for claim in registration.claims):

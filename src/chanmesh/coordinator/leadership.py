@@ -184,6 +184,10 @@ class Leadership:
             band_plan=administration.band_plan.plan,
         )
 
+    def count_operators(self) -> dict[str, int]:
+        """Return the count at each connected replica, by its address."""
+        return {link.address: len(link.attachments) for link in self._links}
+
     def get_core_counters(self) -> Mapping[str, int]:
         return self._core.counters
 

@@ -1,10 +1,12 @@
 """The credentials, policy and revocations that a host process keeps on disk."""
 
+import contextlib
 import logging
 import random
 import time
 from collections.abc import Container, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import msgspec
 
@@ -132,12 +134,8 @@ class MemberFiles:
                 write_private_file(authority_path, policy.authority_pem)
             if save_band_plan(directory, policy.band_plan):
                 logger.info("band plan changed", extra={"operator": operator})
-            if (
-                policy.addresses
-                and not self.is_overridden
-                and tuple(pki.read_coordinators(directory)) != policy.addresses
-            ):
-                pki.write_coordinators(directory, policy.addresses)
+            if policy.addresses and not self.is_overridden:
+                _save_coordinators(directory, policy.addresses)
         except (OSError, InputError) as error:
             logger.error(
                 "cannot save the cooperative's policy", extra={"operator": operator, "error": str(error)}
@@ -155,3 +153,11 @@ class MemberFiles:
             pass
         except (OSError, msgspec.DecodeError) as error:
             logger.error("cannot load the revocations", extra={"error": str(error)})
+
+
+def _save_coordinators(directory: Path, addresses: tuple[str, ...]) -> None:
+    """Replace the file if it differs from `addresses`, or is malformed."""
+    with contextlib.suppress(InputError):
+        if tuple(pki.read_coordinators(directory)) == addresses:
+            return
+    pki.write_coordinators(directory, addresses)

@@ -10,6 +10,7 @@ from functools import partial
 
 import msgspec
 
+from chanmesh.coordinator import isolation
 from chanmesh.coordinator.band_plan_file import ReplicaBandPlan
 from chanmesh.coordinator.directory_layout import CooperativeDirectory
 from chanmesh.coordinator.endpoints import Endpoints
@@ -89,6 +90,7 @@ class Replica:
             self._run_elections(),
             self.endpoints.hosts.verify_registrations(),
             self._maintain_files(),
+            isolation.report_unreachable_leader(self._registry, self.address, self.router),
         )
         self._tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
 
@@ -137,6 +139,7 @@ class Replica:
         while True:
             await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
             self.router.save_copies()
+            self.router.disconnect_expired_hosts(time.time())
             if time.time() >= self._reissue_at:
                 try:
                     self._issue_certificates()
@@ -155,7 +158,7 @@ class Replica:
             else:
                 if not isinstance(outcome, str):
                     await self._lead_term(outcome)
-                elif self._following is None or self._following[0] != outcome:
+                elif self._following is None or self._following[0] != outcome or self._following[1].done():
                     await self._stop_following()
                     if LeaderAddress.decode(outcome).address != self.address:
                         self._following = outcome, asyncio.create_task(self._follow_leader(outcome))
@@ -168,6 +171,7 @@ class Replica:
 
     async def _lead_term(self, lease: Lease) -> None:
         self.counters["elections"] += 1
+        election_delay_s = 2 * _ELECTION_INTERVAL_S
         try:
             await self._stop_following()
             async with asyncio.TaskGroup() as tasks:
@@ -188,11 +192,15 @@ class Replica:
                 del stored
                 link = ReplicaLink(self.router)
                 self.router.open_uplink(self.address, lambda event: leadership.submit(link, event))
+                tasks.create_task(isolation.detect_isolation(self._registry, leadership.count_operators))
                 await leadership.run()
         except ExceptionGroup as group:
             error = group.exceptions[0]
             if isinstance(error, RegistryError):
                 self.counters["registry_errors"] += 1
+                logger.warning("stepping down", extra={"error": str(error)})
+            elif isinstance(error, isolation.IsolatedLeaderError):
+                election_delay_s = isolation.ELECTION_DELAY_S
                 logger.warning("stepping down", extra={"error": str(error)})
             elif isinstance(error, IncompatibleReplicaError):
                 self._failure = error
@@ -206,7 +214,7 @@ class Replica:
             self.endpoints.disconnect_followers()
             await lease.release()
         # Other replicas get the first chance, in case this one is at fault.
-        await asyncio.sleep(2 * _ELECTION_INTERVAL_S)
+        await asyncio.sleep(election_delay_s)
 
     async def _follow_leader(self, lease_value: str) -> None:
         await follow_leader(
@@ -240,6 +248,8 @@ class Replica:
             (_, task), self._following = self._following, None
             task.cancel()
             await asyncio.wait([task])
+            if not task.cancelled():
+                logger.error("following the leader failed", exc_info=task.exception())
 
     def _log_warning(self, message: str, error: Exception) -> None:
         if time.monotonic() > self._warned_at + _WARNING_INTERVAL_S:

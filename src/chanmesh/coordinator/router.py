@@ -5,6 +5,7 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
+from math import inf
 from typing import TypeVar
 
 import msgspec
@@ -77,6 +78,7 @@ class Router:
         self._directory: dict[str, wire.DirectoryEntry] = {}
         self._watchers: dict[str, set[Host]] = {}
         self._calls: dict[int, asyncio.Future[uplink.Reply | None]] = {}
+        self._first_expiry = inf
         self._identifiers = itertools.count()
 
     @property
@@ -183,6 +185,7 @@ class Router:
             if previous is not None and previous is not host:
                 self._remove_claim(previous, reject_duplicate(operator))
             self.routes[operator] = host
+            self._first_expiry = min(self._first_expiry, identity.expires_at)
             host.claims[operator] = claim = uplink.Attach(
                 identity,
                 next(self._identifiers),
@@ -233,6 +236,16 @@ class Router:
         host.watched.update(names)
         if host.is_member:
             self._start_watches(host, names)
+
+    def disconnect_expired_hosts(self, now: float) -> None:
+        """End the sessions of expired certificates. The host's other operators reconnect."""
+        if now <= self._first_expiry:
+            return
+        self._first_expiry = inf
+        for operator, host in self.routes.items():
+            if (expires_at := host.claims[operator].identity.expires_at) < now:
+                host.connection.close(f"the certificate of {operator!r} has expired")
+            self._first_expiry = min(self._first_expiry, expires_at)
 
     def remove_host(self, host: Host) -> None:
         self.hosts.discard(host)

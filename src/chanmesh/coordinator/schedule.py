@@ -4,7 +4,7 @@ import logging
 import re
 from collections.abc import Container, Mapping, Sequence
 from datetime import UTC, datetime, time, timedelta, tzinfo
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+from zoneinfo import ZoneInfo
 
 import msgspec
 
@@ -31,7 +31,7 @@ def parse_time_of_day(text: str) -> time:
 def load_timezone(name: str) -> ZoneInfo:
     try:
         return ZoneInfo(name)
-    except (ZoneInfoNotFoundError, ValueError, OSError) as error:
+    except Exception as error:  # The `tzdata` fallback imports the components of `name` as modules.
         raise InputError(f"timezone is {name!r}, expected an IANA name such as Europe/Oslo") from error
 
 

@@ -16,7 +16,7 @@ from chanmesh import limits
 from chanmesh.coordinator.policy import Policy
 from chanmesh.errors import InputError, PeerProtocolError
 from chanmesh.model.connectivity import RefusalKind
-from chanmesh.net.connection import Connection, parse_address
+from chanmesh.net.connection import Connection, format_address, parse_address
 from chanmesh.net.revocations import Revocation
 from chanmesh.net.sockets import WILDCARD_HOSTS
 from chanmesh.wire.control import AgentMessage, LeaderMessage, Presence
@@ -218,6 +218,15 @@ def validate_addresses(addresses: Sequence[str]) -> None:
         host, port = parse_address(address)
         if not port or host in WILDCARD_HOSTS or len(host) > 253 or not _HOST.fullmatch(host):
             raise InputError(f"address {address!r} is not a host and port that agents can connect to")
+
+
+def resolve_advertised_address(address: str, source_host: str = "localhost") -> str:
+    """Return `address` with `source_host` for a wildcard. Raise InputError if nobody could connect to it."""
+    host, port = parse_address(address)
+    if host in WILDCARD_HOSTS:
+        address = format_address(source_host, port)
+    validate_addresses([address])
+    return address
 
 
 def send_frame(connection: Connection, frame: object) -> None:

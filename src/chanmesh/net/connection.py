@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
@@ -243,6 +244,8 @@ class Connection(asyncio.Protocol):
             has_answer = self._is_input_queued and self._has_started_handshake
             if self._ping_ticks > options.handshake_timeout_s and not has_answer:
                 self.close(f"no handshake within {options.handshake_timeout_s} s")
+        elif time.time() > self._tls.peer_expires_at:
+            self.close("the peer's certificate has expired")
         elif self._ping_ticks:
             self._ping_ticks += 1
             if self._ping_ticks > options.heartbeat_timeout_s:

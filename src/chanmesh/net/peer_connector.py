@@ -19,7 +19,6 @@ from enum import Enum, auto
 from typing import Protocol
 
 from chanmesh.backoff import Backoff
-from chanmesh.errors import ChanmeshError
 from chanmesh.net import pki
 from chanmesh.net.connection import Connection, connect, describe_error, run_handshake
 from chanmesh.net.dialling import DialLimiter
@@ -170,7 +169,7 @@ class PeerConnector:
                 await asyncio.sleep(backoff.get_delay_s(failure_count, environment.generator))
             try:
                 connection = await self._dial()
-            except (OSError, ValueError, ChanmeshError) as error:
+            except Exception as error:  # Nothing would restart this task. `status` shows the error.
                 self.is_handshaking, self._dial_error = False, describe_error(error)
                 logger.debug("dial failed", extra={"peer": owner.address, "error": self._dial_error})
                 environment.metrics["peer_dial_failure_count"] += 1
@@ -254,7 +253,7 @@ class PeerConnector:
             self._relay_error = ""
             try:
                 connection, relay_address = await self._connect_through_relay()
-            except OSError as error:
+            except Exception as error:
                 self._relay_error = f"the relayed connection failed ({describe_error(error)})"
                 failure_count += 1
             else:

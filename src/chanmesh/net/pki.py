@@ -30,6 +30,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from chanmesh.errors import ChanmeshError, InputError
 from chanmesh.files import sync_path, write_private_file
+from chanmesh.net.connection import parse_address
 from chanmesh.net.tls import TlsContext
 
 AUTHORITY_FILE = "ca.pem"
@@ -433,8 +434,10 @@ def read_coordinators(directory: Path) -> list[str]:
     """Return the `host:port` addresses of the coordinator replicas, which the file lists one per line."""
     path = directory / COORDINATORS_FILE
     try:
-        addresses = path.read_text().split()
-    except (OSError, ValueError) as error:
+        addresses = path.read_text(encoding="utf-8-sig").split()
+        for address in addresses:
+            parse_address(address)
+    except (OSError, ValueError, InputError) as error:
         raise InputError(f"{path}: cannot read the coordinator addresses ({error})") from error
     if not addresses:
         raise InputError(f"{path}: no coordinator address")

@@ -5,6 +5,7 @@ the system's version. The `ssl` module on OpenSSL 3.0 has no post-quantum key ex
 times the CPU time (journal/transport.md).
 """
 
+from math import inf
 from pathlib import Path
 
 from cryptography import x509
@@ -74,11 +75,12 @@ class TlsContext:
 class TlsSession:
     """One end of a connection. After a `TlsError`, only `take_ciphertext` may be called, for the alert."""
 
-    __slots__ = ("_connection", "_server_name", "peer_certificate")
+    __slots__ = ("_connection", "_server_name", "peer_certificate", "peer_expires_at")
 
     def __init__(self, connection: SSL.Connection, server_name: str | None) -> None:
         self.peer_certificate = b""
         """DER. Empty during the handshake, and if an optional client certificate is absent."""
+        self.peer_expires_at = inf
         self._connection = connection
         self._server_name = server_name
 
@@ -112,6 +114,8 @@ class TlsSession:
             self.take_ciphertext()  # Discard this end's certificate, which is for the named server only.
             raise TlsError(f"hostname mismatch: the server's certificate lacks {self._server_name!r}")
         self.peer_certificate = certificate
+        if certificate:
+            self.peer_expires_at = x509.load_der_x509_certificate(certificate).not_valid_after_utc.timestamp()
         return True
 
     def read(self) -> bytes:

@@ -3,6 +3,7 @@
 Keys, below the prefix:
 
     leader                  the leader's address, attached to its lease
+    leaderless/ADDRESS      the operator count of a replica that reaches no leader, under a lease of its own
     head                    the range of log entries that make up the state
     log/SEQUENCE/CHUNK      one commit, as a msgpack map split into chunks
 
@@ -73,6 +74,7 @@ class EtcdRegistry:
     ) -> None:
         self.gateway = EtcdGateway(urls, tls_directory)
         self._prefix = prefix.encode()
+        self._leaderless_key = self._prefix + b"leaderless/"
         self._lease_ttl_s = lease_ttl_s
 
     async def elect_leader(self, address: str) -> Lease | str:
@@ -99,6 +101,19 @@ class EtcdRegistry:
                 # etcd refuses the request if another replica has revoked the lease meanwhile.
                 with contextlib.suppress(EtcdRefusalError):
                     await self.gateway.call("lease/revoke", {"ID": pair["lease"]}, 1.0)
+
+    async def report_leaderless(self, address: str, operator_count: int) -> None:
+        grant = await self.gateway.call("lease/grant", {"TTL": DEFAULT_LEASE_TTL_S}, 1.0)
+        pair = {"key": self._leaderless_key + address.encode(), "value": b"%d" % operator_count}
+        await self.gateway.call("kv/put", {**pair, "lease": grant["ID"]}, 1.0)
+
+    async def list_leaderless(self) -> dict[str, int]:
+        key = self._leaderless_key
+        reply = await self.gateway.call("kv/range", {"key": key, "range_end": key + b"\xff"}, 1.0)
+        return {
+            b64decode(pair["key"]).removeprefix(key).decode(): int(b64decode(pair["value"]))
+            for pair in reply.get("kvs", ())
+        }
 
     async def close(self) -> None:
         await self.gateway.close()

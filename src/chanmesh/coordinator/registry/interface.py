@@ -44,4 +44,10 @@ class Registry(Protocol):
         This is safe even if that replica still runs, because the fence does not depend on time.
         """
 
+    async def report_leaderless(self, address: str, operator_count: int) -> None:
+        """Record for a few seconds that the replica at `address` reaches no leader."""
+
+    async def list_leaderless(self) -> dict[str, int]:
+        """Return the operator count of each replica with such a record."""
+
     async def close(self) -> None: ...

@@ -58,6 +58,12 @@ class SqliteRegistry:
     async def depose_leader(self, address: str) -> None:
         """The file lock ends with its holder's process."""
 
+    async def report_leaderless(self, address: str, operator_count: int) -> None:
+        """There is no other replica to tell."""
+
+    async def list_leaderless(self) -> dict[str, int]:
+        return {}
+
     async def close(self) -> None:
         await self._run(self._database.close)
         self._executor.shutdown()

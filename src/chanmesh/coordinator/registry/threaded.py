@@ -63,6 +63,12 @@ class ThreadedRegistry:
     async def depose_leader(self, address: str) -> None:
         await self._thread.run(self._registry.depose_leader(address))
 
+    async def report_leaderless(self, address: str, operator_count: int) -> None:
+        await self._thread.run(self._registry.report_leaderless(address, operator_count))
+
+    async def list_leaderless(self) -> dict[str, int]:
+        return await self._thread.run(self._registry.list_leaderless())
+
     async def close(self) -> None:
         try:
             await self._thread.run(self._registry.close())

@@ -13,7 +13,6 @@ from collections.abc import Callable, Container, Sequence
 from typing import NamedTuple
 
 from chanmesh.backoff import Backoff
-from chanmesh.errors import ChanmeshError
 from chanmesh.net import pki
 from chanmesh.net.connection import Connection, connect, describe_error
 from chanmesh.net.relay import frames
@@ -109,7 +108,7 @@ class _RelayLink:
                 server_name,
                 self._check_certificate,
             )
-        except (OSError, ChanmeshError) as error:
+        except Exception as error:
             self._record_failure(describe_error(error))
         else:
             self.error = ""
