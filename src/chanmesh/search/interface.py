@@ -49,6 +49,8 @@ class AttemptContext:
     clock_offset_s: float = 0.0
     """The wall clock minus the time of the steps. It aligns the agents' ticks, and affects only speed."""
     load: Load | None = None
+    copied_cells: Set[str] = frozenset()
+    """The cells whose `preferred` channels are those of a lost state. Any other cell moves before them."""
 
 
 class Refutation(NamedTuple):

@@ -100,6 +100,7 @@ class StoreRecovery:
             if not link.is_assumed
         }
         is_absent = header.standing is _CURRENT and not header.state_epoch
+        header.is_removed = is_absent and (header.is_removed or bool(reported[1]))
         committed.reset_state(answer.in_force, {} if is_absent else links)
 
     def on_foreign_entry(self, epoch: int) -> None:
@@ -125,7 +126,7 @@ class StoreRecovery:
     def on_new_state(self, epoch: int) -> None:
         header = self._header
         self.lost_entries.on_new_state()
-        header.state_epoch, header.unrecorded_states = epoch, ()
+        header.state_epoch, header.unrecorded_states, header.is_removed = epoch, (), not epoch
         self._apply_event(Event.NEW_STATE)
 
     def on_update_applied(self, update: Update, first_epoch: int) -> None:

@@ -3,15 +3,19 @@
 In a change, the operator that causes a conflict moves first, whatever the priorities. That is the initiator,
 except under a constraint that it has only accepted, where it is the declarer. Each tries once to end the
 conflict with its own cells alone, at any `retune_cost`. Then the priorities decide.
+An agent that regains a lost state first tries to keep the channels that its neighbours have returned.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Set
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 
 from chanmesh.search.local_solver.ejection_chain import Repair
 from chanmesh.search.local_solver.restrictions import Reason, Restrictions
 from chanmesh.search.priority import UNKNOWN_PRIORITY, get_generation
 from chanmesh.search.problem import Arc, Cell
 from chanmesh.search.scope import AttemptScope
+
+MAX_SOLVER_CALL_COUNT = 64
+"""The slices of the local solver that the unforced moves of one attempt may use."""
 
 
 def _is_awaiting_declarer(scope: AttemptScope, arc: Arc) -> bool:
@@ -30,17 +34,33 @@ def _is_forced_by_chain(scope: AttemptScope, cell: Cell) -> bool:
 
 
 class UnforcedMoves:
-    __slots__ = ("_optional_move_arcs", "_restoration_counts", "_scope", "_yielded_arcs")
+    __slots__ = (
+        "_optional_move_arcs",
+        "_restoration_counts",
+        "_scope",
+        "_solver_call_count",
+        "_yielded_arcs",
+    )
 
     def __init__(self, scope: AttemptScope) -> None:
         self._scope = scope
+        self._solver_call_count = 0
         self._yielded_arcs: set[Arc] = set()
         self._optional_move_arcs: set[Arc] = set()
         self._restoration_counts: dict[Cell, int] = {}
 
     def absorb_own_change(self, conflicts: list[tuple[Cell, ...]]) -> Repair | None:
         """Return a repair of `conflicts` and those of an own change, as a local what-if promises."""
-        arcs = self._scope.assignment.changed_arcs
+        arcs, copied = self._scope.assignment.changed_arcs, self._scope.context.copied_cells
+        if copied:
+            violated = {arc.cell for arc in self._scope.assignment.violated_arcs}
+            pinned = [
+                cell
+                for cell, value in self._scope.assignment.values.items()
+                if cell.name in copied and value & cell.initial_value and cell not in violated
+            ]
+            if repair := self._repair_alone(conflicts, set(), pinned):
+                return repair
         if any(self._scope.get_priority(arc.peer) != UNKNOWN_PRIORITY for arc in arcs):
             return None
         accepted: set[Reason] = {arc for arc in arcs if _is_awaiting_declarer(self._scope, arc)}
@@ -59,12 +79,40 @@ class UnforcedMoves:
                 return repair.values
         return {}
 
-    def _repair_alone(self, conflicts: list[tuple[Cell, ...]], ignored: Set[Reason]) -> Repair | None:
-        """Return a repair of `conflicts` that violates no arc outside `ignored` anew, or None."""
+    def _repair_alone(
+        self, conflicts: list[tuple[Cell, ...]], ignored: Set[Reason], pinned: Sequence[Cell] = ()
+    ) -> Repair | None:
+        """Return a repair of `conflicts` that keeps `pinned` and violates no arc outside `ignored` anew."""
         if not conflicts:
             return None
-        repair = Repair(Restrictions(self._scope.assignment, (), -1, ignored))
-        return repair if repair.repair_conflicts(conflicts) else None
+        scope, repair = self._scope, self._create_repair(ignored, pinned)
+        if repair.repair_conflicts(conflicts):
+            return repair
+        cells = {cell for each in conflicts for cell in each}
+        if (
+            self._solver_call_count >= MAX_SOLVER_CALL_COUNT
+            or (scope.solver is not None and scope.solver.is_exhausted)
+            or any(repair.restrictions.get_cell(cell).blocked == cell.full_mask for cell in cells)
+        ):
+            return None
+        self._solver_call_count += 1
+        scope.counters["solver_call_count"] += 1
+        unrelated = {arc for arc in scope.assignment.violated_arcs if arc.cell not in cells}
+        repair = self._create_repair(ignored | unrelated, pinned)
+        outcome = scope.get_solver().solve(repair.restrictions, repair.values)
+        if isinstance(outcome, dict):
+            repair.improve_model(outcome)
+        elif outcome is None and pinned:
+            repair.remaining_conflicts = conflicts
+        else:
+            return None
+        return repair
+
+    def _create_repair(self, ignored: Set[Reason], pinned: Sequence[Cell]) -> Repair:
+        restrictions = Restrictions(self._scope.assignment, (), -1, ignored)
+        for cell in pinned:
+            restrictions.pin_cell(cell)
+        return Repair(restrictions)
 
     def list_optional_moves(self) -> list[Cell]:
         """Return the cells that may end a new conflict with a lower agent, if that is cheaper for both.

@@ -33,6 +33,7 @@ class SearchRun:
         self.is_batching = False
         self._context = self._overlay.context
         self._attempt = self._overlay.attempt
+        self._committed_values = self._context.committed.header.values
         self._unwritten: dict[str, bytes | None] = {}
         self._write_at = inf
 
@@ -49,7 +50,15 @@ class SearchRun:
         saved = context.rows.load_state(attempt.number) if may_resume and not detached else {}
         preferred, offset_s, load = self._get_preferred(), (context.wall_clock() or now) - now, context.load
         search_context = AttemptContext(
-            attempt.tag, attempt.is_global, preferred, fixed, saved, self._has_peer_moved, offset_s, load
+            attempt.tag,
+            attempt.is_global,
+            preferred,
+            fixed,
+            saved,
+            self._has_peer_moved,
+            offset_s,
+            load,
+            self._collect_copied_cells(),
         )
         self.search.begin_attempt(search_context, now)
 
@@ -68,7 +77,19 @@ class SearchRun:
     def _get_preferred(self) -> Mapping[str, int]:
         if self._start_values is not None:
             return self._start_values
-        return {} if self._attempt.is_global else self._context.committed.header.values
+        header, cells = self._context.committed.header, self._overlay.index.document.cells
+        if self._attempt.is_global:
+            return {}
+        if not header.is_removed:
+            return header.values
+        outdated = {name for name, cell in cells.items() if cell.current is not None}
+        outdated -= self._collect_copied_cells()
+        return {cell: channel for cell, channel in header.values.items() if cell not in outdated}
+
+    def _collect_copied_cells(self) -> set[str]:
+        committed = self._context.committed
+        links = () if committed.is_in_force else committed.links.values()
+        return {cell for link in links for cell in link.own.declaration.cells}
 
     def install_links(self, peers: Iterable[str]) -> None:
         adapter, overlay, index = self._adapter, self._overlay, self._overlay.index
@@ -86,6 +107,10 @@ class SearchRun:
                 adapter.set_link(peer, index.get_declaration(peer), base.peer.declaration, base.peer.values)
 
     def rebase_state(self) -> None:
+        previous, self._committed_values = self._committed_values, self._context.committed.header.values
+        if self._start_values is not None and not self._attempt.is_global:
+            moved = dict(self._committed_values.items() - previous.items())
+            self._start_values = {cell: moved.get(cell, each) for cell, each in self._start_values.items()}
         self.search.rebase(self._overlay.index.document, self._get_preferred())
 
     def step(self, now: float) -> SearchOutput | None:

@@ -75,6 +75,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     """A clause that says how a copy showed `lost_revision`. Empty if the registry names it."""
     key_generation: int = 1
     """That of the recovery key, for the next state that keeps all neighbours."""
+    is_removed: bool = False
+    """An epoch has taken the state with `values` out of force, so a cell's `current` takes precedence."""
 
     @property
     def covered_number(self) -> int:
