@@ -154,6 +154,18 @@ def test_acceptance_that_was_never_in_force_outlasts_a_restored_registry(is_in_f
     assert_bound(cooperative, True)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no remaining disk has the acceptance")
+def test_acceptance_returns_after_both_neighbours_lose_their_disks():
+    cooperative = create_cooperative(accepted=ACCEPTED)
+    cooperative.stop_agent("b", {})
+    restore_backups(cooperative, {})
+    cooperative.start_agent("b")
+    cooperative.clients.supply_lost_document("b")
+    save_document(cooperative, OTHER_DOCUMENT, keeps_consent=True)
+    cooperative.run_for(60)
+    assert_bound(cooperative, True)
+
+
 def test_refusal_of_a_backup_yields_to_the_returned_acceptance():
     cooperative = create_cooperative(declined=ACCEPTED)
     store, _ = create_backups(cooperative)
