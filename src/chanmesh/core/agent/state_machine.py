@@ -379,6 +379,8 @@ class Agent:
             wake_at = min(wake_at, self._read_deadline)
         elif self._is_reported:
             self.completed_read = self.session.answered_sequence
+        if self._auditor.is_restart_due(now):
+            self.session.request_catch_up()
         self._delete_unused_rows()
         expires_at = context.peers.expires_at
         self._report_at = min(wake_at, self.session.send_reports(now, self._is_available), expires_at)

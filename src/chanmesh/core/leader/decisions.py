@@ -88,6 +88,9 @@ class AttemptDecider:
     def _handle_audit(self, attempt: OpenAttempt, operator: str, report: ProofReport) -> None:
         audit, proofs, close_attempt = attempt.audit, self._proofs, self._attempts.close_attempt
         is_over, sessions = audit.add_report(operator, report), self._sessions.sessions
+        if attempt.id.is_global and not self._registry.header.is_held and audit.digests and not is_over:
+            # Only 0.5.0 audits a cold solve. It stops searching, and later releases never report their part.
+            close_attempt(attempt, Outcome.ABORTED)
         if not (is_over and all(sessions[name].is_confirmed for name in audit.digests if name in sessions)):
             return
         is_what_if = attempt.id.kind is AttemptKind.WHAT_IF

@@ -80,6 +80,13 @@ class Exchange:
         session.has_items = True
         self.outgoing[peer] = None
 
+    def discard_items(self) -> None:
+        """Never send or retransmit the search items that no peer has acknowledged."""
+        for session in self.sessions.values():
+            for payload in (session.queued, *(payload for _, payload in session.unacknowledged)):
+                for key in [key for key in payload if key not in _LINK_KEYS]:
+                    del payload[key]
+
     def receive_frame(self, peer: str, frame: Frame, now: float) -> tuple[bool, bool]:
         """Apply `frame`. Return whether the peer restarted, and whether `frame` has the next payload."""
         overlay, load = self._overlay, self._context.load

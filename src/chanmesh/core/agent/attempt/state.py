@@ -52,6 +52,8 @@ class AttemptState:
         """Frames need no step before `wake_at`."""
         self.abort: Abort | None = None
         self.empty_nogood_id: bytes | None = None
+        self.restart_at = inf
+        """The first update after this time restarts the paused search, which needs a new incarnation."""
         self._context = context = overlay.context
         self._overlay = overlay
         self._exchange = Exchange(overlay, incarnation, now)
@@ -187,6 +189,14 @@ class AttemptState:
         self._exchange.resend_ends(peers)
         self.start_values, self._is_resumed = overlay.values or self.start_values, False
         self._run, self._postponed, self.wake_at = None, [], now
+        if self.restart_at < inf:
+            self.restart_at, self._is_refuted = inf, False
+
+    def pause_search(self, restart_at: float) -> None:
+        """Stop a search whose nogoods may be invalid."""
+        self.restart_at = restart_at
+        self.begin_audit()
+        self._exchange.discard_items()
 
     def begin_audit(self) -> dict[str, Declaration]:
         """Stop the search and store its derivation log. Return the other ends of the reached links."""

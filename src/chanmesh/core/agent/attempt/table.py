@@ -139,7 +139,9 @@ class AttemptTable:
             self._kept_values = {number: kept.values or context.committed.header.values}
         if context.operator in detached:
             self.leave_attempt(number)
-        elif (state := self.open.get(number)) is not None and state.is_searching_with(detached):
+        elif (state := self.open.get(number)) and (
+            now >= state.restart_at or state.is_searching_with(detached)
+        ):
             context.counters["search_restart_count"] += 1
             state.restart_search(update.version[1], now)
         if number in self._closed and context.operator not in update.detached:

@@ -8,6 +8,7 @@ from weakref import WeakKeyDictionary
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.exclusions import ExclusionSealer
+from chanmesh.core.agent.audit.retraction import Retraction
 from chanmesh.core.agent.audit.trace import Trace
 from chanmesh.core.agent.audit.unsat_core import UnsatCore
 from chanmesh.core.agent.context import AgentContext
@@ -58,6 +59,7 @@ class Auditor:
         self._context = context
         self._attempts = attempts
         self._report_at = -inf
+        self._retraction: Retraction | None = None
         self.sealer = ExclusionSealer(context)
         self.proofs: dict[int, Proof] = {}
         self._rows = Table(context.transaction, "proof/", int, tuple[AttemptId, UnsatCore, bytes | None])
@@ -97,11 +99,31 @@ class Auditor:
     def receive_message(self, sender: str, message: AuditMessage, now: float) -> None:
         if isinstance(message, NonceMessage):
             self.sealer.receive_nonce(sender, message)
+        elif self._has_known_solution(message.attempt):
+            if (state := self._attempts.join_attempt(message.attempt, now)) is not None:
+                self._get_retraction(state).receive_message(sender, message, now)
         elif not isinstance(message, TraceRequest):
             if (proof := self.proofs.get(message.attempt.number)) and proof.trace:
                 proof.trace.receive_reply(sender, message)
         elif (trace := self._find_trace(message, now)) is not None:
             trace.receive_request(sender, message)
+
+    def _has_known_solution(self, attempt: AttemptId) -> bool:
+        """Return whether `attempt` searches only revisions in force, so that it needs no audit."""
+        return attempt.is_global and not self._attempts.is_held and attempt.number not in self.proofs
+
+    def _get_retraction(self, state: AttemptState) -> Retraction:
+        if self._retraction is None or self._retraction.state is not state:
+            self._retraction = Retraction(self._context, state)
+        return self._retraction
+
+    def _drop_closed_retraction(self) -> None:
+        if self._retraction is not None and self._retraction.state.id.number not in self._attempts.open:
+            self._retraction = None
+
+    def is_restart_due(self, now: float) -> bool:
+        self._drop_closed_retraction()
+        return self._retraction is not None and now >= self._retraction.state.restart_at
 
     def _find_trace(self, request: TraceRequest, now: float) -> Trace | None:
         proof, is_first = self.proofs.get(request.attempt.number), request.round == FIRST_AUDIT_ROUND
@@ -127,9 +149,12 @@ class Auditor:
     def step(self, now: float) -> float:
         """Advance the audits, and return when to step again."""
         for number, state in self._attempts.open.items():
-            if state.empty_nogood_id is not None and number not in self.proofs:
+            if state.empty_nogood_id is not None and self._has_known_solution(state.id):
+                self._get_retraction(state)
+            elif state.empty_nogood_id is not None and number not in self.proofs:
                 self._open_first_trace(state)
-        wake_at = inf
+        self._drop_closed_retraction()
+        wake_at = inf if self._retraction is None else self._retraction.step(now)
         for number, proof in self.proofs.items():
             if (trace := proof.trace) is None:
                 continue
