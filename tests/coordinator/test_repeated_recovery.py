@@ -151,7 +151,9 @@ async def test_epochs_grow_after_a_rollback_to_before_the_first_start(tmp_path):
     directory = cooperative.directories[0]
     snapshot = {path: path.read_bytes() for path in directory.path.iterdir()}
     async with cooperative:
-        lost = await solve_channels(await cooperative.start_agent("alder", "cedar"), "south", [1])
+        alder = await cooperative.start_agent("alder", "cedar")
+        for channel in range(1, 6):
+            lost = await solve_channels(alder, "south", [channel])
         await cooperative.stop_agent("alder")
         await cooperative.stop_replica()
         for path in set(directory.path.iterdir()) - snapshot.keys():

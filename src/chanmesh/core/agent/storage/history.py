@@ -34,10 +34,17 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
 
     None if no log entry shows that `epoch` was decided.
     """
+    has_refuted_lists: bool = False
+    """An `unsatisfiable` result has `unbound` and `excluded`. Releases before 0.6.0 reported neither."""
 
     @property
     def in_force(self) -> InForce | None:
         return None if self.values is None else InForce(self.revision, self.values)
+
+    def add_refuted_lists(self) -> "Entry":
+        return replace(
+            self, has_refuted_lists=bool(self.refuted_revision and (self.unbound or self.excluded))
+        )
 
     def intern_names(self) -> "Entry":
         """A hub's entries repeat thousands of names while its neighbours return or consent one by one."""
@@ -65,6 +72,11 @@ class History:
         self._transaction.put(f"history/{format_number(entry.epoch)}", entry)
         if len(entries) > self._length:
             self._transaction.delete(f"history/{format_number(entries.pop(0).epoch)}")
+
+    def add_refuted_lists(self, epoch: int) -> None:
+        """From the new `epoch` on, report the lists that an earlier release left out of the last result."""
+        if self._entries and (entry := self._entries[-1].add_refuted_lists()) != self._entries[-1]:
+            self.append(replace(entry, epoch=epoch, moves=(), time=None, refuted_count=None))
 
     def list_entries_from(self, epoch: int) -> list[Entry]:
         """Return the entries that describe `epoch` and all later ones. The first begins at `epoch`."""
@@ -104,6 +116,8 @@ class History:
             refuted_count=verdict,
         )
         if entry.refuted_revision:
+            if not entry.has_refuted_lists:
+                result = replace(result, unbound=(), excluded=())
             return replace(result, in_force=entry.in_force)
         if entry.values is None:
             return None

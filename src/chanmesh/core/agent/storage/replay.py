@@ -42,6 +42,8 @@ class LogReplayer:
         is_missed = header.standing is Standing.UNREPORTED and update.state_epoch > header.held_epoch
         if is_missed and update.state_vote in committed.candidates:
             self._commit_candidate(update.state_vote, set(), update.state_epoch)
+        if update.epoch > applied:
+            self._history.add_refuted_lists(update.epoch)
         if update.epoch > applied or update.cluster_id != header.cluster_id:
             header.cluster_id, header.applied_epoch = update.cluster_id, update.epoch
             header.refuted = update.refuted
@@ -205,4 +207,4 @@ class LogReplayer:
             )
         else:
             entry = Entry(epoch, refuted_revision=header.refuted.number)
-        self._history.append(replace(entry, refuted_count=refuted_count))
+        self._history.append(replace(entry, refuted_count=refuted_count).add_refuted_lists())
