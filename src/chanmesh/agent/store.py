@@ -173,15 +173,17 @@ class Store:
             owner = read_store_owner(self._connection, path)
             if owner != operator:
                 raise StorageError(f"{path} is the store of operator {owner!r}, expected {operator!r}")
-            bind_cooperative(self._connection, path, cooperative_id)
+            self._cooperative_id, self._is_upgraded = cooperative_id, False
+            if read_cooperative_id(self._connection) is not None:
+                bind_cooperative(self._connection, path, cooperative_id)
             if self._connection.execute("PRAGMA journal_mode = WAL").fetchone()[0] != "wal":
                 raise StorageError(f"{path}: the file system does not support SQLite's WAL mode")
             # A killed process or a failed fsync leaves frames that are readable but not durable. A new fsync
             # would skip the pages of a failed one, whereas a checkpoint writes them again.
             if has_log and self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
                 raise StorageError(f"{path}: another process, such as a backup, is reading the store")
-            if self._connection.execute("PRAGMA user_version").fetchone()[0] != STORE_VERSION:
-                self._connection.execute(f"PRAGMA user_version = {STORE_VERSION}")
+            with contextlib.suppress(sqlite3.OperationalError):
+                self._upgrade_file()
             self._resources = resources.pop_all()
 
     @property
@@ -225,6 +227,8 @@ class Store:
         ]
         self.discard_staged_writes()
         with self._translate_errors(), self._connection:
+            if not self._is_upgraded:
+                self._upgrade_file()
             if len(rows) > MAX_STATEMENT_ROW_COUNT:
                 self._connection.execute("BEGIN IMMEDIATE")
             for start in range(0, len(rows), MAX_STATEMENT_ROW_COUNT):
@@ -251,6 +255,13 @@ class Store:
 
     def close(self) -> None:
         self._resources.close()
+
+    def _upgrade_file(self) -> None:
+        """Write what a store of an earlier release lacks. On a full disk, the next commit repeats it."""
+        bind_cooperative(self._connection, self.path, self._cooperative_id)
+        if self._connection.execute("PRAGMA user_version").fetchone()[0] != STORE_VERSION:
+            self._connection.execute(f"PRAGMA user_version = {STORE_VERSION}")
+        self._is_upgraded = True
 
     @contextlib.contextmanager
     def _translate_errors(self) -> Iterator[None]:

@@ -90,6 +90,8 @@ class LeaderOptions:
     """Later steps send the rest, so that agents start on theirs while the leader builds the others."""
     max_log_bytes: int = 8 << 20
     """For each member, so that its log fits in one frame. A member that misses an entry recovers."""
+    max_total_log_bytes: int = 256 << 20
+    """For all members. etcd holds up to three times the state, and its default quota is 2 GiB."""
     history_length: int = 200
     """Epoch summaries kept for the status page."""
 

@@ -10,6 +10,7 @@ from chanmesh.wire.declaration import Declaration, NamedConstraints
 from chanmesh.wire.fields import Channel, Codebook, Counter, NogoodId, OperatorNames
 from chanmesh.wire.search import Nogood, SearchItem
 
+MAX_YIELD_COUNT = 32
 DIGEST_MODULUS = 1 << 128
 """Cancelling digests are summed modulo this number."""
 Digest = Annotated[bytes, Meta(max_length=16)]
@@ -38,7 +39,7 @@ class AttemptId(Struct, frozen=True, array_like=True, gc=False):
     """Empty if the attempt covers the whole cooperative."""
     retry_count: Annotated[int, Meta(ge=0, le=16)] = 0
     """How many earlier attempts at the same revisions timed out. Timeouts double with it."""
-    yield_count: Annotated[int, Meta(ge=0, le=32)] | bool = 0
+    yield_count: Annotated[int, Meta(ge=0, le=MAX_YIELD_COUNT)] | bool = 0
     """How many turns of its initiator have yielded to a joint attempt. 0.4.0 stored a flag here."""
 
     def __post_init__(self) -> None:

@@ -1,8 +1,11 @@
 """`status`, `explain` and `page`: why the assignment is what it is."""
 
 import contextlib
+import html
+import tempfile
 from collections import Counter
 from collections.abc import Iterator
+from pathlib import Path
 from urllib.parse import urlencode
 
 import click
@@ -135,4 +138,11 @@ def page_command(endpoint: Endpoint, is_opening: bool) -> None:
     url = f"{endpoint.url.rstrip('/')}/#{fragment}"
     click.echo(url)
     if is_opening:
-        click.launch(url)
+        click.launch(_write_redirect_page(url).as_uri())
+
+
+def _write_redirect_page(url: str) -> Path:
+    """Return a private file that leads to `url`, since every local user can read a browser's arguments."""
+    with tempfile.NamedTemporaryFile("w", prefix="chanmesh-page-", suffix=".html", delete=False) as file:
+        file.write(f'<!doctype html><meta http-equiv="refresh" content="0;url={html.escape(url)}">\n')
+    return Path(file.name)

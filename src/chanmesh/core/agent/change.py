@@ -15,7 +15,7 @@ from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.withdrawal import has_withdrawn_grant
 from chanmesh.core.options import FIRST_TURN_S, MAX_RETRY_COUNT, scale_timeout
 from chanmesh.wire.control import MAX_WAITING_FOR_COUNT, ChangeState, Closure, Outcome, ProofNotice, Revision
-from chanmesh.wire.peer import AttemptKind
+from chanmesh.wire.peer import MAX_YIELD_COUNT, AttemptKind
 
 _CANCELLED_KEY = "cancelled"
 _RETRY_BACKOFF = Backoff(0.1, 10.0)
@@ -115,7 +115,7 @@ class ChangeScheduler:
         if outcome is Outcome.SOLVED:
             self._yield_count = 0
         elif outcome is Outcome.YIELDED and not attempt.id.is_joint:
-            self._yield_count = max(self._yield_count, attempt.id.yield_count + 1)
+            self._yield_count = max(self._yield_count, min(attempt.id.yield_count + 1, MAX_YIELD_COUNT))
         if attempt.id.is_joint or not self._is_latest(attempt):
             return
         if outcome is Outcome.CANCELLED:

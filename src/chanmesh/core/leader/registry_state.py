@@ -45,6 +45,7 @@ class RegistryState:
         self.records = Table(transaction, "member/", str, MemberRecord)
         self._logs: defaultdict[str, list[LogEntry]] = defaultdict(list)
         self._log_bytes: Counter[str] = Counter()
+        self._total_log_bytes = 0
         for key, entry in transaction.load_all("log/", LogEntry):
             self._append_entry(key.partition("/")[0], entry)
         self._resets = Table(transaction, "reset/", int, list[str])
@@ -311,6 +312,8 @@ class RegistryState:
             self._append_entry(operator, entry)
             self.transaction.put(format_log_key(operator, entry.epoch), entry)
             self.truncate_log(operator, 0)
+        if self._total_log_bytes > self._options.max_total_log_bytes:
+            self._truncate_largest_logs()
         if self.refuted and summary.verdict == "solved":
             summary.verdict = "partial"
         summary.refuted_count = len(self.refuted)
@@ -336,7 +339,20 @@ class RegistryState:
 
     def _append_entry(self, operator: str, entry: LogEntry) -> None:
         self._logs[operator].append(entry)
-        self._log_bytes[operator] += len(encode(entry)) + _LOG_ROW_OVERHEAD_BYTES
+        self._account_entry(operator, entry, 1)
+
+    def _account_entry(self, operator: str, entry: LogEntry, sign: int) -> None:
+        size = sign * (len(encode(entry)) + _LOG_ROW_OVERHEAD_BYTES)
+        self._log_bytes[operator] += size
+        self._total_log_bytes += size
+
+    def _truncate_largest_logs(self) -> None:
+        """Keep only their entries of the closing epoch. A member that misses one entry needs no other."""
+        for operator, _ in self._log_bytes.most_common():
+            if self._total_log_bytes <= self._options.max_total_log_bytes:
+                break
+            if operator in self.records:
+                self.truncate_log(operator, self.header.epoch)
 
     def mark_volatile(self, operator: str, durable_epoch: int) -> None:
         """An agent whose disk fails reports epochs from memory, so it must be able to replay them."""
@@ -351,7 +367,7 @@ class RegistryState:
             if entry.epoch > durable_epoch and self._log_bytes[operator] <= self._options.max_log_bytes:
                 break
             count += 1
-            self._log_bytes[operator] -= len(encode(entry)) + _LOG_ROW_OVERHEAD_BYTES
+            self._account_entry(operator, entry, -1)
             self.transaction.delete(format_log_key(operator, entry.epoch))
         if count:
             self.update_record(operator, truncated_epoch=log[count - 1].epoch)

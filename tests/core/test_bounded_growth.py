@@ -1,0 +1,42 @@
+"""Totals and counters that offline or buggy members can raise without end."""
+
+import dataclasses
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from chanmesh.wire.control import Closure, Outcome
+from chanmesh.wire.peer import AttemptId
+from tests.core.cooperative import create_pair, create_star
+
+
+def test_logs_of_offline_members_are_bounded_together():
+    cooperative = create_star()
+    cluster = cooperative.cluster
+    cluster.leader_options = dataclasses.replace(cluster.leader_options, max_total_log_bytes=12_000)
+    cooperative.replace_leader()
+    cooperative.run_for(5)
+    for name in "abc":
+        cooperative.stop_agent(name)
+        cooperative.clients.forget_saves(name)  # For the checkers, the deleted entries are lost state.
+    for channel in range(10, 40):
+        cooperative.patch_document("h", {"cells": {name: {"channels": [channel]} for name in "abc"}})
+        assert cooperative.wait_for_commit("h", 1)
+        assert sum(len(row) for key, row in cluster.registry.items() if key.startswith("log/")) <= 12_000
+    cooperative.check_promises()
+    assert cooperative.read_statuses() == {"solved"}
+    assert all(cooperative.agents[name].agent.links["h"].peer.values == (39,) for name in "abc")
+    assert not cooperative.agents["h"].agent.counters.get("rejoin_count")
+
+
+def test_yield_count_stays_decodable():
+    cooperative = create_pair()
+    cooperative.hold_messages(sender="a")
+    cooperative.set_channels("a", [3])
+    cooperative.run_for(1)
+    agent = cooperative.agents["a"].agent
+    (state,) = agent.attempts.open.values()
+    for _ in range(40):
+        agent._change.on_attempt_closed(state, Closure(state.id.number, Outcome.YIELDED), 0.0)
+        state.id = replace(state.id, yield_count=agent._change._yield_count)
+    assert msgpack.decode(msgpack.encode(state.id), type=AttemptId).yield_count == 32
