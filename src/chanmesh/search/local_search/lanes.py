@@ -32,6 +32,13 @@ _MAX_TUPLE_WEIGHT, _MAX_EDGE_WEIGHT = 1e5, 300
 """They keep the sums of an echo within 32 bits."""
 
 
+@np.errstate(invalid="ignore")
+def multiply_matrices(left: Costs | Flags, right: Costs) -> Costs:
+    """OpenBLAS can set the `invalid` flag from uninitialized vector elements that are not in the result."""
+    product: Costs = left @ right
+    return product
+
+
 class MoveRules(NamedTuple):
     """What a cell's moves depend on besides its edges."""
 
@@ -133,7 +140,7 @@ class Lanes:
         """Return, by lane, the sum of the `factors` of the edges that the values violate."""
         lanes = self._find_conflicts(self._find_blocked_channels()).nonzero()[0]
         counts = np.zeros(len(self.values), np.float32)
-        counts[lanes] = (self._table.take(self._get_tuples(lanes)) > 0) @ factors
+        counts[lanes] = multiply_matrices(self._table.take(self._get_tuples(lanes)) > 0, factors)
         return counts
 
     def _find_blocked_channels(self) -> Flags:
@@ -184,7 +191,7 @@ class Lanes:
         if ignored_edge_index is not None:
             rows[:, ignored_edge_index] = FREE_ROW
         weights = (self._weights.take(lanes, axis=0) * self._edge_weights)[:, None]
-        return rows, (weights @ self._table.take(rows, axis=0))[:, 0]
+        return rows, multiply_matrices(weights, self._table.take(rows, axis=0))[:, 0]
 
     def _move_lanes(self, lanes: Indices, rules: MoveRules, partner: Partner | None) -> Indices:
         """Choose a channel in each of `lanes`. Return the tuples of those in which the cell moved."""
@@ -229,9 +236,9 @@ class Lanes:
         options, weights = self._options, self._weights.take(lanes, axis=0)
         violations = self._table.take(tuples)
         is_violated, ones = np.sign(violations), np.ones(tuples.shape[1], np.float32)
-        self.costs[lanes] += violations @ self._edge_weights
-        is_near = is_blocked & (is_violated @ ones <= _MAX_BLOCKER_COUNT)
-        self.violation_rates += is_near @ is_violated / len(self.values)
+        self.costs[lanes] += multiply_matrices(violations, self._edge_weights)
+        is_near = is_blocked & (multiply_matrices(is_violated, ones) <= _MAX_BLOCKER_COUNT)
+        self.violation_rates += multiply_matrices(is_near, is_violated) / len(self.values)
         weights += (1 - weights) * options.weight_decay + is_violated * options.weight_increment
         self._weights[lanes] = weights
 
