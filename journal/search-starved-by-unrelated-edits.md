@@ -10,5 +10,6 @@ Found by the `core` tester (a model).
 The old clauses share no variable with the others, so learned clauses stay valid. An empty core may come from the old clauses, and is derived again without them. The lazy solver also keeps its splits and cores, and counting keeps its other vertices.
 
 **Cost.** Retired clauses stay until they exceed `max_encoding_cost`, so a formula can reach about three times that bound. The solver is then rebuilt. An edit of a cell that rules connect to the conflict still restarts the local search.
+Any edit makes the lazy solver repeat the check of its present model.
 
 **Test.** `tests/search/test_unrelated_edits.py`
