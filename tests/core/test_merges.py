@@ -122,11 +122,25 @@ def test_changes_at_an_overloaded_agent_are_searched_once_and_commit_in_one_epoc
     cooperative.check_promises()
 
 
-def test_changes_at_an_overloaded_agent_take_turns_beside_an_undecidable_one(create_cooperative):
+@pytest.mark.parametrize(
+    "timeouts_s",
+    [
+        pytest.param((70, 140, 200), id="after the joint attempt"),
+        pytest.param(
+            (40, 110, 62),
+            id="without delay",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="the undecidable joint attempt delays each turn by 30 s",
+            ),
+        ),
+    ],
+)
+def test_changes_at_an_overloaded_agent_take_turns_beside_an_undecidable_one(create_cooperative, timeouts_s):
     cooperative = save_until_yielded(create_cooperative(a=inf, b=15, c=30, d=60, e=inf), "abcde")
-    assert cooperative.wait_for_commit("b", 70)
-    assert cooperative.wait_for_commit("c", 140)
-    assert cooperative.wait_for_commit("d", 200)
+    for operator, timeout_s in zip("bcd", timeouts_s, strict=True):
+        assert cooperative.wait_for_commit(operator, timeout_s)
     cooperative.check_promises()
 
 

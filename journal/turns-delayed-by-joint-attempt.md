@@ -1,0 +1,13 @@
+# An undecidable change delays the turns at an overloaded agent (open)
+
+Found by a review of loosened checks (a model).
+
+**Symptom.** Beside two undecidable changes at an overloaded hub, a change of 15 s does not commit within 40 s of its yield. c146c08 had raised the test's limits of 40, 110 and 62 s to 70, 140 and 200 s.
+
+**Cause.** That commit lets the [joint attempt](joint-attempts.md) search alone for 30 s after each yield, and one undecidable change makes the joint attempt undecidable.
+
+**Fix.** None. With `_JOINT_ONLY_S = 0` the original limits hold. The delay stays, because the turns leave a decidable joint attempt a third of the CPU, and the chaos runs of `small-operators` were not repeated without it.
+
+**Test.** `tests/core/test_merges.py::test_changes_at_an_overloaded_agent_take_turns_beside_an_undecidable_one[without delay]` has the original limits, as an expected failure.
+
+The test that an endless backlog cannot starve a search, which e2927f2 deleted, is now `tests/agent/test_backlog.py`, because that commit moved the bound into the driver. It passes, and fails without the bound.
