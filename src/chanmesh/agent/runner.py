@@ -330,7 +330,7 @@ class AgentRunner:
             except (msgspec.DecodeError, ChanmeshError, ValueError, RecursionError):
                 self._runtime.metrics["malformed_message_count"] += 1
             else:
-                core.receive_peer(sender, message)
+                core.receive_peer(sender, message, len(payload))
 
     def _apply_output(self, output: AgentOutput, now: float) -> None:
         store = self._store

@@ -42,6 +42,7 @@ from chanmesh.wire.declaration import Declaration
 from chanmesh.wire.peer import AuditMessage, CopyMessage, CopyReply, CopyRequest, Frame, PeerMessage
 
 MAX_WAITING_MESSAGE_COUNT = 50_000
+MAX_WAITING_MESSAGE_BYTES = 32 << 20
 """Peer messages held until this agent can take part in attempts. Their senders retransmit the excess."""
 WRITE_PROBE_DELAY_S = 2.0
 MAX_READ_DELAY_S = 3.0
@@ -89,6 +90,7 @@ class Agent:
         self._event_at = self._report_at = -inf
         self._updates: list[Update] = []
         self._messages: list[tuple[str, Frame | AuditMessage]] = []
+        self._message_bytes = 0
         self._copy_messages: dict[tuple[str, type], CopyMessage] = {}
         self._held_frames: dict[str, Frame] = {}
         """The last frame of each peer whose copy is awaited."""
@@ -102,13 +104,16 @@ class Agent:
     def receive_control(self, message: LeaderMessage) -> None:
         self._updates.append(message)
 
-    def receive_peer(self, sender: str, message: PeerMessage) -> None:
+    def receive_peer(self, sender: str, message: PeerMessage, encoded_bytes: int = 0) -> None:
         if not isinstance(message, Frame) or message.attempt.number not in self.attempts.open:
             self._context.has_event = True
         if isinstance(message, CopyMessage):
             self._copy_messages[sender, type(message)] = message
         elif sender != self.operator and len(self._messages) < MAX_WAITING_MESSAGE_COUNT:
-            self._messages.append((sender, message))
+            total_bytes = encoded_bytes + (self._message_bytes if self._messages else 0)
+            if total_bytes <= MAX_WAITING_MESSAGE_BYTES:
+                self._message_bytes = total_bytes
+                self._messages.append((sender, message))
 
     def set_presence(self, peer: str, presence: Presence) -> None:
         self._context.peers.pending[peer] = presence
