@@ -40,6 +40,8 @@ REVOKED_READ_TIMEOUT_S = 0.1
 
 REFRESH_TIMEOUT_S = 2.0
 """How long a guard or a what-if waits for the latest links, before it takes them as unknown."""
+LINK_TIMEOUT_S = 3.0
+"""How long a what-if waits for a neighbour to create its link. It does so a second after this agent joins."""
 
 _WITHDRAWALS_KEY = "withdrawals"
 
@@ -69,12 +71,14 @@ def _list_stale_peers(core: Agent, is_refreshed: bool) -> Collection[str]:
 def _describe_stale_links(core: Agent, is_refreshed: bool) -> str:
     """Return why `core.links` may lack a constraint or a value, or "" if they are up to date."""
     doubt = "" if is_refreshed and core.is_ready else "the agent is not up to date with the coordinator"
-    if not core.is_ready:
-        return doubt
     try:
         unverified = core.get_result().unverified
     except UndecidedError as error:
         return str(error)
+    if not core.is_ready:
+        return doubt
+    if core.in_force is None and (core.state_epoch or core.links):
+        return "the store lacks the channels in force"
     # A deferred member has no link, so nothing binds with it.
     peer = next((name for name in unverified if name in core.links), None)
     return doubt if peer is None else f"the link to {peer}, which is offline or in conflict, is not verified"
@@ -367,8 +371,9 @@ class AgentService:
     async def _answer_what_if(
         self, edit: Edit, is_local: bool, deadline: float, is_disclosing: bool
     ) -> WhatIfResult | None:
-        """Return None if a save has outdated the document before the neighbours answered."""
-        from chanmesh.agent.what_if import answer_locally, list_disclosures  # On demand, to save memory.
+        """Return None if a save or a new link has outdated the answer."""
+        # On demand, to save memory.
+        from chanmesh.agent.what_if import answer_locally, find_unlinked_peers, list_disclosures
 
         timeout_s = deadline - asyncio.get_running_loop().time()
         is_refreshed = await self._refresh_links(min(REFRESH_TIMEOUT_S, timeout_s / 2))
@@ -377,10 +382,13 @@ class AgentService:
                 if self._local_what_if is not None:
                     await asyncio.wait([self._local_what_if])  # Its thread outlasts a timeout.
                 core = self._runner.get_core()
+                if self.has_lost_revisions and not edit.is_replacement:
+                    raise ConflictError(_describe_stale_links(core, is_refreshed))
                 document, changes = self._check_edit(core, edit, is_refreshed)
                 document = apply_band_plan(document, self.get_band_plan())
                 revision = core.saved_revision
-                state = dict(core.links), _get_committed_values(core), core.applied_epoch, revision
+                links, values = dict(core.links), _get_committed_values(core)
+                state = links, values, core.applied_epoch, revision
                 is_first, doubt = core.in_force is None, _describe_stale_links(core, is_refreshed)
                 self._local_what_if = asyncio.create_task(
                     asyncio.to_thread(answer_locally, document, *state, doubt, is_first, core.declarations)
@@ -390,10 +398,18 @@ class AgentService:
             return WhatIfResult(
                 "undecided", reason="the local check did not end within the timeout", is_local=True
             )
+        is_open = result.status != "unsatisfiable" and not (is_first or doubt)
+        if is_open and (unlinked := find_unlinked_peers(core, document, links)):
+            if reason := await self._wait_for_links(core, unlinked, deadline):
+                result = WhatIfResult("undecided", reason=reason, is_local=True, requests=result.requests)
+            elif not unlinked.isdisjoint(core.links):
+                return None
+        if result.status == "fits" and result.assignment and not result.declarers:
+            core.what_ifs.record_answer(document, links, values, result.assignment)
         if result.status == "undecided" and not is_disclosing:
             disclosures = list_disclosures(self._runner.get_core().declarations, document)
             result = replace(result, disclosures=disclosures)
-        if result.status == "undecided" and is_refreshed and not (is_local or result.disclosures):
+        if result.status == "undecided" and is_refreshed and not (is_first or is_local or result.disclosures):
             if self._runner.get_core().saved_revision != revision:
                 return None
             answer = await self._ask_neighbours(document, deadline)
@@ -401,6 +417,22 @@ class AgentService:
                 return None
             result = replace(answer, unbound=result.unbound, requests=result.requests)
         return replace(result, consent_changes=tuple(changes))
+
+    async def _wait_for_links(self, core: Agent, peers: set[str], deadline: float) -> str:
+        """Wait for a link to each of `peers` that shares a cell. Return "", or why one may be missing."""
+        reason = "the coordinator has not listed the neighbours"
+        remaining_s = deadline - asyncio.get_running_loop().time()
+        with contextlib.suppress(TimeoutError, UndecidedError):
+            async with asyncio.timeout(min(LINK_TIMEOUT_S, remaining_s / 2)):
+                with core.session.request_naming_peers():
+                    naming_peers = (await establish_read(self._runner)).session.naming_peers
+                if naming_peers is None:
+                    return reason
+                while missing := peers.intersection(naming_peers).difference(core.links):
+                    reason = f"{min(missing)} shares a cell with you, and has not sent its channel yet"
+                    await self._runner.wait_for_progress()
+                return ""
+        return reason
 
     async def _ask_neighbours(self, document: Document, deadline: float) -> WhatIfResult:
         from chanmesh.agent.what_if import add_retunings

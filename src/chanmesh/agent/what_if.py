@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
-from chanmesh.core.agent import Link
+from chanmesh.core.agent import Agent, Link
 from chanmesh.core.agent.link.binding import bind_constraints
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.model.channel_sets import ChannelSet, has_channel, unite_sets
@@ -85,6 +85,19 @@ def list_disclosures(saved: DeclarationIndex, document: Document) -> tuple[str, 
     return tuple(clauses)
 
 
+def find_unlinked_peers(core: Agent, document: Document, links: Mapping[str, Link]) -> set[str]:
+    """Return the operators that `document` names, and that `links` lacks.
+
+    A deferred member with an unchanged declaration is left out, because a save defers it too.
+    """
+    saved, deferred = core.declarations, set(core.attempts.select_saved().deferred)
+    return {
+        peer
+        for peer, declaration in saved.derive_index(document).declarations.items()
+        if peer not in links and (declaration != saved.get_declaration(peer) or peer not in deferred)
+    }
+
+
 def add_retunings(result: WhatIfResult, document: Document, values: Mapping[str, int]) -> WhatIfResult:
     """Return `result` with the moves from the committed `values`, or from `current`, to its assignment."""
     start = find_start_values(document, values)
@@ -107,7 +120,7 @@ def answer_locally(
     """Return whether `document` fits the neighbours' values in `links`, or contradicts itself.
 
     `values` are the own committed channels. `epoch` and `revision` only label an explanation.
-    A `doubt` is the reason why `links` may be out of date. A document with neighbours then cannot fit.
+    A `doubt` is the reason why `links` or `values` may be out of date. No document fits then.
     With `is_first`, no revision is in force, so the answer is about the document alone.
     `saved` is the index of the saved revision, whose terms may keep binding after an edit.
     """
@@ -125,10 +138,10 @@ def answer_locally(
     if outcome is None:
         return replace(result, reason="the rules are too hard for the local check")
     if not isinstance(outcome, Contradiction):
+        if doubt:
+            return replace(result, unbound=(), declarers={}, reason=doubt)
         if is_first and index.declarations:
             result = replace(result, status="fits_alone", unbound=())
-        elif doubt and index.declarations:
-            return replace(result, unbound=(), declarers={}, reason=doubt)
         else:
             result = replace(result, status="fits")
         return add_retunings(replace(result, assignment=outcome), document, values)

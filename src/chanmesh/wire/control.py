@@ -184,6 +184,7 @@ class Sync(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """Drawn whenever the store misses epochs. Two copies of a store may have missed different ones."""
     link_report: LinkReport | None = None
     """While it opens a session."""
+    requests_naming_peers: bool = False
 
 
 class SkipReason(IntEnum):
@@ -411,6 +412,8 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """This registry did not decide `previous_epoch`, so the log does not continue the agent's state."""
     state_vote: bytes = b""
     """After a gap: the id of the vote that `state_epoch` committed, which the agent may have missed."""
+    naming_peers: tuple[str, ...] | None = None
+    """If the sync requests them: the members whose revisions in force share a cell with this one."""
 
 
 AgentMessage = Sync | Vote | Progress | Abort | Rechecked

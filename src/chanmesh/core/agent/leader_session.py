@@ -1,5 +1,7 @@
 """An agent's side of its session with the leader: what it sends, after which write, and when again."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import filterfalse
 from math import inf
@@ -33,6 +35,9 @@ class LeaderSession:
         self.answered_sequence = 0
         self.is_following = self.is_sync_requested = self._was_outside_band_plan = False
         self.id = 0
+        self.naming_peers: tuple[str, ...] | None = None
+        """As in the last update."""
+        self._naming_request_count = 0
         self._version = (0, 0)
         self._retry_at = inf
         self._retry_count = 0
@@ -55,6 +60,16 @@ class LeaderSession:
 
     def request_sync(self) -> None:
         self.is_sync_requested = True
+
+    @contextmanager
+    def request_naming_peers(self) -> Iterator[None]:
+        """A read within the block also sets `naming_peers`, unless the leader runs 0.5.0."""
+        self._naming_request_count += 1
+        try:
+            yield
+        finally:
+            self._naming_request_count -= 1
+            self.request_sync()
 
     def request_catch_up(self) -> None:
         """Request a sync, unless one is unanswered, whose answer brings every missing epoch."""
@@ -84,7 +99,7 @@ class LeaderSession:
         if update.sequence > self.answered_sequence:
             self._retry_at = inf
         self.answered_sequence, self._version = update.sequence, update.version
-        self.is_answered = self.is_connected
+        self.is_answered, self.naming_peers = self.is_connected, update.naming_peers
         if update.session_id != self.id:
             self.id, self._sent_votes, self._sent_aborts = update.session_id, {}, set()
         for number, (sequence, epoch) in list(self._sent_votes.items()):
@@ -193,6 +208,7 @@ class LeaderSession:
             voted_peers=tuple(sorted(voted_peers)) if self.id else None,
             gap_id=header.gap_id if self._recovery.is_report_due else b"",
             link_report=None if self.is_answered else committed.build_link_report(),
+            requests_naming_peers=self._naming_request_count > 0,
         )
 
     def _collect_reports(self, applied_epoch: int) -> list[AgentMessage]:

@@ -2,11 +2,15 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from hashlib import blake2b
+
+from msgspec.msgpack import encode
 
 from chanmesh.core.agent.attempt.state import AttemptState
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.unsat_core import UnsatCore, build_explanation
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.state import Link
 from chanmesh.core.options import MAX_RETRY_COUNT
 from chanmesh.errors import ConflictError
 from chanmesh.model.document import Document
@@ -15,6 +19,11 @@ from chanmesh.wire.control import Closure, Outcome
 from chanmesh.wire.peer import AttemptKind
 
 MAX_OPEN_COUNT = 2
+MAX_FITTED_COUNT = 16
+
+
+def _hash_document(document: Document) -> bytes:
+    return blake2b(encode(document, order="deterministic"), digest_size=16).digest()
 
 
 @dataclass(eq=False, slots=True)
@@ -32,8 +41,10 @@ class WhatIfTable:
         self._context = context
         self._attempts = attempts
         self.finished_count = 0
-        self._fitted: tuple[int, Document, Mapping[str, int]] | None = None
-        """The state epoch, document and channels of the last answer, if it is `fits`."""
+        self._fitted: dict[bytes, Mapping[str, int]] = {}
+        """The channels of the last answers that are `fits`, by the digest of their document."""
+        self._fitted_state: tuple[Mapping[str, Link], Mapping[str, int]] = ({}, {})
+        """The committed links and values on which they hold."""
         self._what_ifs: list[WhatIf] = []
 
     def add_what_if(self, document: Document) -> WhatIf:
@@ -70,15 +81,35 @@ class WhatIfTable:
         if what_if.attempt is not None:
             self._attempts.leave_attempt(what_if.attempt.id.number)
 
+    def record_answer(
+        self,
+        document: Document,
+        links: Mapping[str, Link],
+        values: Mapping[str, int],
+        assignment: Mapping[str, int],
+    ) -> None:
+        """`document` fits with `assignment`, while the committed state has `links` and `values`."""
+        if self._fitted_state != (links, values):
+            self._fitted, self._fitted_state = {}, (dict(links), values)
+        self._fitted.pop(digest := _hash_document(document), None)
+        self._fitted[digest] = assignment
+        if len(self._fitted) > MAX_FITTED_COUNT:
+            del self._fitted[next(iter(self._fitted))]
+
     def reuse_answer(self) -> None:
         """Start a save from the channels with which its document `fits`. Another search may miss them."""
-        if (fitted := self._fitted) is None or fitted[0] != self._context.committed.header.state_epoch:
-            return
-        _, document, values = fitted
-        for attempt in self._attempts.open.values():
+        committed, saved = self._context.committed, self._context.revisions.saved
+        for attempt in self._attempts.open.values() if self._fitted else ():
             is_own = attempt.id.kind is AttemptKind.CHANGE and self._context.operator in attempt.id.initiators
-            if is_own and not attempt.is_searching and attempt.index.document == document:
-                attempt.start_values = values
+            if not is_own or attempt.is_searching or attempt.revision.number != saved.number:
+                continue
+            if self._fitted_state != (
+                committed.links,
+                committed.header.values if committed.is_in_force else {},
+            ):
+                self._fitted, self._fitted_state, attempt.start_values = {}, ({}, {}), None
+            else:
+                attempt.start_values = self._fitted.get(_hash_document(committed.get_index(saved).document))
 
     def on_attempt_closed(self, attempt: AttemptState, closure: Closure, core: UnsatCore | None) -> None:
         for what_if in self._what_ifs:
@@ -94,9 +125,10 @@ class WhatIfTable:
         context, values, retuned_count = self._context, attempt.voted_values, closure.retuned_count
         if closure.outcome is Outcome.SOLVED and values is not None:
             if retuned_count:
-                self._fitted = None
+                self._fitted.pop(_hash_document(attempt.index.document), None)
                 return WhatIfResult("retunes_neighbours", dict(values), retuned_neighbour_count=retuned_count)
-            self._fitted = (context.committed.header.state_epoch, attempt.index.document, values)
+            committed = context.committed
+            self.record_answer(attempt.index.document, committed.links, committed.header.values, values)
             return WhatIfResult("fits", dict(values))
         if closure.outcome is Outcome.REFUTED:
             numbers = (context.committed.header.applied_epoch, context.revisions.saved.number + 1)

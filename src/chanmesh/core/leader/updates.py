@@ -53,6 +53,9 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
             standing=registry.get_standing(operator),
             is_diverged=not registry.has_decided(previous),
             state_vote=record.vote_id if has_gap or record.truncated_epoch > previous else b"",
+            naming_peers=tuple(registry.list_members_naming(operator))
+            if session.sync.requests_naming_peers
+            else None,
         )
         session.closures, session.stale_votes = [], []
         yield operator, update

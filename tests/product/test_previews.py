@@ -1,0 +1,66 @@
+"""A what-if and its save agree while nothing else changes, or the what-if is undecided."""
+
+import json
+
+import pytest
+
+from chanmesh.agent import service
+from chanmesh.errors import ConflictError
+from tests.core.cooperative import create_separation
+from tests.product.live import poll_until
+from tests.product.test_lost_disk import delete_store
+
+DECLARATION = {"constraints": {"k": create_separation("x", "b/y")}}
+
+
+def ask_what_if(operator, **arguments):
+    return operator.call_client(lambda client: client.run_what_if(**arguments))
+
+
+@pytest.mark.parametrize(("shared_with", "status"), [(["a"], "undecided"), ([], "fits")])
+def test_missing_link_is_not_taken_for_missing_consent(live, monkeypatch, shared_with, status):
+    monkeypatch.setattr("chanmesh.core.agent.change._REPAIR_DELAY_S", 3600.0)
+    live.add_operator("b", cells={"y": {"channels": [1], "shared_with": shared_with}})
+    a = live.add_operator("a", cells={"x": {"channels": [1]}})
+    monkeypatch.setattr(service, "REFRESH_TIMEOUT_S", 15.0)
+    assert ask_what_if(a, patch=DECLARATION, local=True).status == status
+
+
+def test_what_if_after_a_first_document_waits_for_the_link(live, monkeypatch):
+    live.add_operator("b", cells={"y": {"channels": [1], "shared_with": ["a"]}})
+    a = live.add_operator("a", cells={"x": {"channels": [1, 2], "current": 1}})
+    for name in ("REFRESH_TIMEOUT_S", "LINK_TIMEOUT_S"):
+        monkeypatch.setattr(service, name, 15.0)
+    answer = ask_what_if(a, patch=DECLARATION)
+    assert (answer.status, answer.retuned, answer.unbound) == ("fits", {"x": (1, 2)}, ())
+
+
+def test_what_if_after_lost_revisions_is_refused_or_undecided(live):
+    a = live.add_operator("a", cells={"x": {"channels": [3]}})
+    delete_store(a)
+    a.start_agent(is_connected=False)
+    poll_until(lambda: a.read_json("status")["lost_revisions"])
+    cells = {"cells": {"x": {"channels": [1, 2]}}}
+    answer = ask_what_if(a, document={"operator": "a"} | cells)
+    assert (answer.status, "lacks revision 1" in answer.reason) == ("undecided", True)
+    with pytest.raises(ConflictError, match="lacks revision 1"):
+        ask_what_if(a, patch=cells)
+
+
+def test_save_takes_the_channels_of_its_preview_after_another_preview(live):
+    a = live.add_operator("a", cells={"p": {"channels": [1, 2, 3, 4]}, "q": {"channels": [1, 2, 3]}})
+    patch = {"rules": {"r": create_separation("p", "q")}}
+    expected = ask_what_if(a, patch=patch).assignment
+    ask_what_if(a, patch={"rules": {"r": create_separation("p", "q", 3)}})
+    a.run_command("patch - --wait", stdin=json.dumps(patch))
+    assert a.get_result().assignment == expected
+
+
+def test_save_ignores_a_preview_that_a_neighbour_has_outdated(live):
+    a = live.add_operator("a", cells={"x": {"channels": [1, 2], "current": 1}})
+    b = live.add_operator("b", cells={"y": {"channels": [1], "shared_with": ["a"]}})
+    assert ask_what_if(a, patch=DECLARATION).retuned == {"x": (1, 2)}
+    b.run_command("patch - --wait", stdin=json.dumps({"cells": {"y": {"channels": [5]}}}))
+    a.get_result()
+    a.run_command("patch - --wait", stdin=json.dumps(DECLARATION))
+    assert a.get_result().assignment == {"x": 1}
