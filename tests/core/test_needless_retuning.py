@@ -69,3 +69,12 @@ def test_readmitted_member_starts_from_current_or_else_from_its_last_channels():
     revoke_and_enrol(cooperative, "a", None)
     assert cooperative.wait_for_commit("a", 30)
     assert cooperative.read_latest("a").assignment == {"x": 3, "y": 2}
+
+
+@pytest.mark.parametrize("hub", "ab")
+def test_declarer_moves_first_if_its_solver_needs_several_steps(hub):
+    documents = create_simulcast_network(hub)
+    cells = documents["a"]["cells"]
+    cells |= {f"p{index}": {"channels": list(range(512)), "current": 1} for index in range(200)}
+    documents["a"]["rules"]["simulcast"]["cells"] = list(cells)
+    assert give_consent(Cooperative(*documents.values()), "a", "b", "accept")[1] == {"x": 1}

@@ -57,7 +57,9 @@ class SearchEngine:
 
     @property
     def priority(self) -> Priority:
-        return (0, self._weight) if self._attempt is None else self._attempt.scope.priority
+        if self._attempt is None:
+            return (0, self._weight)
+        return () if self._attempt.backtracking.is_withheld else self._attempt.scope.priority
 
     @property
     def is_consistent(self) -> bool:
@@ -130,7 +132,7 @@ class SearchEngine:
         if self._attempt.backtracking.moved_cells or self._is_rebased or self.values is None:
             self._is_rebased = False
             channels = self._attempt.scope.assignment.get_channels()
-            if len(channels) < len(self._problem.cells):
+            if len(channels) < len(self._problem.cells) or self._attempt.backtracking.is_withheld:
                 self.values = None
             elif channels != self.values:
                 self.values = channels

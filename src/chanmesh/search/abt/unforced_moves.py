@@ -49,7 +49,7 @@ class UnforcedMoves:
         self._optional_move_arcs: set[Arc] = set()
         self._restoration_counts: dict[Cell, int] = {}
 
-    def absorb_own_change(self, conflicts: list[tuple[Cell, ...]]) -> Repair | None:
+    def absorb_own_change(self, conflicts: list[tuple[Cell, ...]], is_resumed: bool) -> Repair | None:
         """Return a repair of `conflicts` and those of an own change, as a local what-if promises."""
         arcs, copied = self._scope.assignment.changed_arcs, self._scope.context.copied_cells
         if copied:
@@ -61,23 +61,24 @@ class UnforcedMoves:
             ]
             if repair := self._repair_alone(conflicts, set(), pinned):
                 return repair
-        if any(self._scope.get_priority(arc.peer) != UNKNOWN_PRIORITY for arc in arcs):
+        if not is_resumed and any(self._scope.get_priority(arc.peer) != UNKNOWN_PRIORITY for arc in arcs):
             return None
         accepted: set[Reason] = {arc for arc in arcs if _is_awaiting_declarer(self._scope, arc)}
         return self._repair_alone(conflicts + [(arc.cell,) for arc in arcs if arc not in accepted], accepted)
 
-    def yield_as_declarer(self, arc: Arc) -> Mapping[Cell, int]:
-        """Return values that satisfy `arc`, if it is own and violated, and its cells have not moved."""
+    def yield_as_declarer(self, arc: Arc) -> Repair | None:
+        """Return a repair of `arc`, if it is own and violated, and its cells have not moved."""
         if (
             arc.is_own
             and arc.mask & self._scope.assignment.values[arc.cell] & arc.cell.initial_value
             and arc not in self._yielded_arcs
             and not self._scope.context.has_peer_moved(arc.peer.name, arc.peer_cell, arc.peer_channel)
         ):
-            self._yielded_arcs.add(arc)
-            if repair := self._repair_alone([(arc.cell,)], set()):
-                return repair.values
-        return {}
+            repair = self._repair_alone([(arc.cell,)], set())
+            if repair is None or not repair.remaining_conflicts:
+                self._yielded_arcs.add(arc)
+            return repair
+        return None
 
     def _repair_alone(
         self, conflicts: list[tuple[Cell, ...]], ignored: Set[Reason], pinned: Sequence[Cell] = ()
@@ -89,20 +90,21 @@ class UnforcedMoves:
         if repair.repair_conflicts(conflicts):
             return repair
         cells = {cell for each in conflicts for cell in each}
-        if (
-            self._solver_call_count >= MAX_SOLVER_CALL_COUNT
-            or (scope.solver is not None and scope.solver.is_exhausted)
-            or any(repair.restrictions.get_cell(cell).blocked == cell.full_mask for cell in cells)
+        if self._solver_call_count >= MAX_SOLVER_CALL_COUNT or any(
+            repair.restrictions.get_cell(cell).blocked == cell.full_mask for cell in cells
         ):
             return None
         self._solver_call_count += 1
+        if scope.solver is not None and scope.solver.is_exhausted:
+            repair.remaining_conflicts = conflicts
+            return repair
         scope.counters["solver_call_count"] += 1
         unrelated = {arc for arc in scope.assignment.violated_arcs if arc.cell not in cells}
         repair = self._create_repair(ignored | unrelated, pinned)
         outcome = scope.get_solver().solve(repair.restrictions, repair.values)
         if isinstance(outcome, dict):
             repair.improve_model(outcome)
-        elif outcome is None and pinned:
+        elif outcome is None:
             repair.remaining_conflicts = conflicts
         else:
             return None
