@@ -5,7 +5,7 @@ gave one member a channel that conflicted with what the other had been told, and
 
 **Cause.** The other had joined again before the member returned, so it counted as confirmed for the earlier epochs too.
 
-**Fix.** `LogEntry.join_epochs` has such a name listed until the epoch that put it in force.
+**Fix.** `LogEntry.confirmed_epochs` has such a name listed until the epoch that put it in force.
 
 **Cost.** Those past epochs are `incomplete` after an ordinary failover too, and 404 at an agent of 0.5.0. Only the leader that committed the join knows its epoch.
 

@@ -331,13 +331,13 @@ class LogEntry(Struct, array_like=True, gc=False):
     unknown_epoch: int = 0
     """From that epoch until this one, an unapplied result may lack such a neighbour, so there is none."""
     listed_epoch: int = 0
-    """From that one of those epochs on, no disk has given a result, so the results list `unconfirmed`."""
+    """From that one of those epochs on, no disk has given a result, so the results are kept."""
     differing_links: list[str] = []
     """The neighbours that hold another link than the member, which is therefore unverified."""
     refuted_count: int = 0
     """That of the epoch. The leader's timeline may no longer have it when the member returns."""
-    join_epochs: dict[str, int] = {}
-    """From `listed_epoch` on, the results also list these neighbours, until each came into force."""
+    confirmed_epochs: dict[str, int] = {}
+    """From `listed_epoch` on, the results list each of these neighbours before its epoch here."""
 
 
 ALL_MEMBERS = ""

@@ -155,6 +155,7 @@ class RegistryRecovery:
             registry.update_unconfirmed(operator, peers)
             entry = registry.open_entry(operator)
             entry.unknown_epoch = session.unchecked_epoch
+            entry.confirmed_epochs = dict.fromkeys(peers, entry.epoch)
             if operator not in self._released:
                 entry.listed_epoch = max(entry.unknown_epoch, self._first_epoch, registry.header.base_epoch)
         joined = {
@@ -164,7 +165,8 @@ class RegistryRecovery:
         if joined and operator not in self._released:
             entry = registry.open_entry(operator)
             entry.listed_epoch = entry.listed_epoch or max(session.unchecked_epoch, self._first_epoch)
-            entry.unknown_epoch, entry.join_epochs = entry.unknown_epoch or entry.listed_epoch, joined
+            entry.unknown_epoch = entry.unknown_epoch or entry.listed_epoch
+            entry.confirmed_epochs |= joined
         session.unchecked_epoch, session.unconfirmed = 0, []
         self._released.add(operator)
         self._sessions.add_recipients((operator,))

@@ -125,14 +125,13 @@ class LogReplayer:
         first_epoch = max(entry.listed_epoch, unknown_epoch)
         results = self._history.list_entries_from(first_epoch) if entry.listed_epoch else []
         kept = {each.epoch: each for each in results}
-        for epoch in set(entry.join_epochs.values()).difference(kept):
-            if epoch > first_epoch:
+        for epoch in set(entry.confirmed_epochs.values()).difference(kept):
+            if entry.listed_epoch and epoch > first_epoch:
                 kept[epoch] = self._history.list_entries_from(epoch)[0]
         self._history.append(Entry(unknown_epoch))
-        peers = set(self._committed.header.unconfirmed)
         for epoch, each in sorted(kept.items()):
-            joining = (peer for peer, join_epoch in entry.join_epochs.items() if epoch < join_epoch)
-            unverified = tuple(sorted(peers.union(each.unverified, joining))) if each.revision else ()
+            peers = {peer for peer, end_epoch in entry.confirmed_epochs.items() if epoch < end_epoch}
+            unverified = tuple(sorted(peers.union(each.unverified))) if each.revision else ()
             self._history.append(replace(each, unverified=unverified))
 
     def _unverify_link(self, peer: str) -> None:
