@@ -8,8 +8,7 @@ of alder's channel against the registry.
 **Fix.** It is sent only with an end that has a cell, and never in a what-if. A state that drops a neighbour uses the key's next generation. No new
 state uses the key of earlier releases, so a leaked one is useless from the member's next commit on.
 
-**Cost.** A neighbour gets a new key with the next change of its link. Until one has it, a member that loses its disk and has no backup
-cannot confirm a guess, and waits for its offline neighbours.
+**Cost.** Every neighbour needs the new key: see dropped-neighbour-blocks-disk-recovery.md.
 
 **Not closed.** An operator that a saved revision gives a cell to, even one that is then refuted, can still test guesses together with the administrator.
 A present neighbour and the registry hold all that a lost agent has for its own guess.

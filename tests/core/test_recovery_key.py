@@ -1,11 +1,15 @@
 """Only a present neighbour holds a key with which the registry's fingerprint confirms a guess."""
 
+from functools import partial
+
+import pytest
 from msgspec import msgpack
 
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_recovery_key, hash_declarations
+from chanmesh.core.agent.storage import committed
 from chanmesh.core.agent.storage.rows import HEADER_KEY, Header
-from chanmesh.core.leader.rows import MemberRecord
+from chanmesh.core.leader.rows import RESTORED_KEY, MemberRecord
 from chanmesh.wire.peer import Frame
 from tests.core.cooperative import Cooperative, create_document, create_pair
 
@@ -58,3 +62,32 @@ def test_key_that_0_5_0_gave_to_any_member_confirms_no_new_state():
     cooperative = create_pair()
     header = msgpack.decode(cooperative.agents["a"].store.rows[HEADER_KEY], type=Header)
     assert not confirms_channel(cooperative, derive_recovery_key(header.secret), 1)
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_neighbour_whose_link_is_unchanged_gets_the_new_key(is_offline):
+    cooperative = Cooperative(create_document("a", [1], "bc"), *(create_document(name, [2]) for name in "bc"))
+    if is_offline:
+        cooperative.stop_agent("b")
+    old_key = get_key(cooperative, "c")
+    cooperative.patch_document("a", {"cells": {"x": {"shared_with": ["b"]}}})
+    cooperative.run_for(2)
+    cooperative.check_promises()
+    assert not confirms_channel(cooperative, old_key, 1)
+    assert confirms_channel(cooperative, get_key(cooperative, "b"), 1)
+
+
+def test_neighbour_keeps_a_valid_key_through_an_upgrade_from_0_5_0(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(committed, "Header", partial(Header, key_generation=0))
+        cooperative = create_pair()
+    cooperative.stop_agent("a")
+    rows = cooperative.agents["a"].store.rows
+    rows[HEADER_KEY] = msgpack.encode(msgpack.decode(rows[HEADER_KEY]) | {"key_generation": 1})
+    cooperative.start_agent("a")
+    cooperative.replace_registry({RESTORED_KEY: b""})
+    cooperative.run_for(10)
+    assert confirms_channel(cooperative, get_key(cooperative, "b"), 1)
+    cooperative.patch_document("a", {"cells": {"private": {"channels": [9]}}})
+    cooperative.run_for(2)
+    assert confirms_channel(cooperative, get_key(cooperative, "b"), 1)

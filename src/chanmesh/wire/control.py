@@ -230,6 +230,8 @@ class Vote(Struct, frozen=True, array_like=True, tag=1, gc=False):
     """Of the sender's new state, if the vote changes its revision in force or its values."""
     waiting_for: WaitingFor = ()
     """In a relaxed attempt: the fixed members that the candidate does not fit, so that it cannot commit."""
+    recovery_keys: dict[OperatorName, bytes] = {}
+    """The new key of the fingerprint in `summary`, sealed for each neighbour."""
 
     @property
     def is_locking(self) -> bool:
@@ -338,6 +340,8 @@ class LogEntry(Struct, array_like=True, gc=False):
     """That of the epoch. The leader's timeline may no longer have it when the member returns."""
     confirmed_epochs: dict[str, int] = {}
     """From `listed_epoch` on, the results list each of these neighbours before its epoch here."""
+    recovery_keys: dict[str, bytes] = {}
+    """From the neighbours' votes."""
 
 
 ALL_MEMBERS = ""

@@ -116,7 +116,8 @@ class LeaderSession:
         if self._context.revisions.saved.number > max(update.saved.number, update.in_force.number):
             self.request_catch_up()  # The leader takes it only from a sync with the session's id.
         for entry in update.entries:
-            if entry.link_updates or entry.exclusions or entry.verified_links or entry.unconfirmed:
+            has_sealed = entry.link_updates or entry.exclusions or entry.recovery_keys
+            if has_sealed or entry.verified_links or entry.unconfirmed:
                 self._log_ack_at = min(self._log_ack_at, now + self._context.options.log_ack_delay_s)
 
     def _detect_changes(self, is_available: bool) -> None:

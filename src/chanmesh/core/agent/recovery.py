@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.copies import LinkCopier
+from chanmesh.core.agent.link.fingerprint import derive_recovery_key
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
 from chanmesh.core.agent.lost_entries import LostEntries
 from chanmesh.core.agent.storage.history import Entry
@@ -143,7 +144,8 @@ class StoreRecovery:
         committed, header = self._committed, self._header
         if not (self.is_report_due or (committed.is_in_force and committed.fingerprint == b"")):
             return None
-        summary = committed.build_summary(header.in_force, committed.index, header.values, is_whole=True)
+        key = derive_recovery_key(header.secret, header.shared_generation)
+        summary = committed.build_summary(header.in_force, committed.index, header.values, key, is_whole=True)
         return replace(summary, held_epoch=header.held_epoch, is_restored=bool(header.restored_epoch))
 
     # Lost revisions

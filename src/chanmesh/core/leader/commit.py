@@ -99,6 +99,8 @@ class CommitRule:
                 elif link.skip_reason and registry.get_standing(peer) is Standing.LOST:
                     # Its channels may be on the air, so the voter has to list it as unverified.
                     registry.open_entry(operator).possible_links.setdefault(peer, False)
+            for peer in filter(registry.is_in_force, vote.recovery_keys):
+                registry.open_entry(peer).recovery_keys[operator] = vote.recovery_keys[peer]
             alone = (peer for peer, link in vote.links.items() if link.sealed or link.skip_reason)
             registry.update_unconfirmed(operator, alone)
             registry.open_entry(operator).votes[vote.vote_id] = tuple(joint)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from chanmesh.core.agent.attempt.overlay import LinkOverlay, TentativeLink
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
-from chanmesh.core.agent.link.sealing import UNSEALED_UPDATE, seal_link_update
+from chanmesh.core.agent.link.sealing import UNSEALED_UPDATE, seal_link_update, seal_recovery_key
 from chanmesh.core.agent.link.state import (
     UNKNOWN_END,
     Link,
@@ -165,6 +165,17 @@ class VoteBuilder:
             sealed = UNSEALED_UPDATE
         return LinkVote(digest, sealed, self._skipped.get(peer, SkipReason.NONE))
 
+    def _seal_recovery_keys(self, key: bytes) -> dict[str, bytes]:
+        """Seal `key` for the neighbours that get it from no full handshake."""
+        context, overlay = self._context, self._overlay
+        return {
+            peer: seal_recovery_key(link, context.operator, key)
+            for peer, link in context.committed.links.items()
+            if peer in overlay.index.declarations
+            and UNKNOWN_END not in (link.own, link.peer)
+            and not (self.needs_peer(peer) and overlay.links[peer].is_full)
+        }
+
     def cast_vote(self, revision: Revision, waiting_for: tuple[str, ...]) -> Vote:
         """Return the checked candidate's vote. One that can commit is stored, and waits for that write."""
         assert self._checked_values is not None
@@ -181,13 +192,18 @@ class VoteBuilder:
                 links[peer] = link_vote
         is_in_force = context.committed.is_in_force
         is_locking = not is_in_force or revision != header.in_force or values != header.values
-        arguments = (revision, self._overlay.index, values, not is_in_force)
+        key = context.committed.get_recovery_key(self._overlay.index)
+        arguments = (revision, self._overlay.index, values, key, not is_in_force)
         summary = context.committed.build_summary(*arguments) if is_locking else None
         number = context.counters["vote_count"] = context.vote_count = context.vote_count + 1
         digest = (digest_sum % DIGEST_MODULUS).to_bytes(16) if digest_sum else b""
         vote_id = context.random_bytes(16)
         vote = Vote(0, 0, self._attempt, number, vote_id, revision, links, digest, summary, waiting_for)
         if vote.can_commit:
-            candidate = Candidate(revision, dict(values) if is_locking else None, dict(self._changes))
+            generation = context.committed.get_key_generation(self._overlay.index)
+            if is_locking and generation != header.shared_generation:
+                vote = replace(vote, recovery_keys=self._seal_recovery_keys(key))
+            new_values = dict(values) if is_locking else None
+            candidate = Candidate(revision, new_values, dict(self._changes), generation)
             context.committed.add_candidate(vote_id, candidate)
         return vote

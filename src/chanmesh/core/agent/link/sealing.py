@@ -40,9 +40,9 @@ class Exclusion(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The receiver's link may lack it after a loss."""
 
 
-def _seal_content(key: bytes, context: object, content: object) -> bytes:
+def _seal_content(key: bytes, context: object, content: object, block_bytes: int = BLOCK_BYTES) -> bytes:
     data = encode(content) + b"\x80"
-    return AESSIV(key).encrypt(data + bytes(-len(data) % BLOCK_BYTES), [encode(context)])
+    return AESSIV(key).encrypt(data + bytes(-len(data) % block_bytes), [encode(context)])
 
 
 def _open_content(key: bytes, context: object, sealed: bytes, content_type: type[T]) -> T:
@@ -75,6 +75,18 @@ def open_link_update(base: Link, sealed: bytes, sender: str, receiver: str, old_
     if len(end.values) != len(end.declaration.cells):
         raise PeerProtocolError(f"the link update from {sender!r} has the wrong number of values")
     return Link(base.own, end, recovery_key=update.recovery_key)
+
+
+def seal_recovery_key(link: Link, sender: str, recovery_key: bytes) -> bytes:
+    """Its length is fixed, so it needs no padding."""
+    return _seal_content(_derive_update_key(link), ("recovery", sender), recovery_key, block_bytes=1)
+
+
+def open_recovery_key(link: Link, sealed: bytes, sender: str) -> bytes:
+    key = _open_content(_derive_update_key(link), ("recovery", sender), sealed, bytes)
+    if len(key) != 16:
+        raise PeerProtocolError(f"the recovery key from {sender!r} has {len(key)} bytes instead of 16")
+    return key
 
 
 def _derive_exclusion_key(receiver_nonce: bytes) -> bytes:

@@ -129,18 +129,26 @@ class CommittedState:
             self._indexes[revision] = index
         return index
 
+    def get_key_generation(self, index: DeclarationIndex) -> int:
+        return self.header.key_generation + _drops_neighbour(self.index, index)
+
     def get_recovery_key(self, index: DeclarationIndex) -> bytes:
         """Return the fingerprint's key for a state with `index`, which follows the one in force."""
         if self._recovery_key[0] is not index:
-            generation = self.header.key_generation + _drops_neighbour(self.index, index)
+            generation = self.get_key_generation(index)
             self._recovery_key = (index, derive_recovery_key(self.header.secret, generation))
         return self._recovery_key[1]
 
     def build_summary(
-        self, revision: Revision, index: DeclarationIndex, values: Mapping[str, int], is_whole: bool
+        self,
+        revision: Revision,
+        index: DeclarationIndex,
+        values: Mapping[str, int],
+        key: bytes,
+        is_whole: bool,
     ) -> StateSummary:
         """Unless `is_whole`, it omits unchanged neighbours. Only changed declarations are hashed."""
-        new, key = index.declarations, self.get_recovery_key(index)
+        new = index.declarations
         old, total = self._hashed.get(key, ({}, 0))
         changed, named = find_changed_names(old, new), self.index.declarations
         total -= hash_declarations(key, [(peer, old[peer]) for peer in changed if peer in old])

@@ -1,12 +1,18 @@
 """Applies the registry's log to the committed state, and detects the gaps in it."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
 from chanmesh.core.agent.link.guard import iterate_violated
-from chanmesh.core.agent.link.sealing import UNSEALED_UPDATE, open_exclusion, open_link_update
+from chanmesh.core.agent.link.sealing import (
+    UNSEALED_UPDATE,
+    open_exclusion,
+    open_link_update,
+    open_recovery_key,
+)
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkState, build_end
 from chanmesh.core.agent.recovery import StoreRecovery
 from chanmesh.core.agent.storage.history import Entry
@@ -91,6 +97,8 @@ class LogReplayer:
         if not entry.votes.keys() <= committed.candidates.keys():
             # A log of format 1 had only the last vote, so the store may have missed earlier ones too.
             recovery.on_foreign_entry(header.applied_epoch + 1)
+        for peer, sealed in entry.recovery_keys.items():
+            self._apply_recovery_key(peer, sealed)
         if header.standing is not Standing.UNREPORTED:
             for peer, digest in entry.verified_links.items():
                 if peer in committed.link_digests and digest in (b"", committed.link_digests[peer]):
@@ -138,6 +146,12 @@ class LogReplayer:
         link = self._committed.links.get(peer) or Link(UNKNOWN_END, UNKNOWN_END)
         self._committed.set_link(peer, replace(link, state=LinkState.UNVERIFIED))
 
+    def _apply_recovery_key(self, peer: str, sealed: bytes) -> None:
+        if (link := self._committed.links.get(peer)) is not None:
+            with suppress(PeerProtocolError):  # The ends differ, and their repair brings the key.
+                key = open_recovery_key(link, sealed, peer)
+                self._committed.set_link(peer, replace(link, recovery_key=key))
+
     def _apply_link_update(self, peer: str, sealed: bytes, entry: LogEntry) -> None:
         link = self._committed.links.get(peer)
         if link is None and self._committed.is_in_force and not entry.is_migrated:
@@ -163,6 +177,7 @@ class LogReplayer:
         if (values := candidate.values) is not None:
             self._recovery.on_new_state(epoch)
             committed.set_state(candidate.revision, values)
+            header.shared_generation = candidate.key_generation
         for peer, link in links.items():
             committed.set_link(peer, link)
         if values is None:

@@ -75,6 +75,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     """A clause that says how a copy showed `lost_revision`. Empty if the registry names it."""
     key_generation: int = 1
     """That of the recovery key, for the next state that keeps all neighbours."""
+    shared_generation: int = 0
+    """That of the key which the neighbours were given."""
     is_removed: bool = False
     """An epoch has taken the state with `values` out of force, so a cell's `current` takes precedence."""
 
@@ -100,3 +102,4 @@ class Candidate(Struct, frozen=True, array_like=True, gc=False):
     """None if the vote changes only links."""
     links: dict[str, LinkChange | None]
     """None drops the link. Only a vote that was converted from format 1 has that."""
+    key_generation: int = 0
