@@ -12,8 +12,15 @@ from pathlib import Path
 
 from chanmesh.agent import backup_checks as checks
 from chanmesh.agent.directory import OperatorDirectory
-from chanmesh.agent.store import StorageError, lock_directory, read_store_owner, remove_wal_files
+from chanmesh.agent.store import (
+    DatabaseReader,
+    StorageError,
+    lock_directory,
+    read_store_owner,
+    remove_wal_files,
+)
 from chanmesh.core.agent import Agent
+from chanmesh.core.agent.storage.disclosure import RESTORED_WITH_DISCLOSURE, collect_disclosure_rows
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.errors import ChanmeshError, ConflictError, InputError
 from chanmesh.files import (
@@ -165,6 +172,14 @@ def _list_damaged_credentials(
     return errors
 
 
+def _collect_added_rows(store_path: Path, backup: sqlite3.Connection) -> dict[str, bytes]:
+    """Return the marker of a restore, with the disclosure rows of the store at `store_path` if readable."""
+    with contextlib.suppress(*_READ_ERRORS), _open_existing(store_path, "rw") as store:
+        if (rows := collect_disclosure_rows(DatabaseReader(store), DatabaseReader(backup))) is not None:
+            return rows | {RESTORED_KEY: RESTORED_WITH_DISCLOSURE}
+    return {RESTORED_KEY: b"1"}
+
+
 def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: bool = False) -> str:
     """Restore into a directory whose agent is stopped, and return the operator's name.
 
@@ -195,7 +210,8 @@ def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: b
             store_path = resolve_output_path(directory.store_path)
             with _copy_database(backup, store_path) as (copy, temporary_path):
                 copy.execute("DROP TABLE files")
-                copy.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (RESTORED_KEY.encode(), b"1"))
+                for key, value in _collect_added_rows(store_path, copy).items():
+                    copy.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key.encode(), value))
                 copy.close()
                 sync_path(temporary_path)
                 # In this order, a crash leaves no store, never one without its log.

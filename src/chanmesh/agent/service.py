@@ -171,12 +171,7 @@ class AgentService:
         return list_durable_retunings(self._runner)
 
     def get_disclosure(self) -> dict[str, CellDisclosure]:
-        core = self._runner.get_core()
-        shown = core.get_disclosure()
-        return {
-            name: CellDisclosure(len(cell.channels), dict(sorted(shown.get(name, {}).items())))
-            for name, cell in core.document.cells.items()
-        }
+        return self._runner.get_core().build_cell_disclosures()
 
     async def get_document(self) -> tuple[int, Document]:
         """Return the latest revision and its document, once that revision is durable."""

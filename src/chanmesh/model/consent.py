@@ -46,10 +46,12 @@ class IncomingConstraint(NeighbourConstraint, frozen=True):
         return self.consent in ("standing", "accepted", "mirrored")
 
 
-class CellDisclosure(Struct, frozen=True):
+class CellDisclosure(Struct, frozen=True, omit_defaults=True):
     channel_count: int
     shown: dict[str, int]
     """Neighbour to the number of the cell's channels that it has been shown."""
+    is_lower_bound: bool = False
+    """A lost store may have counted more."""
 
 
 class ConsentDecision(Struct, frozen=True, forbid_unknown_fields=True):

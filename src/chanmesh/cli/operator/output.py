@@ -259,7 +259,7 @@ def print_disclosure(disclosure: Mapping[str, CellDisclosure]) -> None:
     print_table(
         ("cell", "neighbour", "channels shown"),
         (
-            (name, neighbour, f"{count} of {cell.channel_count}")
+            (name, neighbour, f"{'at least ' * cell.is_lower_bound}{count} of {cell.channel_count}")
             for name, cell in disclosure.items()
             for neighbour, count in cell.shown.items()
         ),

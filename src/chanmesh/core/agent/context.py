@@ -36,10 +36,10 @@ class AgentContext:
         """That of the running step, or of the next one."""
         self.transaction = transaction = Transaction(self.store)
         self.revisions = RevisionLog(operator, transaction, random_bytes)
-        self.committed = CommittedState(transaction, self.revisions, random_bytes)
+        self.disclosure = DisclosureLog(transaction)
+        self.committed = CommittedState(transaction, self.revisions, self.disclosure, random_bytes)
         self.history = History(operator, transaction, options.history_length)
         self.rows = AttemptRows(transaction)
-        self.disclosure = DisclosureLog(transaction)
         self.peers = PeerDirectory()
         self.searches = SearchPool(operator, options, self.counters, random_bytes)
         self.load = LoadMeter(options.max_frame_rate)

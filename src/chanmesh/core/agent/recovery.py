@@ -17,6 +17,7 @@ from chanmesh.core.agent.link.copies import LinkCopier
 from chanmesh.core.agent.link.fingerprint import derive_recovery_key
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
 from chanmesh.core.agent.lost_entries import LostEntries
+from chanmesh.core.agent.storage.disclosure import RESTORED_WITH_DISCLOSURE
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.errors import ConflictError, UndecidedError
@@ -50,6 +51,7 @@ class StoreRecovery:
         self._is_checked = False
         """Since this start, the saved revisions have been compared with those that the registry names."""
         self._is_restored = context.store.get(RESTORED_KEY) is not None
+        self._has_disclosure = context.store.get(RESTORED_KEY) == RESTORED_WITH_DISCLOSURE
         self._stored_epoch = self._header.applied_epoch
         self.lost_entries = LostEntries(context)
         self.copier = LinkCopier(context)
@@ -156,7 +158,10 @@ class StoreRecovery:
         is_outdated = update.standing is _UNREPORTED and is_later  # The report will replace that record.
         named = [] if is_outdated else [update.in_force, update.refuted, update.saved]
         lost = max([each.number for each in named if not revisions.contains(each)], default=0)
-        if lost > header.lost_revision and lost >= max(header.replacement, header.in_force.number):
+        is_new_loss = lost > header.lost_revision and lost >= max(header.replacement, header.in_force.number)
+        if (is_new_loss or self._is_restored) and not self._has_disclosure:
+            self._context.disclosure.record_loss(self._context.wall_clock() or 0.0)
+        if is_new_loss:
             self._context.counters["lost_revision_count"] += 1
             header.lost_revision = lost
             self._context.transaction.require_sync()  # `backup` reads the loss from the disk.

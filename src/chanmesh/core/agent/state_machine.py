@@ -7,7 +7,7 @@ the leader refuses its vote, and its refutation fails the audit.
 """
 
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from itertools import chain, compress
 from math import inf
 from typing import cast
@@ -32,6 +32,7 @@ from chanmesh.core.options import DEFAULT_AGENT_OPTIONS, AgentOptions
 from chanmesh.core.transaction import Table
 from chanmesh.errors import ConflictError, EpochUnavailableError, PeerProtocolError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
+from chanmesh.model.consent import CellDisclosure
 from chanmesh.model.document import Document
 from chanmesh.model.editing import CONSENT_SECTIONS
 from chanmesh.model.explanation import Explanation
@@ -286,7 +287,19 @@ class Agent:
         )
 
     def get_disclosure(self) -> dict[str, dict[str, int]]:
-        return self._context.disclosure.count_channels(self.document, self._committed.links)
+        return {name: cell.shown for name, cell in self.build_cell_disclosures().items() if cell.shown}
+
+    def build_cell_disclosures(self) -> dict[str, CellDisclosure]:
+        """Cover the cells and channels of both the saved revision and the one in force."""
+        log, channels = self._context.disclosure, dict[str, Collection[int]]()
+        for name, cell in chain(self.document.cells.items(), self.document_in_force.cells.items()):
+            if channels.setdefault(name, cell.channels) != cell.channels:
+                channels[name] = {*channels[name], *cell.channels}
+        shown = log.count_channels(channels, self._committed.links)
+        return {
+            name: CellDisclosure(len(listed), shown.get(name, {}), log.lost_at is not None)
+            for name, listed in channels.items()
+        }
 
     def get_explanation(self) -> Explanation:
         """Return this operator's part in the refutations that stand in the latest applied epoch."""

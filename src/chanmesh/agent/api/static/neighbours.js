@@ -40,18 +40,18 @@ export function renderNeighbours({ status, isStale }) {
 
 export function renderDisclosure({ listings: { disclosure } }) {
   const rows = Object.entries(disclosure ?? {})
-    .flatMap(([cell, { channel_count: total, shown }]) =>
-      Object.entries(shown).map(([neighbour, count]) => ({ cell, neighbour, count, total })),
+    .flatMap(([cell, { channel_count: total, shown, is_lower_bound: isLowerBound }]) =>
+      Object.entries(shown).map(([neighbour, count]) => ({ cell, neighbour, count, total, isLowerBound })),
     )
     .sort((a, b) => b.count / b.total - a.count / a.total || compareNames(a.neighbour, b.neighbour));
   renderSection("disclosure", "What neighbours have been shown", [
     createTable(rows, {
       header: ["Neighbour", "Your cell", "Channels shown"],
       getKey: ({ neighbour, cell }) => [neighbour, cell],
-      buildRow: ({ neighbour, cell, count, total }) => [
+      buildRow: ({ neighbour, cell, count, total, isLowerBound }) => [
         neighbour,
         cell,
-        createText(`${count} of ${total}`, "value"),
+        createText(`${isLowerBound ? "at least " : ""}${count} of ${total}`, "value"),
       ],
       emptyText: disclosure ? "No channel has been shown." : "The agent cannot report this now.",
     }),

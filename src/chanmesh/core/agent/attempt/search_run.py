@@ -10,7 +10,6 @@ from msgspec.msgpack import encode
 from chanmesh.core.agent.attempt.overlay import LinkOverlay
 from chanmesh.core.agent.attempt.search_pool import SearchAdapter
 from chanmesh.core.agent.link.state import map_values
-from chanmesh.model.what_if import WhatIfBudget
 from chanmesh.search.interface import AttemptContext, SearchOutput
 from chanmesh.wire.control import Revision
 from chanmesh.wire.peer import AttemptKind
@@ -137,12 +136,11 @@ class SearchRun:
         shown += [(cell, each) for peer, cell, row in output.disclosed if peer == asker for each in row]
         items = [item for peer, _, item in output.items if peer == asker]
         answer_count = sum(not isinstance(item, PriorityUpdate) for item in items) + bool(output.refutation)
-        budget = context.transaction.load(key := f"what-if/{asker}", WhatIfBudget) or WhatIfBudget()
-        previous, wall_time = encode(budget), context.wall_clock() or 0.0
+        wall_time = context.wall_clock() or 0.0
+        previous = encode(budget := context.disclosure.load_budget(asker, wall_time))
         is_allowed = budget.try_charge(index.document, cells, shown, answer_count, wall_time)
         if (shown or answer_count) and encode(budget) != previous:
-            context.transaction.put(key, budget)
-            context.transaction.require_sync()
+            context.disclosure.save_budget(asker, budget)
         return is_allowed
 
     def write_due_rows(self, revision: Revision, now: float) -> float:

@@ -15,6 +15,7 @@ from chanmesh.core.agent.link.fingerprint import compute_fingerprint, derive_rec
 from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, build_end, compute_link_digest
+from chanmesh.core.agent.storage.disclosure import DisclosureLog
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
@@ -37,10 +38,15 @@ def _drops_neighbour(old: DeclarationIndex, new: DeclarationIndex) -> bool:
 
 class CommittedState:
     def __init__(
-        self, transaction: Transaction, revisions: RevisionLog, random_bytes: Callable[[int], bytes]
+        self,
+        transaction: Transaction,
+        revisions: RevisionLog,
+        disclosure: DisclosureLog,
+        random_bytes: Callable[[int], bytes],
     ) -> None:
         self._transaction = transaction
         self._revisions = revisions
+        self._disclosure = disclosure
         header = transaction.load(HEADER_KEY, Header)
         self.header = header or Header(FORMAT_VERSION, random_bytes(32))
         self._stored_header = copy(header)
@@ -270,6 +276,8 @@ class CommittedState:
         """The own end of an unverified link is taken from the state in force, if this store holds it."""
         if link is not None and link.state and self.is_in_force and not link.is_assumed:
             link = replace(link, own=build_end(self.index.get_declaration(peer), self.header.values))
+        if (previous := self.links.get(peer)) is not None:
+            self._disclosure.on_link_replaced(peer, previous, link)
         if link is not None and (link.state or not link.is_empty):
             self.links.put(peer, link)
             if self.superseded.adopt_bound_terms(peer, link, self.header.in_force.number):

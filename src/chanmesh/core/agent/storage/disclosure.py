@@ -1,12 +1,20 @@
-"""The channels of each cell that each neighbour has been shown, apart from the committed one."""
+"""The channels of each cell that each neighbour has been shown, and the askers' what-if budgets."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct
 
 from chanmesh.core.agent.link.state import Link, map_values
+from chanmesh.core.agent.storage.rows import HEADER_KEY, RESTORED_KEY, Header
+from chanmesh.core.io import StoreReader
 from chanmesh.core.transaction import Table, Transaction
-from chanmesh.model.document import Document
+from chanmesh.model.what_if import BUDGET_WINDOW_S, WhatIfBudget
+
+RESTORED_WITH_DISCLOSURE = b"disclosure"
+"""The value of `RESTORED_KEY` if the store has the rows of `collect_disclosure_rows`."""
+_CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY = "disclosure/", "what-if/", "disclosure-loss"
+_UNKNOWN_ANSWER_COUNT = 1 << 40
+"""Above every limit."""
 
 
 class _ShownChannels(Struct, array_like=True, gc=False):
@@ -15,9 +23,28 @@ class _ShownChannels(Struct, array_like=True, gc=False):
     masks: dict[str, bytes] = {}
 
 
+def collect_disclosure_rows(store: StoreReader, backup: StoreReader) -> dict[str, bytes] | None:
+    """Return the counts and budgets of `store`, or None unless it is an intact successor of `backup`."""
+    transaction = Transaction(store)
+    try:
+        new, old = transaction.load(HEADER_KEY, Header), Transaction(backup).load(HEADER_KEY, Header)
+        DisclosureLog(transaction)
+        Table(transaction, _BUDGET_PREFIX, str, WhatIfBudget)
+    except DecodeError:
+        return None
+    is_successor = new and old and new.secret == old.secret and new.applied_epoch >= old.applied_epoch
+    if not is_successor or store.get(RESTORED_KEY) not in (None, RESTORED_WITH_DISCLOSURE):
+        return None
+    return dict(row for prefix in (_CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY) for row in store.scan(prefix))
+
+
 class DisclosureLog:
     def __init__(self, transaction: Transaction) -> None:
-        self._cells = Table(transaction, "disclosure/", str, _ShownChannels)
+        self._cells = Table(transaction, _CELL_PREFIX, str, _ShownChannels)
+        """They need not have the channels of the committed links."""
+        self._transaction = transaction
+        self.lost_at = transaction.load(_LOSS_KEY, float)
+        """The wall time at which this store last replaced one whose rows were lost."""
         self._unsaved: dict[str, None] = {}
         """The cells whose rows are changed in memory only, until a step that writes anyway."""
 
@@ -30,24 +57,49 @@ class DisclosureLog:
             shown.masks[peer] = (mask | bit).to_bytes(((mask | bit).bit_length() + 7) // 8)
             self._unsaved[cell] = None
 
-    def remove_cell(self, cell: str) -> None:
-        self._cells.remove(cell)
-        self._unsaved.pop(cell, None)
+    def on_link_replaced(self, peer: str, old: Link, new: Link | None) -> None:
+        """Record the own channels that only `old` has."""
+        if new is None or new.own is not old.own:
+            kept = map_values(new.own) if new else {}
+            for cell, channel in map_values(old.own).items():
+                if kept.get(cell) != channel:
+                    self.add_channel(peer, cell, channel)
+            self.save_changes()
+
+    def record_loss(self, wall_time: float) -> None:
+        self.lost_at = wall_time
+        self._transaction.put(_LOSS_KEY, wall_time)
+
+    def load_budget(self, asker: str, wall_time: float) -> WhatIfBudget:
+        """For one window after a loss, the budget is spent, because it may have been on the lost store."""
+        budget = self._transaction.load(_BUDGET_PREFIX + asker, WhatIfBudget) or WhatIfBudget()
+        if self.lost_at is None or wall_time >= self.lost_at + BUDGET_WINDOW_S:
+            return budget
+        if budget.started_at < self.lost_at or not budget.is_exhausted:
+            budget = WhatIfBudget(self.lost_at, {}, _UNKNOWN_ANSWER_COUNT, is_exhausted=True)
+            self.save_budget(asker, budget)
+        return budget
+
+    def save_budget(self, asker: str, budget: WhatIfBudget) -> None:
+        self._transaction.put(_BUDGET_PREFIX + asker, budget)
+        self._transaction.require_sync()
 
     def save_changes(self) -> None:
         while self._unsaved:
             cell, _ = self._unsaved.popitem()
             self._cells.put(cell, self._cells[cell])
 
-    def count_channels(self, document: Document, links: Mapping[str, Link]) -> dict[str, dict[str, int]]:
-        """Return, for each cell of `document` and each neighbour, how many of its channels were shown."""
+    def count_channels(
+        self, channels: Mapping[str, Collection[int]], links: Mapping[str, Link]
+    ) -> dict[str, dict[str, int]]:
+        """Return, for each cell and each neighbour, how many of its `channels` were shown."""
         shown = {(peer, *item) for peer, link in links.items() for item in map_values(link.own).items()}
         for cell, row in self._cells.items():
             for peer, data in row.masks.items():
                 mask = int.from_bytes(data)
                 shown.update((peer, cell, each) for each, index in row.indexes.items() if mask >> index & 1)
-        counts: dict[str, dict[str, int]] = {cell: {} for cell in document.cells}
+        counts: dict[str, dict[str, int]] = {cell: {} for cell in channels}
         for peer, cell, channel in sorted(shown):
             if cell in counts:
-                counts[cell][peer] = counts[cell].get(peer, 0) + (channel in document.cells[cell].channels)
+                counts[cell][peer] = counts[cell].get(peer, 0) + (channel in channels[cell])
         return {cell: row for cell, row in counts.items() if row}

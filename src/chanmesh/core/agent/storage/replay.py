@@ -169,7 +169,7 @@ class LogReplayer:
 
     def _commit_candidate(self, vote_id: bytes, joint: set[str], epoch: int) -> list[Move]:
         committed, header = self._committed, self._committed.header
-        candidate, previous, previous_index = committed.candidates[vote_id], header.values, committed.index
+        candidate, previous = committed.candidates[vote_id], header.values
         committed.candidates.remove(vote_id)
         links = {peer: self._build_link(peer, change, joint) for peer, change in candidate.links.items()}
         if header.standing is Standing.LOST:  # A copy or a possible link may have arrived since the vote.
@@ -182,12 +182,6 @@ class LogReplayer:
             committed.set_link(peer, link)
         if values is None:
             return []
-        for cell, channel in previous.items():
-            if cell not in values:
-                self._context.disclosure.remove_cell(cell)
-            elif values[cell] != channel:
-                for peer in previous_index.peers_by_cell.get(cell, ()):
-                    self._context.disclosure.add_channel(peer, cell, channel)
         plan = committed.restrictions.plan
         moves = explain_moves(committed.index.document, previous, values, plan, self._iterate_causes)
         self._counters["retuned_cell_count"] += len(moves)

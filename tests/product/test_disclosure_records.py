@@ -1,0 +1,73 @@
+"""The disclosure counts and the what-if budgets never understate what a neighbour was shown."""
+
+import json
+
+import pytest
+
+from tests.core.cooperative import CONTRADICTION
+from tests.product.live import poll_until
+from tests.product.test_lost_disk import delete_store
+from tests.product.test_previews import ask_what_if
+
+CELLS = {"x": {"channels": list(range(1, 9)), "current": 1, "shared_with": ["b"]}}
+
+
+def add_neighbours(live):
+    a, b = live.add_operator("a", cells={"z": {"channels": [9]}}), live.add_operator("b")
+    b.apply_document(cells={"y": {"channels": [1]}})
+    a.apply_document(cells=CELLS)
+    return a, b
+
+
+def get_disclosure(operator):
+    return operator.call_client(lambda client: client.get_disclosure())["x"]
+
+
+def save_patch(operator, patch, exit_code=0):
+    operator.run_command("patch - --wait --force", exit_code, json.dumps(patch))
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_former_neighbour_stays_counted(live, is_removed):
+    a, _ = add_neighbours(live)
+    if is_removed:
+        save_patch(a, {"cells": {"x": None, "z": {"channels": [9]}}})
+    save_patch(a, {"cells": {"x": CELLS["x"] | {"shared_with": []}}})
+    a.stop_agent()
+    a.start_agent()
+    assert get_disclosure(a).shown == {"b": 1}
+
+
+@pytest.mark.parametrize("cell", [None, {"channels": [2, 3], "current": None}])
+def test_refuted_revision_hides_no_channel_in_force(live, cell):
+    a, _ = add_neighbours(live)
+    save_patch(a, CONTRADICTION | {"cells": CONTRADICTION["cells"] | {"x": cell}}, 3)
+    assert "1 of 8" in a.run_command("get disclosure")
+
+
+@pytest.mark.parametrize("recovery", ["restore", "restore without the store", "apply without the store"])
+def test_recovery_does_not_renew_the_budget(live, recovery):
+    a, b = add_neighbours(live)
+    save_patch(b, {"constraints": {"k": {"type": "offset", "cells": ["y", "a/x"], "distance": 0}}})
+    a.get_result()
+    a.run_command("backup a.backup")
+
+    def list_statuses(*channels):
+        return [ask_what_if(b, patch={"cells": {"y": {"channels": [each]}}}).status for each in channels]
+
+    assert list_statuses(2, 3) == ["retunes_neighbours"] * 2
+    if has_store := recovery == "restore":
+        a.stop_agent()
+    else:
+        delete_store(a)
+    if recovery.startswith("restore"):
+        a.run_command("restore a.backup --force")
+        a.start_agent()
+    else:
+        a.start_agent(is_connected=False)
+        poll_until(lambda: a.read_json("status")["lost_revisions"])
+        a.apply_document(cells=CELLS)
+    poll_until(lambda: a.get_result().status == b.get_result().status == "solved")
+    poll_until(lambda: b.read_json("status")["neighbours"] == {"a": "online"})
+    assert list_statuses(4, 5) == ["undecided"] * 2
+    assert ("  3 of 8" if has_store else "at least 1 of 8") in a.run_command("get disclosure")
