@@ -11,7 +11,7 @@ from itertools import accumulate, combinations
 from typing import NamedTuple
 
 from chanmesh.checkers.problem import JsonObject
-from chanmesh.checkers.step_formula import CHANNEL_LIMIT, Membership, Terms
+from chanmesh.checkers.step_formula import CHANNEL_LIMIT, Membership, Terms, UsageBound
 
 
 class Occupant(NamedTuple):
@@ -108,6 +108,7 @@ class CountingReduction:
     def __init__(self, domains: Mapping[str, Sequence[int]], entries: Iterable[Entry]) -> None:
         """`domains` has the operator's own cells."""
         self.goals: list[Terms] = []
+        self.usage_bounds: list[UsageBound] = []
         self.used_keys: dict[Hashable, None] = {}
         """The keys of the `entries` that were used outright."""
         self.named_cells: set[str] = set()
@@ -168,6 +169,24 @@ class CountingReduction:
             outside + [Membership(cell, _unite_channels(channels)) for cell, channels in by_cell.items()]
             for by_cell in occupying.values()
         ]
+
+    def add_usage_bound(self, rule: Entry, occupants: Sequence[Occupant]) -> list[list[Membership]]:
+        """Require that `occupants`, which are cells of `rule`, all have different channels.
+
+        Return the empty clause if `rule` allows fewer channels. An intermodulation goes to `usage_bounds`.
+        """
+        cells, definition = tuple([each.cell for each in occupants]), rule.definition
+        separation = min([each.width for each in occupants], default=0)
+        if separation < 1 or not set(cells) <= set(rule.cells):
+            return []
+        self.used_keys[rule.key] = None
+        self.named_cells.update(cells)
+        for index, occupant in enumerate(occupants):
+            self._add_exclusions(occupant, (), occupants[index + 1 :], self._domains[occupant.cell])
+        if definition["type"] == "intermodulation":
+            fields = definition.get("distance", 1), definition.get("transmitters", 2)
+            self.usage_bounds.append(UsageBound(cells, separation, *fields))
+        return [[]] if definition["type"] == "max_distinct" and len(cells) > definition["count"] else []
 
     def _list_outside(self, cell: str, channels: Sequence[int]) -> list[Membership]:
         """Return the atom "`cell` has none of `channels`", unless its domain makes it false."""

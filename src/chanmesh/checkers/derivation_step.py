@@ -12,7 +12,7 @@ from collections.abc import Callable, Generator, Hashable, Iterable, Iterator, S
 
 from chanmesh.checkers.problem import JsonObject, get_domain
 from chanmesh.checkers.step_entry import StepEntry
-from chanmesh.checkers.step_formula import Atom, Membership, StepFormula, Terms
+from chanmesh.checkers.step_formula import Atom, Membership, StepFormula, Terms, UsageBound
 
 __all__ = ["Atom", "Membership", "StepChecker", "Terms"]
 
@@ -72,18 +72,23 @@ class StepChecker:
         self.named_cells.update(atom.cell for atom in atoms if atom.cell in self.domains)
 
     def start_step(
-        self, conclusions: Iterable[Terms], keys: Iterable[Hashable], is_count: bool = False
+        self,
+        conclusions: Iterable[Terms],
+        keys: Iterable[Hashable],
+        is_count: bool = False,
+        usage_bounds: Sequence[UsageBound] = (),
     ) -> None:
         """Claim `conclusions` from the rules, constraints and premises named by `keys`.
 
         Only with `is_count` can there be several. The rules may then contradict each other in a way that
         takes resolution exponential time, so every other try omits the at-least-one clauses.
+        Only the last conclusion may assume `usage_bounds`, because the others justify them.
         """
         self._is_count = is_count
         self._is_split = False
         self._keys = list(keys)
         self._core: dict[Hashable, None] = {}
-        self._check = self._check_conclusions(list(conclusions))
+        self._check = self._check_conclusions(list(conclusions), usage_bounds)
 
     def continue_step(self) -> bool | None:
         """Return whether the claim holds, or None if `WORK_BUDGET` ended first."""
@@ -95,9 +100,12 @@ class StepChecker:
             return bool(stop.value)
         return None
 
-    def _check_conclusions(self, conclusions: Sequence[Terms]) -> Generator[int, None, bool]:
+    def _check_conclusions(
+        self, conclusions: Sequence[Terms], usage_bounds: Sequence[UsageBound]
+    ) -> Generator[int, None, bool]:
         """This generator and those that it calls yield their work."""
-        for conclusion in reversed(conclusions):
+        for index, conclusion in enumerate(reversed(conclusions)):
+            self._usage_bounds = () if index else usage_bounds
             self._name_cells([conclusion])
             subspaces: list[_Subspace] = [{}]
             while subspaces:
@@ -132,7 +140,7 @@ class StepChecker:
         self._has_domains = needs_domains = not self._is_count
         while True:
             conflict_count = CONFLICT_BUDGET // (1 + formula.clause_count // 50_000)
-            is_satisfiable = self._solve(self._keys, conflict_count)
+            is_satisfiable = self._solve([*self._usage_bounds, *self._keys], conflict_count)
             if is_satisfiable is None:
                 self._has_domains = needs_domains or not self._has_domains
                 formula.record_timeout()
@@ -155,6 +163,10 @@ class StepChecker:
 
     def _encode_keys(self) -> Iterator[int]:
         """Encode the premises of the step, and its rules or its constraints if all of them are cheap."""
+        for bound in self._usage_bounds:
+            if bound not in self._encoded_keys:
+                yield from (_CLAUSE_WORK * count for count in self._formula.add_usage_bound(bound))
+                self._encoded_keys.add(bound)
         keys = [key for key in self._keys if key not in self._encoded_keys]
         budgets = self._encoding_budgets.copy()
         for key in keys:

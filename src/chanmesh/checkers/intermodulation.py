@@ -7,7 +7,7 @@ the case in which one pair has the same cell twice.
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from itertools import combinations, product
+from itertools import combinations, combinations_with_replacement, product
 from typing import Any
 
 Pair = tuple[int, int]
@@ -28,6 +28,19 @@ def is_free_of_products(channels: Sequence[int], definition: Mapping[str, Any]) 
         abs(channels[i] + channels[j] - channels[k] - channels[m]) >= distance
         for (i, j), (k, m) in list_compared_pairs(len(channels), definition)
     )
+
+
+def iterate_interfering_channels(
+    channels: Sequence[int], distance: int, transmitters: int
+) -> Iterator[set[int]]:
+    """Yield the sets of three or four different `channels` that the rule's cells cannot all use."""
+    sums = sorted((a + b, a, b) for a, b in combinations_with_replacement(channels, 2))
+    for index, (total, a, b) in enumerate(sums):
+        if a == b or transmitters == 3:
+            start = bisect_left(sums, (total - distance + 1,)) if a == b else index
+            for _, c, d in sums[start : bisect_left(sums, (total + distance,))]:
+                if c != d and {a, b}.isdisjoint((c, d)):
+                    yield {a, b, c, d}
 
 
 def encode_products(

@@ -8,11 +8,13 @@ from array import array
 from bisect import bisect_left
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from functools import cache
+from itertools import combinations
 from typing import NamedTuple
 
 from pysat.solvers import Solver
 
 from chanmesh.checkers.central_sat import Clause, Encoder, Literals
+from chanmesh.checkers.intermodulation import iterate_interfering_channels
 from chanmesh.checkers.problem import JsonObject, Problem
 
 CHANNEL_LIMIT = 2**31
@@ -33,6 +35,15 @@ Atom = Membership | bytes
 """Bytes stand for a literal that this operator cannot read."""
 Terms = Sequence[Sequence[Atom]]
 """A nogood: no solution makes at least one atom of every term true."""
+
+
+class UsageBound(NamedTuple):
+    """The own `cells` are `separation` > 0 apart, and satisfy an `intermodulation` with these fields."""
+
+    cells: tuple[str, ...]
+    separation: int
+    distance: int
+    transmitters: int
 
 
 class StepFormula(Encoder):
@@ -71,6 +82,30 @@ class StepFormula(Encoder):
     def add_rule(self, key: Hashable, definition: JsonObject) -> None:
         cells = [self._get_literals(cell) for cell in definition["cells"]]
         self._add_entry(key, getattr(self, f"_encode_{definition['type']}")(cells, definition))
+
+    def add_usage_bound(self, bound: UsageBound) -> Iterator[int]:
+        """Encode `bound`, which is its own key, over the set of used channels. Yield the clauses added."""
+        for clauses in self._iterate_usage_clauses(bound):
+            self._add_entry(bound, clauses)
+            yield len(clauses)
+
+    def _iterate_usage_clauses(self, bound: UsageBound) -> Iterator[list[Clause]]:
+        cells = list(map(self._get_literals, bound.cells))
+        used = {channel: self._add_variable() for channel in sorted(set().union(*cells))}
+        for channel, variable in used.items():
+            holders = [cell[channel] for cell in cells if channel in cell]
+            yield [[-self.domain_selector, -variable, *holders], *([-each, variable] for each in holders)]
+        unused_count = len(used) - len(cells)
+        yield (
+            self._encode_at_most([-each for each in used.values()], unused_count)
+            if unused_count >= 0
+            else [[]]
+        )
+        yield [
+            [-used[low], -used[high]] for low, high in combinations(used, 2) if high - low < bound.separation
+        ]
+        for channels in iterate_interfering_channels(list(used), bound.distance, bound.transmitters):
+            yield [[-used[channel] for channel in channels]]
 
     def add_nogoods(self, key: Hashable, nogoods: Iterable[Terms]) -> None:
         self._add_entry(

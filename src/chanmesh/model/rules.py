@@ -447,8 +447,12 @@ class Intermodulation(BaseRule, frozen=True, tag="intermodulation", omit_default
             return
         groups = _group_variables(formula, self.cells)
         usage = _add_usage_variables(formula, groups)
-        channels = sorted(usage)
         self._encode_repeated_channels(formula, groups, usage)
+        self.encode_distinct_channels(formula, usage)
+
+    def encode_distinct_channels(self, formula: Formula, usage: Mapping[int, int]) -> None:
+        """Forbid the products among different channels whose variables in `usage` are true."""
+        channels = sorted(usage)
         if self.transmitters == 3:
             _encode_distinct_differences(formula, usage, self.distance)
             return

@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from chanmesh.model.channel_sets import ChannelSet
+from chanmesh.model.rules import Intermodulation, MaxDistinct
 from chanmesh.search.sealing import LiteralCipher, hash_cell_name
 from chanmesh.wire.fields import (
     NOGOOD_ID_BYTES,
@@ -59,6 +60,9 @@ class Certificate(Struct, frozen=True, array_like=True, gc=False):
     cells: tuple[CountedCell, ...]
     weights: tuple[tuple[int, int], ...]
     """(unit, weight) pairs."""
+    rule: MaxDistinct | Intermodulation | None = None
+    """Makes this a *usage bound*, without channels or weights: `cells` are among those of `rule` and no two
+    overlap, so `rule` must admit as many different channels."""
 
 
 class Derivation(Struct, frozen=True, array_like=True, gc=False):

@@ -8,7 +8,9 @@ the rules imply, so its cores are valid, and its models must be checked against 
 from bisect import bisect_left
 from collections.abc import Collection, Mapping, Sequence
 
-from chanmesh.search.local_solver.sat import encode_at_most
+from chanmesh.search.derivation import Certificate
+from chanmesh.search.local_solver.sat import encode_at_most, has_any_cell
+from chanmesh.search.local_solver.usage_bounds import encode_usage_bound
 from chanmesh.search.problem import Cell, LocalProblem, iterate_bits
 
 _TRUE = 1
@@ -32,6 +34,7 @@ class LazyFormula:
         self._intervals: dict[tuple[Cell, int, int], int] = {}
         self._exclusions: dict[tuple[Cell, int], int] = {}
         self._disjunctions: dict[tuple[int, ...], int] = {}
+        self._usage_bounds: dict[Certificate, int] = {}
         self.add_clause([_TRUE])
 
     def retire_cells(self, cells: Collection[Cell]) -> None:
@@ -42,6 +45,10 @@ class LazyFormula:
         self._thresholds = {cell: each for cell, each in self._thresholds.items() if cell not in cells}
         self._intervals = {key: each for key, each in self._intervals.items() if key[0] not in cells}
         self._exclusions = {key: each for key, each in self._exclusions.items() if key[0] not in cells}
+        names = {cell.name for cell in cells}
+        self._usage_bounds = {
+            key: each for key, each in self._usage_bounds.items() if not has_any_cell(key, names)
+        }
 
     def add_variable(self) -> int:
         self.variable_count += 1
@@ -110,6 +117,13 @@ class LazyFormula:
             for literal in literals:
                 self.add_clause((variable, -literal))
         return variable
+
+    def get_usage_bound(self, certificate: Certificate) -> int:
+        """Return a variable that enforces the usage bound `certificate`."""
+        if certificate not in self._usage_bounds:
+            selector = self._usage_bounds[certificate] = self.add_variable()
+            encode_usage_bound(self, certificate, selector)
+        return self._usage_bounds[certificate]
 
     def has_cell(self, cell: Cell) -> bool:
         return cell in self._thresholds

@@ -127,6 +127,8 @@ class _Query:
             self._allowed[premise.cell] &= ~premise.mask
             return formula.get_exclusion(premise.cell, premise.mask)
         if isinstance(premise, Certificate):
+            if premise.rule is not None:
+                return formula.get_usage_bound(premise)
             clauses = [
                 [formula.get_exclusion(cell, cell.full_mask & ~mask) for cell, mask in self._split_mask(each)]
                 for each in self.lemmas[premise]

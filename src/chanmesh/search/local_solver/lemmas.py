@@ -16,12 +16,16 @@ from chanmesh.search.cliques.conjectures import NO_FOOTPRINT, guess_further_slot
 from chanmesh.search.cliques.footprints import compute_capacity, compute_max_demand, compute_units
 from chanmesh.search.cliques.full_cliques import Candidate, FullClique, iterate_full_cliques
 from chanmesh.search.derivation import Certificate, CountedCell, Footprint
+from chanmesh.search.local_solver.usage_bounds import UsageBounds
 from chanmesh.search.options import MAX_COUNTING_WORK, SearchOptions
 from chanmesh.search.problem import Cell, LocalProblem
 
 
 class Lemma(NamedTuple):
-    """By `certificate`, every solution of the rules has a channel in each of the wide masks `clauses`."""
+    """By `certificate`, every solution of the rules has a channel in each of the wide masks `clauses`.
+
+    A usage bound has none, and is encoded by `encode_usage_bound`.
+    """
 
     clauses: list[int]
     certificate: Certificate
@@ -32,19 +36,26 @@ class LocalCounting:
         self._problem = problem
         self._options = options
         self._roots = deque[Vertex]()
+        self._usage_bounds = UsageBounds(problem, options.min_clique_size)
         self.update_cells(set(problem.cells.values()))
 
     def update_cells(self, cells: Collection[Cell]) -> None:
         """Replace the vertices of `cells`, which no rule connects to another cell. Their turns come last."""
-        vertices = {each: None for cell, each in build_vertices(self._problem).items() if cell in cells}
+        by_cell = {cell: each for cell, each in build_vertices(self._problem).items() if cell in cells}
+        self._usage_bounds.update_cells({cell.name for cell in cells}, by_cell)
+        vertices = dict.fromkeys(by_cell.values())
         self._roots = deque(root for root in self._roots if root.cells[0] not in cells)
         self._roots += sorted(vertices, key=lambda vertex: -len(vertex.rules) / (len(vertex.channels) or 1))
 
     def find_lemmas(self, blocked: Mapping[Cell, int]) -> list[Lemma]:
-        """Search the cliques of the next vertex, without the channels in each cell's mask in `blocked`.
+        """Search the next usage bound, and the cliques of the next vertex without the masks in `blocked`.
 
         Calls alternate with the SAT solver's slices, so neither delays the other by much.
         """
+        bound = self._usage_bounds.find_bound()
+        return self._find_clique_lemmas(blocked) + ([Lemma([], bound)] if bound else [])
+
+    def _find_clique_lemmas(self, blocked: Mapping[Cell, int]) -> list[Lemma]:
         root, options = self._roots[0], self._options
         self._roots.rotate(-1)
         if not root.is_countable():

@@ -151,6 +151,7 @@ class ProofStepVerifier:
             checker.add_premise(key, [terms])
         keys = [*checker.rule_keys, *opened]
         goals: list[Terms] = [goal]
+        usage_bounds = []
         self._is_well_formed, self._direct_keys = True, []
         is_count = derivation.nogood.claim is not None or bool(derivation.certificates)
         claims = [premise.claim for premise in premises if premise.claim is not None]
@@ -162,13 +163,14 @@ class ProofStepVerifier:
         elif is_count:
             reduction, self._is_well_formed = self._reduce_count(derivation, peers)
             goals, self._direct_keys = reduction.goals, list(reduction.used_keys)
+            usage_bounds = reduction.usage_bounds
             self.used.add_cells(reduction.named_cells, self._index)
         for key, (first, second), definition in chain(*map(self._list_constraints, peers)) if goals else ():
             is_own_first = first in checker.domains
             own_cell, peer_cell = (first, second) if is_own_first else (second, first)
             checker.add_constraint(key, own_cell, peer_cell, definition, is_own_first)
             keys.append(key)
-        checker.start_step(goals, keys, is_count)
+        checker.start_step(goals, keys, is_count, usage_bounds)
 
     def _reduce_codes(
         self, derivation: Derivation, premises: Sequence[Nogood]
@@ -202,9 +204,15 @@ class ProofStepVerifier:
                 (Occupant(cell.name, cell.footprint.width, cell.footprint.slots), cell.channels)
                 for cell in certificate.cells
             ]
-            clauses += reduction.add_certificate(members, certificate.weights)
+            if certificate.rule is None:
+                clauses += reduction.add_certificate(members, certificate.weights)
+            elif certificate.rule in (definitions := list(self._index.document.rules.values())):
+                rule = rules[definitions.index(certificate.rule)]
+                clauses += reduction.add_usage_bound(rule, [occupant for occupant, _ in members])
         if all(clauses):  # An empty clause implies every nogood.
             reduction.goals.append([*self._open_terms(derivation.nogood), *clauses])
+        else:
+            reduction.usage_bounds.clear()  # The remaining goals justify them, so none may assume them.
         return reduction, True
 
     def continue_step(self) -> bool | None:

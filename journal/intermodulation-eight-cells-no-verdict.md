@@ -1,0 +1,10 @@
+# Eight separated cells under `intermodulation` got no verdict
+
+- **Found by** the `core2` tester (a model), from a lead of the `search` tester.
+- **Symptom.** With 30 channels, 8 cells with three transmitters (unsatisfiable) and 12 with two (satisfiable) were `pending` after 600 s.
+- **Cause.** That of [max_distinct](max-distinct-no-verdict.md): no clause said that n separated cells use n channels.
+- **Fix.** The same certificate adds that bound to the rule's clauses over the used channels, in both local solvers. The checker has its own encoding of
+  them, by sums. It assumes the bound only for the step's conclusion, and never for the exclusions that justify it.
+- **Cost.** A second encoding of the rule, once a slice has ended without a result.
+- **Not covered.** Cliques with over 128 channels, or whose rule is too large to encode in one step. The search over sets is still exponential.
+- **Tests.** `test_too_many_separated_cells_under_intermodulation_are_refuted` and `test_largest_set_without_intermodulation_is_solved` in `tests/search/test_usage_bounds.py`.
