@@ -418,6 +418,8 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """After a gap: the id of the vote that `state_epoch` committed, which the agent may have missed."""
     naming_peers: tuple[str, ...] | None = None
     """If the sync requests them: the members whose revisions in force share a cell with this one."""
+    saved_epoch: int | None = None
+    """`saved` existed before any epoch from this one on was decided. None if that is unknown."""
 
 
 AgentMessage = Sync | Vote | Progress | Abort | Rechecked

@@ -157,7 +157,7 @@ class StoreRecovery:
         is_later = header.state_epoch != update.state_epoch < max(header.state_epoch, header.held_epoch)
         is_outdated = update.standing is _UNREPORTED and is_later  # The report will replace that record.
         named = [] if is_outdated else [update.in_force, update.refuted, update.saved]
-        lost = max([each.number for each in named if not revisions.contains(each)], default=0)
+        lost = max([each.number for each in named if revisions.is_missing(each)], default=0)
         is_new_loss = lost > header.lost_revision and lost >= max(header.replacement, header.in_force.number)
         if (is_new_loss or self._is_restored) and not self._has_disclosure:
             self._context.disclosure.record_loss(self._context.wall_clock() or 0.0)
@@ -167,7 +167,9 @@ class StoreRecovery:
             self._context.transaction.require_sync()  # `backup` reads the loss from the disk.
             # A recovering registry may name revisions from before a replacement that has no state yet.
             is_old = update.standing is _UNREPORTED and header.replacement and not header.state_epoch
-            if (header.has_unchecked_replacement or is_old) and not self._is_restored:
+            epochs = {update.saved.number: update.saved_epoch, update.in_force.number: update.state_epoch}
+            is_replaced = 0 < (epochs.get(lost) or 0) <= header.replacement_epoch
+            if (header.has_unchecked_replacement or is_old or is_replaced) and not self._is_restored:
                 if lost >= revisions.saved.number:
                     revisions.save(revisions.saved_document, lost + 1, None)
                 header.lost_revision, header.replacement = 0, revisions.saved.number
@@ -202,6 +204,8 @@ class StoreRecovery:
         number = max(revisions.saved.number, header.lost_revision) + 1
         is_recovery = bool(header.lost_revision) or not (self._is_checked and self._committed.is_in_force)
         self.lost_entries.on_save(document, is_replacement, is_recovery, kept, is_confirmed)
+        if is_replacement:
+            header.replacement_epoch = header.applied_epoch
         if is_replacement and is_recovery:
             header.has_unchecked_replacement = True
             header.lost_revision, header.loss_cause, header.replacement = 0, "", number

@@ -11,6 +11,8 @@ from chanmesh.core.leader.status import ChangeStateName, ChangeStatus
 from chanmesh.core.transaction import Table
 from chanmesh.wire.control import NO_REVISION, ChangeState, Revision
 
+_NO_CHANGE = PendingChange(NO_REVISION, 0.0)
+
 
 class ChangeTable:
     def __init__(self, registry: RegistryState, sessions: SessionTable, wall_clock: Callable[[], float]):
@@ -19,37 +21,41 @@ class ChangeTable:
         self._wall_clock = wall_clock
         self._stored = Table(registry.transaction, "change/", str, PendingChange)
         self.pending = dict(self._stored)
-        self._dropped = Table(registry.transaction, "dropped/", str, tuple[int, Revision])
+        self._dropped = Table(registry.transaction, "dropped/", str, tuple[int, Revision, int | None])
         """The newest revision that a removal or a recovery dropped, after the `state_epoch` that it left."""
 
     def get_saved(self, operator: str) -> Revision:
         change = self.pending.get(operator)
         return NO_REVISION if change is None else change.revision
 
-    def get_newest(self, operator: str) -> Revision:
-        """Return the saved revision, or a later dropped one, so that a store can tell that it lacks it."""
-        saved, (state_epoch, dropped) = (
-            self.get_saved(operator),
-            self._dropped.get(operator, (0, NO_REVISION)),
-        )
+    def get_newest(self, operator: str) -> tuple[Revision, int | None]:
+        """Return the saved revision, or a later dropped one, so that a store can tell that it lacks it.
+
+        The second item is its `Update.saved_epoch`.
+        """
+        change = self.pending.get(operator, _NO_CHANGE)
+        state_epoch, dropped, epoch = self._dropped.get(operator, (0, NO_REVISION, None))
         is_current = state_epoch == self._registry.get_record(operator).state_epoch
-        return dropped if is_current and dropped.number > saved.number else saved
+        is_later = is_current and dropped.number > change.revision.number
+        return (dropped, epoch) if is_later else (change.revision, change.epoch)
 
     def drop_change(self, operator: str, state_epoch: int) -> None:
         """Keep only the name of the newest revision, for as long as the record has `state_epoch`."""
-        record = self._registry.get_record(operator)
-        newest = max(self.get_newest(operator), record.refuted, record.in_force, key=attrgetter("number"))
-        if operator in self.pending or self._dropped.get(operator) != (state_epoch, newest.whole):
+        record, (saved, epoch) = self._registry.get_record(operator), self.get_newest(operator)
+        newest = max(saved, record.refuted, record.in_force, key=attrgetter("number"))
+        row = (state_epoch, newest.whole, {record.in_force: record.state_epoch, saved: epoch}.get(newest))
+        if operator in self.pending or self._dropped.get(operator) != row:
             self.remove_change(operator)
             if newest.number > (record.in_force.number if state_epoch else 0):
-                self._dropped.put(operator, (state_epoch, newest.whole))
+                self._dropped.put(operator, row)
 
     def add_revision(self, operator: str, revision: Revision) -> None:
         change = self.pending.get(operator)
         known = change.revision if change else self._registry.get_record(operator).in_force
         if revision.is_newer_than(known):
             saved_at = change.saved_at if change else self._wall_clock()
-            self.pending[operator] = PendingChange(revision, saved_at)
+            epoch = self._registry.next_epoch if self._registry.header.epoch else None
+            self.pending[operator] = PendingChange(revision, saved_at, epoch)
             if not self._registry.header.is_held:
                 self._stored.put(operator, self.pending[operator])
 
@@ -57,7 +63,7 @@ class ChangeTable:
         if not (saved := self.get_saved(operator)).is_newer_than(revision):
             self.remove_change(operator)
         elif revision != self._registry.get_record(operator).in_force:
-            self.pending[operator] = PendingChange(saved, self._wall_clock())
+            self.pending[operator] = PendingChange(saved, self._wall_clock(), self.pending[operator].epoch)
 
     def remove_change(self, operator: str) -> None:
         self.pending.pop(operator, None)

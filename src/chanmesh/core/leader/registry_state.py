@@ -179,6 +179,10 @@ class RegistryState:
     def has_open_epoch(self) -> bool:
         return self._open_epoch is not None
 
+    @property
+    def next_epoch(self) -> int:
+        return self.header.epoch + 1 if self._is_new else max(self.header.epoch + 1, self._minimum_epoch)
+
     def skip_to_minimum_epoch(self) -> None:
         if self._is_new:
             self._is_new = False
@@ -187,8 +191,7 @@ class RegistryState:
     def open_epoch(self) -> EpochSummary:
         """Return this step's epoch, which the first call creates."""
         if self._open_epoch is None:
-            first = self.header.epoch + 1
-            number = first if self._is_new else max(first, self._minimum_epoch)
+            first, number = self.header.epoch + 1, self.next_epoch
             if number > first:
                 self._skipped = [*self._skipped, (first, number - 1)][-MAX_SKIPPED_RANGE_COUNT:]
                 self.transaction.put("skipped", self._skipped)

@@ -66,6 +66,8 @@ class PendingChange(Struct, frozen=True, array_like=True, gc=False):
     revision: Revision
     saved_at: float
     """The wall-clock time since which the owner has had a saved revision that is not in force."""
+    epoch: int | None = None
+    """As `Update.saved_epoch`."""
 
 
 class ProofRole(IntEnum):

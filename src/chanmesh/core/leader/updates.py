@@ -24,6 +24,7 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
         vote = votes.get(global_attempt) if global_attempt else None
         announced = [each.id for each in attempts.list_initiated(operator) if each.id.is_joint]
         has_gap = Standing.UNREPORTED in (record.standing, session.sync.standing)
+        saved, saved_epoch = changes.get_newest(operator)
         update = Update(
             header.cluster_id,
             version,
@@ -37,7 +38,7 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
             record.state_epoch,
             record.in_force,
             record.refuted,
-            changes.get_newest(operator),
+            saved,
             registry.timeline.list_changes_after(previous),
             registry.list_resets_after(previous),
             header.is_held,
@@ -53,6 +54,7 @@ def iterate_updates(tables: LeaderTables, nightly: NightlyRun | None) -> Iterato
             standing=registry.get_standing(operator),
             is_diverged=not registry.has_decided(previous),
             state_vote=record.vote_id if has_gap or record.truncated_epoch > previous else b"",
+            saved_epoch=saved_epoch,
             naming_peers=tuple(registry.list_members_naming(operator))
             if session.sync.requests_naming_peers
             else None,

@@ -34,6 +34,11 @@ class RevisionLog:
         """Whether this store saved `revision`. Its document may have been pruned since."""
         return revision.number == 0 or self._identifiers.get(revision.number) == revision.identifier
 
+    def is_missing(self, revision: Revision) -> bool:
+        """Whether this store lacks `revision`, and has neither pruned nor skipped its number."""
+        is_passed = revision.number < self.saved.number and revision.number not in self._identifiers
+        return not (is_passed or self.contains(revision))
+
     def find_document(self, revision: Revision) -> Document | None:
         if revision.number == 0:
             return self._empty

@@ -75,6 +75,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     """A clause that says how a copy showed `lost_revision`. Empty if the registry names it."""
     key_generation: int = 1
     """That of the recovery key, for the next state that keeps all neighbours."""
+    replacement_epoch: int = 0
+    """The applied epoch when the operator last saved a whole document."""
     shared_generation: int = 0
     """That of the key which the neighbours were given."""
     is_removed: bool = False
