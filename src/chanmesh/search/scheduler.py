@@ -178,9 +178,11 @@ class Scheduler:
             self._record_divergence()
         is_tick = self._ticker.take_tick(now)
         adopted = self._step_regions(now) if self._table is not None else {}
-        if self._counting is not None and (moves := self._counting.step(now)):
-            adopted = {**adopted, **moves}
-            self._adopting_until = max(self._adopting_until, now + 2 * scope.options.counting_timeout_s)
+        if self._counting is not None:
+            self.backtracking.reject_unsupported_values()
+            if moves := self._counting.step(now, self.backtracking.pin_unary_nogoods()):
+                adopted = {**adopted, **moves}
+                self._adopting_until = max(self._adopting_until, now + 2 * scope.options.counting_timeout_s)
         if scope.is_refuted:
             return
         is_suspended = self._is_suspended(now)

@@ -54,6 +54,8 @@ class NogoodStore:
     def __init__(self, ranks: Mapping[Peer, int], on_new_literal: Callable[[Literal], None]) -> None:
         self.nogoods: dict[bytes, StoredNogood] = {}
         self.live: dict[StoredNogood, None] = {}
+        self.unary: dict[StoredNogood, None] = {}
+        """The nogoods of one own literal that assume no offline operator's values."""
         self.violated: dict[StoredNogood, None] = {}
         """The live nogoods whose clause the current values violate."""
         self.changed_violated: dict[StoredNogood, None] = {}
@@ -77,6 +79,8 @@ class NogoodStore:
         for literal in stored.literals:
             literal.nogood_count += 1
         self.nogoods[stored.nogood.id] = stored
+        if len(stored.nogood.terms) == 1 and not (stored.literals or stored.nogood.offline):
+            self.unary[stored] = None
         stored.last_used = self._clock
         self._changed[stored] = None
 
@@ -150,6 +154,7 @@ class NogoodStore:
             self._remove_watches(stored)
             self._changed.pop(stored, None)
             del self.nogoods[stored.nogood.id]
+            self.unary.pop(stored, None)
             for literal in stored.literals:
                 literal.nogood_count -= 1
                 if not literal.nogood_count:

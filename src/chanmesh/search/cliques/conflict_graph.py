@@ -143,7 +143,11 @@ class Edge:
     @cached_property
     def capacity(self) -> int:
         """How many cells fit into the vertex's channels, greedily, if the relations hold between all."""
-        channels = sorted(self._channels)
+        return self.compute_capacity(self._channels)
+
+    def compute_capacity(self, channels: Sequence[int]) -> int:
+        """Return the `capacity` of some of the vertex's `channels`."""
+        channels = sorted(channels)
         count, free = 0, (1 << len(channels)) - 1
         while free:
             lowest = free & -free

@@ -1,15 +1,15 @@
 """Extends the conflict graph across links, where a cell has an alias that only the link's ends read."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping, Sequence
 from functools import cached_property
 from typing import NamedTuple
 
 from chanmesh.search.cliques.conflict_graph import Edge, Vertex, build_vertices
 from chanmesh.search.counting.blocks import pad_blocks
-from chanmesh.search.problem import Cell, Peer
+from chanmesh.search.problem import Cell, Peer, iterate_bits
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.sealing import derive_cell_alias
-from chanmesh.wire.fields import Slots
+from chanmesh.wire.fields import Nogood, Slots
 
 
 class Neighbour(NamedTuple):
@@ -29,6 +29,8 @@ class AliasGraph:
         self._aliases: dict[Vertex, dict[bytes, Peer]] = {}
         self._neighbours: dict[Vertex, dict[bytes, Neighbour]] = {}
         self._capacities: dict[Vertex, list[int]] = {}
+        self._unary_nogoods: Mapping[int, Nogood] = {}
+        self._rejections: dict[Vertex, dict[int, Nogood]] = {}
 
     @cached_property
     def vertices(self) -> dict[Cell, Vertex]:
@@ -42,6 +44,33 @@ class AliasGraph:
 
     def clear_links(self) -> None:
         self._aliases, self._neighbours, self._capacities = {}, {}, {}
+        self._unary_nogoods, self._rejections = {}, {}
+
+    def set_unary_nogoods(self, nogoods: Mapping[int, Nogood]) -> None:
+        """Take the nogoods that exclude channels of one own cell unconditionally, by wide mask."""
+        if not self._unary_nogoods.items() <= nogoods.items():
+            self._unary_nogoods, self._rejections, self._capacities = {}, {}, {}
+        for mask, nogood in nogoods.items():
+            if mask not in self._unary_nogoods:
+                (cell,) = self._scope.problem.find_cells((mask,))
+                channels = (cell.channels[index] for index in iterate_bits(mask >> cell.offset))
+                self._rejections.setdefault(self.vertices[cell], {}).update(dict.fromkeys(channels, nogood))
+                self._capacities.pop(self.vertices[cell], None)
+        self._unary_nogoods = nogoods
+
+    def get_rejections(self, vertex: Vertex) -> Mapping[int, Nogood]:
+        """Return the channels of `vertex` that unary nogoods exclude, each with one of those."""
+        return self._rejections.get(vertex, {})
+
+    def list_channels(self, vertex: Vertex) -> Sequence[int]:
+        """Return the channels of `vertex` that no unary nogood excludes."""
+        rejections = self.get_rejections(vertex)
+        return [channel for channel in vertex.channels if channel not in rejections]
+
+    def compute_capacity(self, vertex: Vertex, edge: Edge) -> int:
+        return (
+            edge.compute_capacity(self.list_channels(vertex)) if vertex in self._rejections else edge.capacity
+        )
 
     def _derive_alias(self, peer: Peer, owner: str, cell: str) -> bytes:
         assert peer.key is not None
@@ -84,7 +113,7 @@ class AliasGraph:
         """Return the `Edge.capacity` for each neighbour of `vertex`, in increasing order."""
         if vertex not in self._capacities:
             edges = {each.edge for each in self.get_neighbours(vertex).values()}
-            self._capacities[vertex] = sorted(edge.capacity for edge in edges)
+            self._capacities[vertex] = sorted(self.compute_capacity(vertex, edge) for edge in edges)
         return self._capacities[vertex]
 
     def translate_blocks(

@@ -16,6 +16,7 @@ from chanmesh.search.counting.responder import Responder, SelectedCells
 from chanmesh.search.options import RETRY_FACTOR
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
+from chanmesh.wire.fields import Nogood
 from chanmesh.wire.search.counting import CountingItem, CountingRequest
 
 _FIRST_REQUEST_ID_LIMIT = 2**62
@@ -80,9 +81,10 @@ class CliqueCounter:
                 del times[vertex]
         self._exhausted_vertices = {each for each in self._exhausted_vertices if each.cells[0] not in cells}
 
-    def step(self, now: float) -> Mapping[Cell, int]:
+    def step(self, now: float, unary_nogoods: Mapping[int, Nogood]) -> Mapping[Cell, int]:
         """Return the masks of the values that the candidate should take and hold, finitely often."""
         scope, responder, self._now = self._scope, self._responder, now
+        self._graph.set_unary_nogoods(unary_nogoods)
         responder.record_values()
         for sender, request in self._moved_requests:
             self._send_reply(sender, request, responder.select_cells(sender, request))

@@ -111,7 +111,8 @@ class CliqueCount:
 
     def _run_round(self, cells: Cells, footprint: Footprint) -> Generator[None, None, bool]:
         """Ask one clique of `cells`, update `cells` by its answers, and return whether to ask again."""
-        if len(cells) * compute_max_demand(footprint) <= compute_capacity(footprint, self._vertex.channels):
+        capacity = compute_capacity(footprint, self._graph.list_channels(self._vertex))
+        if len(cells) * compute_max_demand(footprint) <= capacity:
             return False
         clique = self._find_clique(cells, dict.fromkeys(cells, footprint))
         values = set().union(*(self._values[alias] for alias in clique))
@@ -149,7 +150,7 @@ class CliqueCount:
             return {}
         options, ordered = self._scope.options, list(cells.values())
         candidates = [Candidate(footprints[alias], list(self._values[alias])) for alias in cells]
-        candidates[0] = Candidate(footprints[self._alias], self._vertex.channels)
+        candidates[0] = Candidate(footprints[self._alias], self._graph.list_channels(self._vertex))
         found = iterate_full_cliques(
             candidates, _build_adjacency(ordered), 1, options.max_clique_search_nodes
         )

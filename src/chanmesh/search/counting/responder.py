@@ -11,7 +11,7 @@ from chanmesh.search.counting.aliases import AliasGraph
 from chanmesh.search.problem import Cell, Peer
 from chanmesh.search.scope import AttemptScope
 from chanmesh.search.sealing import derive_slot_alias
-from chanmesh.wire.fields import BlockClaim, ClaimedCell, Slots
+from chanmesh.wire.fields import BlockClaim, ClaimedCell, Nogood, Slots
 from chanmesh.wire.search.counting import CellAnswer, CountingReply, CountingRequest
 
 
@@ -71,6 +71,10 @@ class Responder:
             values.add(channel)
         return values
 
+    def _list_counted_values(self, vertex: Vertex) -> list[int]:
+        """Return the held values of `vertex` that no unary nogood excludes."""
+        return sorted(self._get_held_values(vertex).difference(self._graph.get_rejections(vertex)))
+
     def may_be_overfull(self, vertex: Vertex, is_translated: bool) -> bool:
         """Return whether `vertex` has enough neighbours for `min_clique_size`, and to fill its list.
 
@@ -82,7 +86,7 @@ class Responder:
         if len(capacities) < min_degree:
             return False
         if is_translated:
-            return sum(2 / capacity for capacity in capacities) >= 1
+            return sum(2 / max(1, capacity) for capacity in capacities) >= 1
         return any(degree >= max(capacity, min_degree) for degree, capacity in enumerate(capacities, 1))
 
     def select_cells(self, sender: Peer | None, request: CountingRequest) -> SelectedCells:
@@ -105,7 +109,8 @@ class Responder:
                 selected = self._check_exclusions(request, translate, vertex, cell)
                 # A cell whose list has room for the whole clique is not needed to overfill it.
                 edges = (neighbours[alias].edge for alias in selected.cell.excluded)
-                if request.anchors or all(edge.capacity < request.clique_size for edge in edges):
+                capacities = (graph.compute_capacity(vertex, edge) for edge in edges)
+                if request.anchors or all(capacity < request.clique_size for capacity in capacities):
                     cells.append(selected)
             else:
                 values = self._get_held_values(vertex)
@@ -157,9 +162,11 @@ class Responder:
             return moves
         counted = unite_sets(request.conjecture.blocks)
         for vertex, cell, *_ in cells:
-            if cell not in request.conjecture.cells or _list_outside(self._get_held_values(vertex), counted):
+            if cell not in request.conjecture.cells or _list_outside(
+                self._list_counted_values(vertex), counted
+            ):
                 continue
-            channels = _list_outside(vertex.channels, counted)
+            channels = _list_outside(self._graph.list_channels(vertex), counted)
             if channels := [each for each in channels if (vertex, each) not in self._suggested]:
                 self._random.shuffle(channels)
                 channel = min(channels, key=lambda each: _has_conflict(vertex, each))
@@ -173,22 +180,22 @@ class Responder:
         """Answer `request`, and log the claim if all its cells are confined to its blocks."""
         graph, blocks = self._graph, request.conjecture.blocks
         answers, confined_count = [], 0
+        premises: dict[bytes, Nogood] = {}
         for selected in cells:
             vertex, cell, slots, _ = selected
-            values, counted = sorted(self._get_held_values(vertex)), unite_sets(slots)
-            is_confined = bool(blocks) and all(
-                sum([has_channel(slot, channel) for slot in slots]) >= cell.demand
-                for channel in vertex.channels
-            )
+            values, counted = self._list_counted_values(vertex), unite_sets(slots)
+            needed = self._prove_confinement(selected) if blocks else None
+            is_confined = needed is not None
+            premises.update((nogood.id, nogood) for nogood in needed or ())
             if is_confined or _list_outside(values, counted) or cell not in request.conjecture.cells:
                 claimed = self._derive_slot_aliases(selected, blocks) if request.anchors and blocks else cell
                 answers.append(CellAnswer(cell, tuple(values), claimed))
                 confined_count += is_confined
-                if self._reported_counts.get(vertex) != len(values):
-                    self._reported_counts[vertex] = len(values)
+                if self._reported_counts.get(vertex) != len(held := sorted(self._get_held_values(vertex))):
+                    self._reported_counts[vertex] = len(held)
                     for arc in (arc for each in vertex.cells for arc in each.arcs):
                         if arc.peer not in self._scope.offline_peers:
-                            self._scope.disclosure.record_channels(arc.peer, arc.cell, values)
+                            self._scope.disclosure.record_channels(arc.peer, arc.cell, held)
         if not (answers and blocks) or confined_count < len(request.conjecture.cells):
             return CountingReply(request.id, tuple(answers))
         peers: dict[Peer, None] = {}
@@ -198,8 +205,21 @@ class Responder:
         claim = BlockClaim(blocks, tuple([answer.claimed for answer in answers]))
         named = [each.slots for each in cells] + [slots for each in cells for _, slots in each.excluded_slots]
         claim_slots = tuple(dict.fromkeys(named if request.anchors else ()))
-        nogood = self._scope.log_nogood((), (), peers, (), claim=claim, claim_slots=claim_slots)
+        nogood = self._scope.log_nogood(
+            (), list(premises.values()), peers, (), claim=claim, claim_slots=claim_slots
+        )
         return CountingReply(request.id, tuple(answers), nogood.id)
+
+    def _prove_confinement(self, selected: SelectedCell) -> list[Nogood] | None:
+        """Return the unary nogoods that exclude the channels in too few slots, or None if one remains."""
+        vertex, cell, slots, _ = selected
+        rejections, nogoods = self._graph.get_rejections(vertex), []
+        for channel in vertex.channels:
+            if sum([has_channel(slot, channel) for slot in slots]) < cell.demand:
+                if channel not in rejections:
+                    return None
+                nogoods.append(rejections[channel])
+        return nogoods
 
     def _derive_slot_aliases(self, selected: SelectedCell, blocks: Slots) -> ClaimedCell:
         vertex, cell, own_slots, excluded_slots = selected
