@@ -8,6 +8,7 @@ from chanmesh.testing.simulator.checkers.linearizability import check_linearizab
 from chanmesh.testing.simulator.checkers.nogoods import check_nogoods
 from chanmesh.testing.simulator.checkers.protection import check_protection
 from chanmesh.testing.simulator.checkers.refutation import check_refutations
+from chanmesh.testing.simulator.checkers.regained_terms import check_regained_terms
 from chanmesh.testing.simulator.checkers.retuning import check_retuning
 from chanmesh.testing.simulator.checkers.validity import check_validity
 from chanmesh.testing.simulator.checkers.what_if import check_what_ifs
@@ -23,6 +24,7 @@ _CHECKERS = {
     "P8": check_availability,
     "P9": check_retuning,
     "P10": check_audits,
+    "P11": check_regained_terms,
     "P12": check_protection,
     "what-if": check_what_ifs,
 }

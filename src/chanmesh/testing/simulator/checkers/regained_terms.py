@@ -1,0 +1,69 @@
+"""P11: a declarer's lost disk neither revives removed terms nor releases a neighbour from accepted ones.
+
+After a lost disk the recorder takes a constraint's earlier terms from the agent, because several histories
+can be right. This module checks that claim against the saved documents and the epochs.
+"""
+
+from collections.abc import Hashable, Iterator
+from itertools import pairwise, product
+
+from chanmesh.checkers.problem import SUPERSEDED, JsonObject, build_problem, get_neighbour, get_terms
+from chanmesh.testing.simulator.history import Epoch, History
+
+
+def check_regained_terms(history: History) -> Iterator[str]:
+    for operator, neighbour in product(history.lost_disks, history.saves):
+        epochs = [each for each in history.epochs if _covers_link(each, operator, neighbour)]
+        for previous, epoch in pairwise(epochs):
+            yield from _check_successor(history, operator, neighbour, previous, epoch)
+
+
+def _covers_link(epoch: Epoch, operator: str, neighbour: str) -> bool:
+    return operator != neighbour and all(
+        name in epoch.in_force and peer not in epoch.in_force[name].deferred
+        for name, peer in ((operator, neighbour), (neighbour, operator))
+    )
+
+
+def _collect_terms(document: JsonObject, neighbour: str, has_history: bool) -> set[tuple[str, Hashable]]:
+    """Return (name, terms) of the constraints on `neighbour`, with `has_history` also their earlier terms."""
+    return {
+        (name, get_terms(each))
+        for name, constraint in document.get("constraints", {}).items()
+        for each in (constraint, *(document[SUPERSEDED].get(name, ()) if has_history else ()))
+        if get_neighbour(each) == neighbour
+    }
+
+
+def _check_successor(
+    history: History, operator: str, neighbour: str, previous: Epoch, epoch: Epoch
+) -> Iterator[str]:
+    old, new = previous.in_force[operator], epoch.in_force[operator]
+    # A replaced disk can save an equal revision again, so only identity finds the save.
+    since, until = (
+        next(time for time, each in history.saves[operator] if each is (revision.whole or revision))
+        for revision in (old, new)
+    )
+    # After a lost registry, the neighbour can hold another revision than `old`.
+    if old == new or history.was_registry_lost(since, epoch.time):
+        return
+    saved = [
+        _collect_terms(each.document, neighbour, has_history=False)
+        for time, each in history.saves[operator]
+        if since <= time <= until
+    ]
+    claimed = _collect_terms(new.document, neighbour, has_history=True)
+    prefix = f"revision {new.number} of {operator} in epoch {epoch.number}"
+    if revived := claimed.difference(_collect_terms(old.document, neighbour, has_history=True), *saved):
+        yield f"{prefix} revives removed terms of {sorted({name for name, _ in revived})}"
+    if any(history.was_revoked(name, previous.time, epoch.time) for name in (operator, neighbour)):
+        return
+    for relation in build_problem([old.document, previous.in_force[neighbour].document]).relations:
+        name = relation.entry.removeprefix("constraints.")
+        if (
+            relation.operator == operator
+            and name != relation.entry
+            and all(name in dict(terms) for terms in saved)
+            and (name, get_terms(relation.definition)) not in claimed
+        ):
+            yield f"{prefix} forgets the terms of {name!r} that bound {neighbour}"

@@ -1,0 +1,40 @@
+"""The checkers report a wrong history of a constraint after its declarer has lost its disk."""
+
+import pytest
+
+from chanmesh.core.agent.storage.superseded_log import SupersededLog
+from tests.core.cooperative import wrap_method
+from tests.core.test_superseded_terms import create_cooperative, declare_distance
+
+
+def replace_disk_after_edits(distances, has_backup):
+    """b has accepted distance 3, and the backup of a has distance 2."""
+    cooperative = create_cooperative()
+    declare_distance(cooperative, 2)
+    backup = dict(cooperative.agents["a"].store.rows) if has_backup else {}
+    for distance in distances:
+        declare_distance(cooperative, distance)
+    cooperative.stop_agent("a", backup)
+    cooperative.start_agent("a")
+    cooperative.clients.supply_lost_document("a")
+    cooperative.run_for(10)
+    cooperative.set_channels("a", [5])
+    cooperative.run_for(10)
+    return cooperative
+
+
+def test_checker_reports_forgotten_terms(monkeypatch):
+    replace_disk_after_edits([1], has_backup=False).check_promises()
+    monkeypatch.setattr(SupersededLog, "adopt_entries", lambda *_: False)
+    with pytest.raises(AssertionError, match="forgets the terms of 'k' that bound b"):
+        replace_disk_after_edits([1], has_backup=False).check_promises()
+
+
+def test_checker_reports_revived_terms(monkeypatch):
+    def add_successor(add_revision, log, number, document, _):
+        add_revision(log, number, document, True)
+
+    replace_disk_after_edits([None, 1], has_backup=True).check_promises()
+    wrap_method(SupersededLog, "add_revision", add_successor)(monkeypatch)
+    with pytest.raises(AssertionError, match="revives removed terms"):
+        replace_disk_after_edits([None, 1], has_backup=True).check_promises()
