@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from functools import cache
 from itertools import accumulate, chain, groupby, pairwise
 
+from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.refuted import get_in_force
 from chanmesh.testing.history.format import (
     AssignmentRead,
@@ -73,11 +74,15 @@ def check_retained_channels(history: HistoryIndex) -> Iterator[Violation]:
         ):
             yield Violation("P12", f"{prefix} has no in_force, but epoch {solved.result['epoch']} was solved")
         report = history.by_operator[operator].get(epoch)
+        version = report.in_force if report else None
         for neighbour in set(result.get("unverified", ())) - (report.deferred if report else set()):
             if not (
                 history.has_lost_link((operator, neighbour), until)
                 or history.may_hide_state(neighbour, epoch)
-                or history.is_deferred_by(operator, neighbour, epoch)
+                or (
+                    history.is_deferred_by(operator, neighbour, epoch)
+                    and (version is None or neighbour in list_named_neighbours(version.document))
+                )
             ):
                 yield Violation("P1", f"{prefix} has {neighbour!r} unverified, but neither lost its disk")
 

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import combinations
 
 from chanmesh.checkers.problem import JsonObject
+from chanmesh.model.result import Result
 from chanmesh.testing.simulator.history import History, Snapshot
 from chanmesh.testing.simulator.oracle import (
     fix_channels,
@@ -28,17 +29,30 @@ def _check_documents(snapshot: Snapshot, history: History) -> Iterator[str]:
         if result.status == "pending":
             continue
         revision = covered.get(result.epoch, {}).get(operator)
+        may_list_absent = snapshot.has_leader_changed and not _has_run_since_solved(history, result)
         if revision is None or (revision.whole or revision) != snapshot.saved[operator]:
             yield f"epoch {result.epoch} does not cover the saved document of {operator}"
         elif absent := sorted(
             name
             for name in {*revision.deferred, *result.unverified} - snapshot.saved.keys()
             if name in snapshot.removed
-            or not (
-                snapshot.is_registry_lost or (snapshot.has_leader_changed and name not in revision.deferred)
-            )
+            or not (snapshot.is_registry_lost or (may_list_absent and name not in revision.deferred))
         ):
             yield f"{operator} still waits for {absent}, which the registry knows not to be members"
+
+
+def _has_run_since_solved(history: History, result: Result) -> bool:
+    """Return whether the agent has run without a restart since it reported that revision as `solved`."""
+    operator = result.operator
+    starts = [each.time for each in history.restarts if each.operator == operator]
+    started_at = max([0.0, *starts, *history.lost_disks.get(operator, ())])
+    return any(
+        (each.result.operator, each.result.revision, each.result.status)
+        == (operator, result.revision, "solved")
+        and each.result.epoch < result.epoch
+        and each.started_at > started_at
+        for each in history.reads
+    )
 
 
 def check_coverage(snapshot: Snapshot) -> Iterator[str]:

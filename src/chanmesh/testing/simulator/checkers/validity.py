@@ -3,6 +3,7 @@
 from collections.abc import Hashable, Iterator
 from math import inf
 
+from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import Problem, build_problem, get_neighbour, get_terms
 from chanmesh.checkers.verify import check_relations
 from chanmesh.model.result import Result
@@ -43,7 +44,9 @@ def _check_epoch(epoch: Epoch, history: History) -> Iterator[str]:
             yield from _check_channels(history, epoch, result, assignment)
             for peer in result.unverified:
                 is_deferred = peer in revision.deferred or (
-                    peer in epoch.in_force and operator in epoch.in_force[peer].deferred
+                    peer in epoch.in_force
+                    and operator in epoch.in_force[peer].deferred
+                    and peer in list_named_neighbours(revision.document)
                 )
                 is_explained = is_deferred or history.may_hide_state(peer, epoch.time)
                 if not (is_explained or _has_lost_state(history, epoch, (operator, peer))):
