@@ -227,6 +227,7 @@ class SeedRun:
         assert document is not None
         results = self._clients.ask_what_if(document, SETTLE_TIMEOUT_S)
         self._run_for(SETTLE_TIMEOUT_S, lambda: bool(results))
+        probabilities = self.network.loss_probability, self.network.late_probability
         self.network.loss_probability = self.network.late_probability = 0.0
         self._run_for(QUIET_PERIOD_S / 4)
         after, _ = self._wait_for_snapshot(check_snapshot)
@@ -242,6 +243,7 @@ class SeedRun:
             self.history.what_ifs.append(
                 WhatIf(document, result, before, after, after_save, may_time_out, budgets)
             )
+        self.network.loss_probability, self.network.late_probability = probabilities
 
     def _create_independent_change(
         self, snapshot: Snapshot, operator: str, offline: str
