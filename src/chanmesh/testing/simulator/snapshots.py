@@ -74,8 +74,6 @@ def _can_regain_state(recorder: Recorder, driver: AgentDriver, state: OperatorSt
     return (
         operator in in_force
         and not recorder.has_lost_revision(driver, in_force[operator])
-        # The row of a pruned document can remain as the base of a delta.
-        and in_force[operator].number in driver.agent.revisions.rows.documents
         and withdrawn.isdisjoint(state.channels.values())
         and not history.has_contradiction(operator, history.epochs[-1], inf)
     )
