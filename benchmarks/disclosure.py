@@ -22,7 +22,7 @@ from chanmesh.testing.simulator.scenario import ScenarioOptions, ScenarioRun
 from chanmesh.testing.workloads.changes import apply_changes
 from chanmesh.testing.workloads.generate import SCENARIO_KINDS, generate_scenario
 from chanmesh.testing.workloads.importers import import_scenario
-from chanmesh.testing.workloads.regions.kinds import generate_embedding, is_contradictory
+from chanmesh.testing.workloads.regions.kinds import generate_embedding
 
 OPERATOR_COUNT, NETWORK_SEED, REGION_SEED = 300, 7, 1
 WORKLOADS = (
@@ -34,8 +34,6 @@ WORKLOADS = (
 CORRELATED = ("private-graph:12", "private-graph:20", "mug88_1", "2-Insertions_3", "1-FullIns_3", "myciel3")
 """Generated kinds, and DIMACS graphs with one colour too few."""
 COLOUR_COUNT = 3
-WAIVED_SHARE = 0.8
-"""In a refutation where textbook ABT shows more than this, the default may show more than it does."""
 
 
 class Disclosure(NamedTuple):
@@ -104,9 +102,8 @@ def measure_workload(seed_count: int, cpu_limit_s: float, name: str) -> tuple[st
         minimum, mean, whole = map(fmean, columns)
         results.append(Disclosure(all(is_decided), minimum, mean, whole, sum(unrecorded_counts)))
     default, textbook = results
-    is_waived = is_contradictory(name.partition(":")[0]) and textbook.mean_share > WAIVED_SHARE
     failures = [f"{name}: {default.unrecorded_count} records lack a channel"] * bool(default.unrecorded_count)
-    if textbook.is_decided and default.mean_share > textbook.mean_share and not is_waived:
+    if textbook.is_decided and default.mean_share > textbook.mean_share:
         failures.append(f"{name}: {default.mean_share:.1%} is above textbook ABT's {textbook.mean_share:.1%}")
     columns_text = (f"{default.minimum_share:.0%}", default.format_shares(), textbook.format_shares())
     return f"| {format_name(name)} | {' | '.join(columns_text)} |", failures

@@ -99,7 +99,18 @@ def assert_claims_hold(network, claims):
             assert not any(map(solver.solve, iterate_violations(claim, claim_slots, by_alias)))
 
 
-@pytest.mark.parametrize("build_instance", COUNTABLE_BUILDERS + TRANSLATABLE_BUILDERS)
+NOT_COUNTED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="counting on held values does not refute this clique"
+)
+
+
+@pytest.mark.parametrize(
+    "build_instance",
+    [
+        each if each in COUNTABLE_BUILDERS + TRANSLATABLE_BUILDERS else pytest.param(each, marks=NOT_COUNTED)
+        for each in OVERFULL_BUILDERS
+    ],
+)
 def test_overfull_clique_is_refuted_by_counting_and_passes_the_audit(build_instance):
     network = SearchNetwork(build_documents(*build_instance(12, Random(1)))).start()
     assert network.run(30) == "unsatisfiable"

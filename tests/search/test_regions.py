@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace as replace_fields
 
 from chanmesh.model.rules import MaxDistinct
+from chanmesh.search.engine import SearchEngine
 from chanmesh.search.local_search.population import Population
 from chanmesh.search.options import LaneOptions, RegionOptions, SchedulerOptions, SearchOptions, SpaceOptions
 from chanmesh.wire.search import RegionItem
@@ -136,6 +137,28 @@ def test_lane_values_reach_only_neighbours_and_are_reported():
             received[sender, receiver, item.cell].update(item.channels)
     assert max(map(len, received.values())) > 2
     assert all(channels <= network.shown[key] for key, channels in received.items())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one item can show several new channels")
+def test_lane_values_grow_one_channel_at_a_time(monkeypatch):
+    received, new_counts = defaultdict(set), []
+    set_view, receive = SearchEngine.set_view, SearchEngine.receive
+
+    def record_view(engine, sender, view):
+        for cell, channel in (view or {}).items():
+            received[engine, sender, cell].add(channel)
+        set_view(engine, sender, view)
+
+    def record_lane_values(engine, sender, priority, items):
+        for item in (each for each in items if isinstance(each, LaneValues)):
+            new_counts.append(len(set(item.channels) - received[engine, sender, item.cell]))
+            received[engine, sender, item.cell].update(item.channels)
+        receive(engine, sender, priority, items)
+
+    monkeypatch.setattr(SearchEngine, "set_view", record_view)
+    monkeypatch.setattr(SearchEngine, "receive", record_lane_values)
+    solve_by_region(build_documents(*build_queen_graph()))
+    assert max(new_counts) == 1
 
 
 def test_a_link_that_has_earned_nothing_sees_one_lane_value():

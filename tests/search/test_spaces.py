@@ -51,7 +51,7 @@ def pass_through_encoding(sender, receiver, items):
 @pytest.mark.parametrize("build_instance", [build_near_clique, build_cycle])
 def test_every_step_passes_the_audit_while_agents_lose_their_state(build_instance):
     totals = Counter()
-    for seed in range(80 if build_instance is build_cycle else 30):
+    for seed in range(240 if build_instance is build_cycle else 30):
         random = Random(seed)
         network = SearchNetwork(build_instance(random), SPACES_ALONE, seed).start()
         network.on_frame = pass_through_encoding
@@ -61,7 +61,7 @@ def test_every_step_passes_the_audit_while_agents_lose_their_state(build_instanc
         assert_central_verdict(network, timeout_s=30)
         check_derivations(network)
         totals["nogoods"] += network.get_total("space_nogood_count")
-    assert totals["nogoods"] > 200
+    assert totals["nogoods"] > 500
 
 
 def test_the_audit_rejects_a_step_that_lacks_a_literal():
@@ -175,8 +175,7 @@ def test_a_non_neighbour_gets_only_codes_that_its_nogoods_name():
     assert any(sent.values()) and not any(codes & ~named[key] for key, codes in sent.items())
 
 
-def test_a_follower_decodes_about_the_same_share_of_its_literals_as_under_plain_backtracking():
-    """Over 16 seeds both means are 0.70, and one seed has a standard deviation of 0.025."""
+def test_a_follower_decodes_no_larger_share_of_its_literals_than_under_plain_backtracking():
     shares = []
     for options in (SPACES, BACKTRACKING_ONLY):
         observers = [
@@ -184,7 +183,7 @@ def test_a_follower_decodes_about_the_same_share_of_its_literals_as_under_plain_
         ]
         assert [observer.run(600) for observer in observers] == ["unsatisfiable"] * 8
         shares.append(sum(observer.compute_decoded_share() for observer in observers) / 8)
-    assert 0 < shares[0] <= shares[1] + 0.03
+    assert 0 < shares[0] <= shares[1]
 
 
 def test_an_invited_cell_without_dead_ends_shows_one_value():

@@ -13,9 +13,10 @@ from chanmesh.search.options import SearchOptions
 from chanmesh.testing.simulator.disclosure import AMBIGUOUS_SOURCE, DisclosureDecoder
 from chanmesh.testing.simulator.instances import InstanceGenerator
 from chanmesh.testing.simulator.scenario import ScenarioOptions, ScenarioRun
-from chanmesh.testing.workloads.changes import generate_changes
+from chanmesh.testing.workloads.changes import apply_changes, generate_changes
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.generate import generate_scenario, generate_workload
+from chanmesh.testing.workloads.regions.kinds import generate_embedding
 from tests.simulator.test_privacy import EAGER_SEARCH
 
 CANARIES = [203, 217, 228, 241, 259, 266, 274, 291]
@@ -45,6 +46,13 @@ def test_default_search_reveals_no_more_than_textbook_abt(kind):
 def test_default_search_reveals_no_more_than_textbook_abt_at_the_phase_transition():
     generators = [InstanceGenerator(Random(seed), is_colouring=seed % 10 == 0) for seed in range(60)]
     scenarios = [list(map(parse_document, generator.documents.values())) for generator in generators]
+    assert compute_mean_share(scenarios, None) <= compute_mean_share(scenarios, SearchOptions.textbook())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="concurrent searches try further values")
+def test_small_refutation_reveals_no_more_than_textbook_abt():
+    workload, changes = generate_embedding("private-tables", None, 1, span=5)
+    scenarios = [apply_changes(workload.documents, changes)]
     assert compute_mean_share(scenarios, None) <= compute_mean_share(scenarios, SearchOptions.textbook())
 
 
