@@ -84,3 +84,36 @@ def test_checker_accepts_exactly_the_implied_nogoods(
         used_keys = checker.find_core(set()) if is_valid else entries
         assert is_valid == is_implied(document, conclusion, [entries[key] for key in used_keys]), seed
     assert min(verdicts.count(True), verdicts.count(False)) > 30
+
+
+def test_step_uses_no_entry_or_conclusion_of_an_earlier_step(monkeypatch):
+    """An audit checks all steps with one checker, whose formula keeps their clauses."""
+    monkeypatch.setattr(step_formula, "MINISAT_TIMEOUT_COUNT", 1)
+    verdicts = []
+    for seed in range(60):
+        random = Random(seed)
+        monkeypatch.setattr(derivation_step, "MAX_ENCODING_COST", random.choice([0, 150, 10**6]))
+        monkeypatch.setattr(derivation_step, "MAX_CLAUSE_COUNT", random.choice([0, 200, 10**6]))
+        monkeypatch.setattr(step_formula, "MAX_DIRECT_CHANNEL_COUNT", random.choice([1, 3, 128]))
+        monkeypatch.setattr(step_entry, "BATCH_SIZE", random.choice([1, 2, 64]))
+        document, constraint = to_builtins(draw_document(random, max_rule_count=4)), draw_constraint(random)
+        checker, own_cell = StepChecker(document), min(constraint["cells"])
+        checker.add_constraint("k", own_cell, PEER_CELL, constraint, constraint["cells"][0] == own_cell)
+        entries = {"k": constraint} | {("rule", name): rule for name, rule in document["rules"].items()}
+        for index in range(3):
+            entries[index] = draw_nogood(random, 2)
+            checker.add_premise(index, [entries[index]])
+        for index in range(8):
+            if index == 4 and seed % 2:
+                checker._formula.record_timeout()
+            keys, is_count = [key for key in entries if random.random() < 0.5], random.random() < 0.3
+            conclusions = [draw_nogood(random, random.randint(0, 2)) for _ in range(1 + is_count)]
+            checker.start_step(conclusions, keys, is_count)
+            while (is_valid := checker.continue_step()) is None:
+                pass
+            verdicts.append(is_valid)
+            used_keys = checker.find_core(set()) if is_valid else keys
+            used = [entries[key] for key in used_keys]
+            assert set(used_keys) <= set(keys), seed
+            assert is_valid == all(is_implied(document, each, used) for each in conclusions), seed
+    assert min(verdicts.count(True), verdicts.count(False)) > 100

@@ -1,0 +1,37 @@
+# The tests and checkers that changed for 0.6.0
+
+Each change was read by a language model that did not write it. The corrections below are that model's, and had no further reader.
+
+## Verdicts
+
+| Commit | Was the old check wrong? | The new check |
+| --- | --- | --- |
+| cba5c1e | Yes. P12 asks the neighbour to list a deferred link. | Was too wide: a stranger's deferral excused a listing too. Both checkers now require that the listing member names the deferring one (`test_listing_checkers.py`). Three other tests fail without the fingerprint alone. |
+| 5717c5a | Yes. A5 refuses a patch after lost revisions. | The same assertions. |
+| 625ad8d | Yes | Stricter. The dropped exemption of the history check needed a full disk and a lost registry in one run, which no fault plan of `make test` has. |
+| 547fe75 | No check changed. | The seeded bug needs both safeguards removed. No test of `tests/core` fails without `find_failing_alone` alone. |
+| 82cd14d | Yes. P11 lists what binds. | As strict: still an exact comparison. |
+| c041f0b, 28b9b32 | Yes. Any accepted terms bound. | Stricter with intact disks. After a lost disk it took a constraint's history from the agent, so it followed an agent that forgot or revived terms. `regained_terms.py` now checks that history against the saves and epochs, and finds a seeded bug of each kind. After a lost registry too, it is only required that the terms were once submitted. |
+| adf83cb | Yes | Stricter: it also asserts that undeclared terms do not bind. |
+| d081558 | It was incomplete. | Stricter, and independent of the agent. |
+| ecda19f | Yes. By C1 and C3, exit code 4 is a saved change. | As strict. |
+| e47069e | Yes, once a build supports two levels. | As strict. |
+| 0876090 | No, but its work was unbounded. | No unsound step was found. By reading, each added clause follows from its entry, and both halves of a split are checked. A new test reuses one checker for steps with different entries, under both solvers. With 3,000 seeds, its 24,000 verdicts and cores agreed with an enumeration. The changes of `counting_step.py` were only read. |
+| 1f2cd9d | Yes. `leave` with a replaced key reported success. | Stricter. |
+| 0bd4eb4 (`wire_audit.py`) | No check changed. | `LinkReport` holds operator names and digests under a link's key, which V4 allows. |
+| 43e91a5, 93204e4 and the test doubles | No assertion was removed. | Stricter, or the same. |
+
+## Checks that had been loosened before 0.5.0
+
+| Commits | Now | Result |
+| --- | --- | --- |
+| b190adf | All 14 cliques are counted again. | Six get no verdict in 30 simulated seconds, and are expected failures. |
+| 7d4b1bc | The audit test needs 500 nogoods again. | Its 80 cycles gave 278, so it runs those and 160 more. |
+| 8f47059 | Message loss returns after the one save. | No failure. |
+| 2c2d346, 4406ac5 | The store's rows alone say whether a document is lost. | No failure. The oracle still takes a restored member on a withdrawn channel for lost, which `test_restored_rules.py` shows as an expected failure. P6 allows `blocked` where only the lost list refutes a change. |
+| 19eb86e, 0d328e2 | In the simulator, a failover excuses a listed non-member only after the member's own restart or save (O15). | No failure. The rest is the expected failure in `test_handover.py`, and both checkers still excuse it. The harness revokes names only after it has judged snapshots that have them. |
+| bdffa1c | `test_partial_files.py` replaces disks from files without consent, and judges by the lost documents. | It passes, and fails if consent is not regained. The seeds still supply whole files, and excuse consent that an unmarked old disk drops. |
+| 470744a, afe1e29 | A follower decodes no more than under backtracking, without slack. | It passes narrowly: 0.698 against 0.703. |
+| a622f43, 6a2f8be | The disclosure benchmark has no waiver. | It exits with 1: `private-sites` shows 92% against 89%, and `private-tables` 93% against 86%. The latter is an expected failure. |
+| 3bc28b9 | A lane item may show one new channel again. | One shows two, which is an expected failure. The test of the spaces before their fallback was not restored, because that delay no longer exists. |
+| 98fe8db | Unchanged | The 28 seeds' faults were never recorded. |
