@@ -155,7 +155,7 @@ class RegistryRecovery:
             registry.update_unconfirmed(operator, peers)
             entry = registry.open_entry(operator)
             entry.unknown_epoch = session.unchecked_epoch
-            entry.confirmed_epochs = dict.fromkeys(peers, entry.epoch)
+            entry.confirmed_epochs = dict.fromkeys(sorted(peers), entry.epoch)
             if operator not in self._released:
                 entry.listed_epoch = max(entry.unknown_epoch, self._first_epoch, registry.header.base_epoch)
         joined = {
