@@ -17,9 +17,10 @@ Each change was read by a language model that did not write it. The corrections 
 | ecda19f | Yes. By C1 and C3, exit code 4 is a saved change. | As strict. |
 | e47069e | Yes, once a build supports two levels. | As strict. |
 | 0876090 | No, but its work was unbounded. | No unsound step was found. By reading, each added clause follows from its entry, and both halves of a split are checked. A new test reuses one checker for steps with different entries, under both solvers. With 3,000 seeds, its 24,000 verdicts and cores agreed with an enumeration. The changes of `counting_step.py` were only read. |
+| c261d07 | It adds an inference to the audit. | Sound by reading: only the last goal assumes a usage bound, and the goals that justify it do not. |
 | 1f2cd9d | Yes. `leave` with a replaced key reported success. | Stricter. |
 | 0bd4eb4 (`wire_audit.py`) | No check changed. | `LinkReport` holds operator names and digests under a link's key, which V4 allows. |
-| 43e91a5, 93204e4 and the test doubles | No assertion was removed. | Stricter, or the same. |
+| 216e475, 43e91a5, 93204e4, e77c883 and the test doubles | No assertion was removed. | Stricter, or the same. |
 
 ## Checks that had been loosened before 0.5.0
 
@@ -35,3 +36,6 @@ Each change was read by a language model that did not write it. The corrections 
 | a622f43, 6a2f8be | The disclosure benchmark has no waiver. | It exits with 1: `private-sites` shows 92% against 89%, and `private-tables` 93% against 86%. The latter is an expected failure. |
 | 3bc28b9 | A lane item may show one new channel again. | One shows two, which is an expected failure. The test of the spaces before their fallback was not restored, because that delay no longer exists. |
 | 98fe8db | Unchanged | The 28 seeds' faults were never recorded. |
+
+"No failure" is from 300 loss seeds and 200 fault seeds with these checkers. A draft of `regained_terms.py` failed loss seeds 9700001311 and 9700001543
+of another 3,000 seeds, because it confused equal revisions of two disks. Both are among the 300.
