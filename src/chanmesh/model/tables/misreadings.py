@@ -29,11 +29,21 @@ _SUBTOTAL_NAME = re.compile(
 _CONVERTED_NAME = re.compile(
     rf"\d([.,]\d+)?E\+\d\d|\d\d?-({MONTHS})|({MONTHS})-\d\d|\d{{4}}-\d\d-\d\d 00:00:00", re.IGNORECASE
 )
+_TITLE_LABELS = {*COLUMNS, "version", "revision", "year", "date", "page"}
+_MAX_FREQUENCY_RATIO = 4
 _FRACTION = re.compile(r"[0-9]\.0*[1-9]")
 _DIGIT_GROUP = re.compile(r"[0-9.]+ ?([kmg]?hz)?", re.IGNORECASE)
 
 
-def _is_continuation(header: Header, values: Sequence[str], index: int) -> bool:
+def _is_band_name(channels: str, note: str) -> bool:
+    """Return whether the unit of `note` cannot be that of `channels` too, as for "1-5" and "900 MHz"."""
+    if has_unit(channels) or "." in channels or not has_unit(note):
+        return False
+    numbers = [list(map(int, re.findall("[0-9]{1,18}", text))) for text in (channels, note)]
+    return all(numbers) and numbers[1][0] > _MAX_FREQUENCY_RATIO * max(numbers[0])
+
+
+def _is_continuation(header: Header, values: Sequence[str], index: int, delimiter: str) -> bool:
     """Return whether the value after `values[index]` may be a part of it."""
     value, has_surplus = values[index + 1], len(values) > len(header.columns)
     column, following = header.columns[index : index + 2]
@@ -41,8 +51,9 @@ def _is_continuation(header: Header, values: Sequence[str], index: int) -> bool:
     is_frequency = has_unit(values[index] + value) or bool(header.units.keys() & {column, "channels"})
     if column in ("channels", "preferred", "tuples"):
         is_item = is_numeric_text(value) and (is_frequency or not _FRACTION.search(value))
+        is_item = is_item and (bool(header.units) or not _is_band_name(values[index], value))
         return (has_surplus and value[0].isdigit()) or ((has_surplus or is_text) and is_item)
-    if column in ("distance", "current", "locked"):
+    if column in ("distance", "current", "locked") and delimiter == ",":
         return is_text and (is_frequency or has_surplus) and bool(_DIGIT_GROUP.fullmatch(value))
     return column in ("cells", "shared_with") and has_surplus and is_text
 
@@ -58,8 +69,8 @@ def check_split_values(header: Header, values: Sequence[str], delimiter: str) ->
     """An unquoted "1-5,9" continues in the next column, where it can be a valid value."""
     columns = header.columns
     for index, (first, second) in enumerate(pairwise(values[: len(columns)])):
-        may_be_split = first and second and delimiter not in first
-        if may_be_split and _is_continuation(header, values, index):
+        may_be_split = first and second and delimiter not in f"\t{first}"
+        if may_be_split and _is_continuation(header, values, index, delimiter):
             name = f"column {index + 2}" if columns[index + 1] in ("", IGNORED) else columns[index + 1]
             raise _create_split_error(name, second, columns[index])
 
@@ -67,7 +78,7 @@ def check_split_values(header: Header, values: Sequence[str], delimiter: str) ->
 def find_note_after_cells(columns: Sequence[str], values: Sequence[str], delimiter: str) -> str:
     """Return the note that an unquoted list of a rule's cells would continue in, or ""."""
     for (column, names), (following, note) in pairwise(zip(columns, values, strict=False)):
-        if (column, following) == ("cells", NOTES) and delimiter not in names:
+        if (column, following) == ("cells", NOTES) and delimiter not in f"\t{names}":
             return note
     return ""
 
@@ -81,6 +92,7 @@ def check_note_after_cells(note: str, listed: Container[str], cells: Collection[
 def _is_entry(header: Header, values: Sequence[str]) -> bool:
     fields = dict(zip(header.columns, values, strict=False))
     is_complete = all(map(fields.get, COLUMNS[header.section][0]))
+    is_complete = is_complete and normalize_keyword(values[0]) not in _TITLE_LABELS
     numbers = (fields.get(column, "") for column in ("channels", "distance", "count", "tuples"))
     has_type = normalize_keyword(fields.get("type", "")) in RULE_TYPES and sum(map(bool, values)) > 2
     return has_type or (is_complete and any(map(is_numeric_text, numbers)))
@@ -122,7 +134,8 @@ def check_converted_names(fields: Mapping[str, str]) -> None:
     """A spreadsheet saves distinct long numbers as one "4.60001E+14", and the name "1-2" as "02-Jan"."""
     for column in ("cell", "rule", "constraint", "neighbour", "neighbour_cell"):
         name = fields.get(column, "")
-        if _CONVERTED_NAME.fullmatch(name) and not isinstance(name, EscapedText):
+        is_typed = isinstance(name, EscapedText) or re.search("[A-Z]{3}", name)  # No date is in capitals.
+        if _CONVERTED_NAME.fullmatch(name) and not is_typed:
             raise InputError(
                 f"{column} is {name!r}: the spreadsheet seems to have converted a name to scientific "
                 f"notation or a date; format the column as text and retype it, or write '{name} for that name"
