@@ -363,3 +363,97 @@ def test_retuning_that_the_agent_cannot_store_ends_enforcement(alder, birch, mon
             retune_neighbour(birch)
             wait_for_event(is_enforced=False, status="unconfirmed", assignment={"x": 1})
         wait_for_event(is_enforced=True, assignment={"x": 2})
+
+
+def run_once(operator, is_failing=False):
+    command = f"{COMMAND}; exit {int(is_failing)}"
+    operator.run_command(f"watch --state watch.json --exec '{command}' --count 1", exit_code=int(is_failing))
+
+
+@pytest.mark.parametrize("is_failing", [False, True])
+def test_replay_never_gets_the_frequencies_of_a_later_plan(live, alder, is_failing):
+    def set_origin(origin_hz):
+        plan = publish_plan(live, origin_hz, is_forced=True)
+        poll_until(lambda: alder.host.runners["alder"].band_plan.plan == plan)
+
+    set_origin(1000)
+    run_once(alder, is_failing)
+    set_channel(alder, "x", 4)
+    set_origin(2000)
+    set_channel(alder, "x", 5)
+    with run_watch(alder):
+        wait_for_event(assignment={"x": 5}, is_latest=True)
+    assert [event["frequencies_hz"]["x"] for event in read_events()] == [1100] * (1 + is_failing) + [2500]
+
+
+def test_replay_moves_no_cell_outside_the_plan(live, alder):
+    run_once(alder)
+    for channel in (40, 4, 5):
+        set_channel(alder, "x", channel)
+    publish_plan(live, 1000, is_forced=True)
+    poll_until(lambda: alder.host.runners["alder"].band_plan.plan)
+    with run_watch(alder):
+        wait_for_event(assignment={"x": 5}, is_latest=True)
+    assert [event["assignment"]["x"] for event in read_events() if event["changes"]] == [1, 4, 5]
+
+
+@pytest.fixture
+def failed_replay(alder):
+    """x has moved from 1 to 4, 5 and 6, and the run for 4 has failed."""
+    run_once(alder)
+    for channel in (4, 5, 6):
+        set_channel(alder, "x", channel)
+    run_once(alder, is_failing=True)
+
+
+def test_unconfirmed_run_has_the_last_known_channels(live, alder, failed_replay):
+    live.run_coroutine(live.cooperative.stop_replica())
+    alder.run_command("add constraint far x birch/y --distance 2")
+    with run_watch(alder):
+        assert wait_for_event(status="unconfirmed", is_latest=True)["assignment"] == {"x": 6}
+        live.run_coroutine(live.cooperative.start_replica())
+        wait_for_event(status="solved", is_latest=True)
+    assert [event["assignment"]["x"] for event in read_events() if event["changes"]] == [1, 4, 4, 6]
+
+
+def test_catch_up_that_a_lost_store_interrupts_is_not_latest(alder, failed_replay):
+    delete_store(alder)
+    alder.start_agent(is_connected=False)
+    with run_watch(alder):
+        assert not wait_for_event(status="unconfirmed")["is_latest"]
+
+
+@pytest.mark.parametrize("is_store_lost", [False, True])
+def test_failed_revoked_run_is_repeated_after_a_readmission(live, alder, is_store_lost):
+    run_once(alder)
+    alder.run_command("leave --yes")
+    poll_until(lambda: alder.read_json("status")["state"] == "revoked")
+    run_once(alder, is_failing=True)
+    if is_store_lost:
+        delete_store(alder)
+    else:
+        alder.stop_agent()
+    join_again(live, alder, is_replacement=True)
+    alder.start_agent(is_connected=not is_store_lost)
+    with run_watch(alder):
+        poll_until(lambda: read_events()[2:], TIMEOUT_S)
+        if not is_store_lost:
+            wait_for_event(status="solved", assignment={"x": 1}, is_latest=True)
+    _, failed, repeated, *later = read_events()
+    assert failed["status"] == "revoked" and repeated | {"is_latest": True} == failed
+    assert bool(later) != is_store_lost
+
+
+def test_readmitted_operator_without_channels_gets_no_replay(live, alder, birch):
+    run_once(alder)
+    for channel in (4, 5):
+        set_channel(alder, "x", channel)
+    alder.run_command("leave --yes")
+    alder.stop_agent()
+    birch.run_command("patch - --wait", stdin='{"cells": {"y": {"channels": [5]}}}')
+    join_again(live, alder, is_replacement=True)
+    alder.start_agent()
+    poll_until(lambda: alder.read_json("status")["state"] == "refuted", TIMEOUT_S)
+    with run_watch(alder):
+        wait_for_event(status="revoked")
+    assert [event["assignment"] for event in read_events()] == [{"x": 1}, {}]

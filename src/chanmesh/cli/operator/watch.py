@@ -48,33 +48,64 @@ class _Delivery:
     async def deliver_result(self, result: Result, plan: BandPlan | None) -> None:
         new = build_state(result, plan)
         changes = compare_assignments(self.state.assignment, new.assignment)
-        await self._deliver_state(new, result, changes=changes, status=result.status)
+        fields = {"reason": "no epoch could be confirmed"} if result.status == "unconfirmed" else {}
+        await self._deliver_state(new, result, changes=changes, status=result.status, **fields)
 
-    async def deliver_loss(self, loss: Loss, plan: BandPlan | None) -> None:
-        """Withdraw the channels of an operator that is out of force, and otherwise only their enforcement."""
-        state = self.state
-        last = build_state(state.undelivered, plan) if state.undelivered else state
-        status, assignment = ("revoked", {}) if loss.is_removed else ("unconfirmed", last.assignment)
-        if loss.is_removed:
-            told = self.told_assignment
-            state = self.state = replace(
-                state, epoch=last.epoch, assignment=told, undelivered=None, is_removed=True
-            )
+    async def deliver_removal(self, reason: str, plan: BandPlan | None, is_latest: bool = True) -> None:
+        """Withdraw the channels of an operator that is out of force."""
+        state, told = self.state, self.told_assignment
         new = WatchState(
             state.operator,
-            last.epoch,
-            assignment,
+            (state.undelivered or state).epoch,
+            {},
             is_enforced=False,
-            unenforced=last.unenforced if assignment else (),
-            frequencies_hz=compute_frequencies(assignment, plan),
-            is_removed=loss.is_removed,
+            is_latest=is_latest,
+            frequencies_hz=compute_frequencies({}, plan),
+            is_removed=True,
         )
-        changes = compare_assignments(state.assignment, assignment)
-        await self._deliver_state(new, state.undelivered, changes=changes, status=status, reason=loss.reason)
+        if not state.is_outdated_by(new):
+            return
+        self.state = replace(
+            state, epoch=new.epoch, assignment=told, is_removed=True, undelivered_removal=reason
+        )
+        changes = compare_assignments(told, {})
+        await self._deliver_state(new, None, changes=changes, status="revoked", reason=reason)
+
+    async def deliver_unconfirmed(self, loss: Loss, plan: BandPlan | None) -> None:
+        """End the enforcement of the newest channels that the agent or the state file has."""
+        state, known = self.state, loss.last_known
+        result = state.undelivered
+        epoch = (result or state).epoch
+        if known is None or known.epoch < epoch:
+            plan = plan and (state.band_plan or plan)  # The channels may predate `plan`.
+        elif known.epoch > epoch:
+            result = known
+        last = build_state(result, plan) if result else state
+        new = replace(
+            last,
+            is_enforced=False,
+            unenforced=state.unenforced if result and result.status == "unconfirmed" else last.unenforced,
+            is_latest=not last.is_replay,
+            frequencies_hz=compute_frequencies(last.assignment, plan),
+            band_plan=plan,
+        )
+        changes = compare_assignments(state.assignment, new.assignment)
+        await self._deliver_state(new, result, changes=changes, status="unconfirmed", reason=loss.reason)
+        if self.state.epoch < new.epoch:
+            self.set_state(replace(self.state, epoch=new.epoch))
+
+    def is_replay_outside_plan(self, result: Result, plan: BandPlan | None) -> bool:
+        """Return whether `result` is a replay that would move a cell onto a channel that `plan` lacks."""
+        if plan is None or result.latest_epoch is None:
+            return False
+        told = self.told_assignment if self.state.band_plan else {}  # Otherwise every frequency is new.
+        moves = (result.channels or {}).items() - told.items()
+        return not all(plan.has_channel(channel) for _, channel in moves)
 
     async def _deliver_state(self, new: WatchState, result: Result | None, **fields: object) -> None:
         if not self.state.is_outdated_by(new):
             return
+        new = replace(new, band_plan=new.band_plan or self.state.band_plan)
         with defer_signals():
             if self.command:
                 event = {
@@ -88,7 +119,9 @@ class _Delivery:
                 }
                 if new.frequencies_hz is not None:
                     event["frequencies_hz"] = new.frequencies_hz
-                self.set_state(replace(self.state, is_latest=False, undelivered=result))
+                self.set_state(
+                    replace(self.state, is_latest=False, undelivered=result, band_plan=new.band_plan)
+                )
                 await run_command(self.command, event, self.lock_descriptor)
             self.set_state(new)
 
@@ -134,7 +167,9 @@ async def watch_command(
         delivery = _Delivery(initial, command, state_path, lock_descriptor)
         if stored is None:
             delivery.set_state(initial)
-        feed = Feed(client, 0 if initial.is_removed else initial.epoch, initial.undelivered)
+        feed = Feed(
+            client, 0 if initial.is_removed else initial.epoch, initial.undelivered, initial.band_plan
+        )
         return await _follow_feed(feed, delivery, result_count, is_unfiltered, is_json)
 
 
@@ -145,17 +180,24 @@ async def _follow_feed(
     previous: Result | None = None
     previous_loss: Loss | None = None
     async for result, loss, plan in feed.iterate_observations():
+        if (reason := delivery.state.undelivered_removal) is not None:
+            await delivery.deliver_removal(reason, plan, is_latest=loss is not None)
         # A newcomer's results have no channels either.
         if loss is not None and (result is None or delivery.told_assignment):
             if loss != previous_loss:
                 summary = "No channels are in force" if loss.is_removed else "No channels can be confirmed"
                 output.print_line(f"{summary}: {loss.reason}", is_error=True)
-            if loss.is_removed or delivery.told_assignment:
-                await delivery.deliver_loss(loss, plan)
+            if loss.is_removed:
+                await delivery.deliver_removal(loss.reason, plan)
+            elif delivery.told_assignment:
+                await delivery.deliver_unconfirmed(loss, plan)
+                feed.skip_epochs(delivery.state.epoch)
             if loss.is_removed and result is None and result_count:
                 return ExitCode.UNDECIDED
         previous_loss, state = loss, delivery.state
         if result is None or (result.status == "pending" and result.channels is None):
+            continue
+        if delivery.is_replay_outside_plan(result, plan):
             continue
         content = replace(result, epoch=0, latest_epoch=None, refuted_count=min(result.refuted_count, 1))
         is_due = result.channels is not None and state.is_outdated_by(build_state(result, plan))

@@ -7,7 +7,7 @@ shows them and costs the coordinator nothing, so it is polled while a long poll 
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -37,6 +37,8 @@ class Loss(NamedTuple):
     reason: str
     is_removed: bool = False
     """The operator is out of force. Otherwise the channels that it was given stay in force."""
+    last_known: Result | None = None
+    """The channels of the last epoch that the agent has stored, if its store is complete."""
 
 
 class Observation(NamedTuple):
@@ -80,6 +82,12 @@ def _explain_failed_read(status: AgentStatus) -> Loss | None:
     return None
 
 
+def _build_last_known(status: AgentStatus) -> Result | None:
+    if (known := status.last_known) is None or status.lost_revisions is not None:
+        return None
+    return Result(status.operator, status.epoch, known.revision, "unconfirmed", in_force=known)
+
+
 def _mark_pending(result: Result, status: AgentStatus) -> Result:
     """A replay has the status of its epoch, which says nothing about a revision that is pending now."""
     if not _is_pending(status) or result.latest_epoch is None or result.assignment is None:
@@ -103,7 +111,11 @@ def _mark_repeated(undelivered: Result, following: Result) -> Result:
 class Feed:
     """Gives `undelivered`, and then each change above its epoch or `after`, through any outage."""
 
-    def __init__(self, client: AgentClient, after: int, undelivered: Result | None) -> None:
+    def __init__(
+        self, client: AgentClient, after: int, undelivered: Result | None, plan: BandPlan | None
+    ) -> None:
+        """`plan` is the band plan of `undelivered`, or of the epoch `after`."""
+        self._plan = plan
         self._client = client
         self._after = undelivered.epoch if undelivered else after
         self._undelivered = undelivered
@@ -120,7 +132,8 @@ class Feed:
                 await asyncio.sleep(RETRY_INTERVAL_S)
         while True:
             if (loss := _find_loss(self._status)) is not None:
-                yield self._observe_loss(loss)
+                for observation in self._observe_loss(loss):
+                    yield observation
                 await self._wait_for_status_change()
                 continue
             try:
@@ -130,24 +143,55 @@ class Feed:
                 is_slow = isinstance(error, UndecidedError) and self._timeout_s < POLL_TIMEOUT_S / 2
                 self._timeout_s = self._timeout_s * 2 if is_slow else SHORT_POLL_TIMEOUT_S
                 if isinstance(error, UndecidedError) and (loss := _explain_failed_read(self._status)):
-                    yield self._observe_loss(loss)
+                    for observation in self._observe_loss(loss):
+                        yield observation
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
             status = self._status
             if result is None or _find_loss(status) is not None:
                 continue
-            if self._undelivered is not None:
-                repeated, self._undelivered = _mark_repeated(self._undelivered, result), None
-                yield Observation(_mark_pending(repeated, status), None, status.band_plan)
-            self._after = max(self._after, result.epoch)
+            for observation in self._repeat_undelivered(result):
+                yield observation
+            is_withdrawn = result.channels is not None and status.last_known is None
+            if result.latest_epoch is not None and (self._has_new_frequencies or is_withdrawn):
+                # The replay's frequencies are unknown, or no channels in force would follow it.
+                self._after = 0
+                continue
+            self._after, self._plan = max(self._after, result.epoch), status.band_plan or self._plan
             yield Observation(_mark_pending(result, status), _find_loss(status, result), status.band_plan)
 
-    def _observe_loss(self, loss: Loss) -> Observation:
-        """Its delivery supersedes `undelivered`. Nothing from before a removal is replayed after it."""
+    @property
+    def _has_new_frequencies(self) -> bool:
+        """The unit or the origin has changed since the last result. The agent does not record when."""
+        plan = self._status.band_plan
+        return plan is not None and self._plan is not None and not plan.has_same_frequencies(self._plan)
+
+    def _repeat_undelivered(self, following: Result) -> Iterator[Observation]:
+        if self._undelivered is None:
+            return
+        repeated, plan = _mark_repeated(self._undelivered, following), self._status.band_plan
+        if self._has_new_frequencies or (plan is not None and self._plan is None):
+            repeated, plan = (
+                replace(repeated, latest_epoch=repeated.latest_epoch or following.epoch),
+                self._plan,
+            )
+        self._undelivered = None
+        yield Observation(_mark_pending(repeated, self._status), None, plan)
+
+    def _observe_loss(self, loss: Loss) -> Iterator[Observation]:
+        """Its delivery supersedes `undelivered`, unless the agent knows of later channels."""
+        known = None if loss.is_removed else _build_last_known(self._status)
+        failed = self._undelivered
+        if known and failed and known.epoch > failed.epoch and known.channels != failed.channels:
+            yield from self._repeat_undelivered(known)
         self._undelivered = None
         if loss.is_removed:
-            self._after = 0
-        return Observation(None, loss, self._status.band_plan)
+            self._after = 0  # Nothing from before a removal is replayed after it.
+        yield Observation(None, loss._replace(last_known=known), self._status.band_plan)
+
+    def skip_epochs(self, last_epoch: int) -> None:
+        """Replay nothing up to `last_epoch`."""
+        self._after = self._after and max(self._after, last_epoch)
 
     async def _read_result(self) -> Result | None:
         """Return the next result, or None if the status changes first. A new result has a newer status."""

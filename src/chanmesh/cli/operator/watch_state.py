@@ -27,6 +27,12 @@ class WatchState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A later result, whose run has started and has not succeeded."""
     is_removed: bool = False
     """The operator was out of force, so the changes before that are not replayed."""
+    undelivered_removal: str | None = None
+    """The reason of a `revoked` run that has started and has not succeeded."""
+    is_replay: bool = False
+    """The agent had a later change than `epoch`."""
+    band_plan: BandPlan | None = None
+    """The plan of the last run that started with one."""
 
     def is_outdated_by(self, new: "WatchState") -> bool:
         """Return whether the command has to run for `new`. Removing the band plan changes no frequency."""
@@ -36,6 +42,7 @@ class WatchState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             or new.frequencies_hz not in (None, self.frequencies_hz)
             or (new.is_latest and not self.is_latest)
             or self.undelivered is not None
+            or self.undelivered_removal is not None
         )
 
 
@@ -55,6 +62,8 @@ def build_state(result: Result, plan: BandPlan | None) -> WatchState:
         unenforced=(*result.unbound, *result.excluded, *(f"{peer}/*" for peer in result.unverified)),
         is_latest=result.latest_epoch is None,
         frequencies_hz=compute_frequencies(assignment, plan),
+        is_replay=result.latest_epoch is not None,
+        band_plan=plan,
     )
 
 

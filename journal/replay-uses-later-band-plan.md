@@ -1,0 +1,16 @@
+# A catch-up converted old channels with a later band plan
+
+Found by the `clients3` tester (a model).
+
+**Symptom.** After a change of the unit, a replay gave the radios 225 MHz as `solved`, in a band of 450 to 451 MHz.
+
+**Cause.** Every replay was paired with the present plan. The agent's history does not record an epoch's plan.
+
+**Fix.** The state file has the plan of the last run. If the unit or the origin differs, a failed run is repeated under
+its own plan, and the latest result follows at once. No other replay moves a cell outside the present plan.
+
+**Cost.** Those replays are skipped. If the numbering changes and changes back while `watch` is stopped, only the check
+against the present bands applies.
+
+**Test.** In `tests/product/test_watch.py`: `test_replay_never_gets_the_frequencies_of_a_later_plan`,
+`test_replay_moves_no_cell_outside_the_plan`.

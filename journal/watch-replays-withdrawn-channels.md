@@ -1,0 +1,15 @@
+# A catch-up replayed the channels of an operator that had none in force
+
+Found by the `clients3` tester (a model), as a lead.
+
+**Symptom.** `watch` was stopped during a `leave` and a readmission whose document was refuted. It then replayed a
+channel that a neighbour had taken, before the `revoked` run.
+
+**Cause.** Only a removal that `watch` had seen ended the replay of the history.
+
+**Fix.** No channels are replayed while the agent has none in force. Once it has regained some, the history is replayed
+as in any catch-up, which ends on them.
+
+**Cost.** Those replays are skipped.
+
+**Test.** In `tests/product/test_watch.py`: `test_readmitted_operator_without_channels_gets_no_replay`.
