@@ -13,3 +13,5 @@ that was saved after that epoch replaces them. Revision numbers could not decide
 **Cost.** Such a document replaces the lost revision without a warning, as it would have if the registry had stayed lost. A patch and a restored store still report the loss.
 
 **Test.** `tests/core/test_superseded_revisions.py`.
+
+**Open.** A recovering registry can copy the lost disk's delayed report after it has named the replacement (9100006197). The last test shows it.

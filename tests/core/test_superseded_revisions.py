@@ -4,7 +4,8 @@ import pytest
 
 from chanmesh.core.leader.rows import RESTORED_KEY
 from chanmesh.model.parsing import parse_document
-from tests.core.cooperative import CONTRADICTION, create_document, create_pair
+from chanmesh.testing.simulator.store import SimulatedStore
+from tests.core.cooperative import CONTRADICTION, LEADER, create_document, create_pair
 
 
 def test_pruned_revision_that_an_old_registry_names_after_a_readmission_is_not_lost():
@@ -62,3 +63,30 @@ def test_whole_document_of_an_old_disk_supersedes_no_later_revision():
     cooperative.replace_registry(cooperative.cluster.registry | {RESTORED_KEY: b""})
     cooperative.start_agent("a")
     assert cooperative.agents["a"].agent.get_status().lost_revisions
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the agent asks for its document again")
+def test_replacement_supersedes_the_state_in_a_delayed_report_of_the_lost_disk():
+    cooperative = create_pair()
+    cooperative.replace_registry({RESTORED_KEY: b""})
+    assert cooperative.run_until(lambda: not cooperative.agents["a"].agent.is_ready, 5)
+    updates = cooperative.hold_messages(LEADER, "a")
+    assert cooperative.run_until(lambda: updates.deliveries, 5)
+    old_report = cooperative.hold_messages("a", LEADER)
+    updates.release()
+    assert cooperative.run_until(lambda: old_report.deliveries, 5)
+    old_report.discard()
+    driver = cooperative.agents["a"]
+    driver.crash(cooperative.cluster.random)
+    driver.store = SimulatedStore()
+    cooperative.clients.forget_saves("a")
+    driver.start()
+    document = save_document(cooperative)
+    for deliver, arguments in old_report.deliveries:
+        deliver(*arguments)
+    syncs = cooperative.hold_messages("a", LEADER)
+    cooperative.run_for(1)
+    syncs.release()
+    cooperative.run_for(20)
+    assert not driver.agent.get_status().lost_revisions
+    assert (driver.agent.in_force.revision, driver.agent.document) == (2, document)
