@@ -33,6 +33,10 @@ _MAX_SAMPLED_CELL_COUNT = 160
 """Of a separation that the problem keeps whole, the graph has the cells with the shortest lists."""
 
 
+def _count_rows(rule: BaseRule) -> int:
+    return len(rule.tuples) if isinstance(rule, Allowed | Forbidden) else 0
+
+
 class Vertex:
     """`cells` have the same channel, one of `channels`, in every solution."""
 
@@ -49,12 +53,23 @@ class Vertex:
         return not any(cell.arcs for cell in self.cells)
 
     def is_countable(self, constraints: Sequence[BaseRule] = ()) -> bool:
-        """Return whether a count over the rules and `constraints` of this vertex fits into one step."""
-        relations = [*constraints, *(rule for vertex in self.linked for rule, _, _ in vertex.rules)]
-        work = len(relations) * len(self.channels)
-        if len(self.linked) > 1 or any(isinstance(each, Allowed | Forbidden) for each in relations):
-            work = work * max(len(self.channels), 64) // 64  # Those compare all pairs of channels.
+        """Return whether a count by distances, over the rules and `constraints`, fits into one step.
+
+        For each channel, a table compares its rows, and a rule that is mapped through `linked` all channels.
+        """
+        channel_count, is_linked = len(self.channels), len(self.linked) > 1
+        comparison_counts = list(map(_count_rows, constraints)) + [
+            channel_count if is_linked and other.linked is not self.linked else _count_rows(rule)
+            for vertex in self.linked
+            for rule, _, other in vertex.rules
+        ]
+        work = channel_count * sum([max(min(each, channel_count), 64) for each in comparison_counts]) // 64
         return work <= MAX_COUNTING_WORK
+
+    def can_guess_slots(self, constraint_count: int = 0) -> bool:
+        """Return whether one step can compare all pairs of channels under each rule and constraint."""
+        relation_count = constraint_count + sum([len(vertex.rules) for vertex in self.linked])
+        return relation_count * len(self.channels) * max(len(self.channels), 64) // 64 <= MAX_COUNTING_WORK
 
     @cached_property
     def edges(self) -> "dict[Vertex, Edge]":

@@ -15,10 +15,12 @@ NO_FOOTPRINT = Footprint()
 """It occupies nothing, so its cell is left out."""
 
 
-def iterate_conjectures(channels: Sequence[int], edges: Sequence[Edge]) -> Iterator[list[Footprint]]:
+def iterate_conjectures(
+    channels: Sequence[int], edges: Sequence[Edge], has_slots: bool
+) -> Iterator[list[Footprint]]:
     """Yield distinct lists of the footprint of a vertex with `channels`, then one for each of `edges`."""
     seen: list[list[Footprint]] = []
-    for generator in (_guess_widths(edges), _guess_slots(channels, edges)):
+    for generator in (_guess_widths(edges), _guess_slots(channels, edges) if has_slots else ()):
         for footprints in generator:
             if footprints not in seen:
                 seen.append(footprints)

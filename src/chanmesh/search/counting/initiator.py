@@ -60,7 +60,8 @@ class CliqueCount:
         """Count with the same blocks for all members."""
         topology = yield from self._ask_topology(self._owners)
         edges = [edge for alias, edge in self._edges.items() if alias in topology]
-        tables = {edge.capacity: edge for edge in edges if edge.table_channels}
+        has_slots = self._vertex.can_guess_slots(sum([len(cell.arcs) for cell in self._vertex.cells]))
+        tables = {edge.capacity: edge for edge in edges if has_slots and edge.table_channels}
         guesses: list[Edge | int] = [*tables.values(), *self._list_distances(topology)]
         for guess in guesses:
             footprint = self._build_footprint(guess)

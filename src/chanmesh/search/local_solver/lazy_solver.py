@@ -10,7 +10,6 @@ channels, and then in the other. That depth-first search is finite, so the bound
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Collection, Generator, Iterable, Mapping, Sequence
-from math import isqrt
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -25,6 +24,8 @@ from chanmesh.search.problem import Cell, Clause, LocalProblem
 
 _MAX_CORE_COUNT = 256
 """The cached cores. One decision of backtracking repeats its earlier queries before it resumes the last."""
+_MAX_COUNTING_INTERVAL = 16
+"""In slices."""
 
 
 class _Exclusion(NamedTuple):
@@ -103,6 +104,7 @@ class _Query:
         self._core: dict[_Premise, None] = {}
         """The premises that refute the finished halves."""
         self._failure_counts = Counter[Cell]()
+        self._counted_cells: set[Cell] = set()
         self._allowed = {cell: cell.full_mask for cell in values}
         self._clause_cells: set[Cell] = set()
 
@@ -116,6 +118,13 @@ class _Query:
         self._values |= {
             each: each.initial_value for each in self._problem.cells.values() if each in edit.cells
         }
+
+    def take_failing_cell(self) -> Cell | None:
+        """Return the cell with the most failures, each at most once."""
+        cells = (cell for cell in self._failure_counts if cell not in self._counted_cells)
+        if (cell := max(cells, key=self._failure_counts.__getitem__, default=None)) is not None:
+            self._counted_cells.add(cell)
+        return cell
 
     def _split_mask(self, wide_mask: int) -> list[tuple[Cell, int]]:
         cells = self._problem.find_cells((wide_mask,))
@@ -324,13 +333,15 @@ class LazySolver:
         return self._query.run_search()
 
     def _add_lemmas(self, restrictions: Restrictions) -> None:
-        """Count after 4, 9, 16 and so on slices of a query, because a count can take as long as many."""
+        """Count after 4, 9, 16, 32, 48 and so on slices of a query: a count can take as long as many."""
         self._slice_count += 1
-        is_due = self._slice_count > 1 and isqrt(self._slice_count) ** 2 == self._slice_count
+        is_due = self._slice_count in (4, 9) or self._slice_count % _MAX_COUNTING_INTERVAL == 0
         if not (is_due and self._query and self._options.has_counting):
             return
         blocked = {cell: restrictions.get_cell(cell).blocked for cell in self._problem.cells.values()}
         self._counting = self._counting or LocalCounting(self._problem, self._options)
+        if (failing_cell := self._query.take_failing_cell()) is not None:
+            self._counting.prioritize_cell(failing_cell)
         for clauses, certificate in self._counting.find_lemmas(blocked):
             if certificate not in self._lemmas:
                 self._lemmas[certificate] = clauses

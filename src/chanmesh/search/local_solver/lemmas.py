@@ -47,6 +47,10 @@ class LocalCounting:
         self._roots = deque(root for root in self._roots if root.cells[0] not in cells)
         self._roots += sorted(vertices, key=lambda vertex: -len(vertex.rules) / (len(vertex.channels) or 1))
 
+    def prioritize_cell(self, cell: Cell) -> None:
+        """Make the vertex of `cell` the next one of `find_lemmas`."""
+        self._roots = deque(sorted(self._roots, key=lambda root: cell not in root.cells))
+
     def find_lemmas(self, blocked: Mapping[Cell, int]) -> list[Lemma]:
         """Search the next usage bound, and the cliques of the next vertex without the masks in `blocked`.
 
@@ -64,7 +68,9 @@ class LocalCounting:
         lists = [_list_allowed_channels(vertex, blocked) for vertex in vertices]
         lemmas: list[Lemma] = []
         work = 0
-        for footprints in iterate_conjectures(root.channels, list(root.edges.values())):
+        for footprints in iterate_conjectures(
+            root.channels, list(root.edges.values()), root.can_guess_slots()
+        ):
             if sum(map(compute_max_demand, footprints)) < compute_capacity(footprints[0], lists[0]):
                 continue
             if footprints[0].slots:
