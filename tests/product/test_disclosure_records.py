@@ -4,7 +4,8 @@ import json
 
 import pytest
 
-from tests.core.cooperative import CONTRADICTION
+from chanmesh.model.parsing import apply_patch
+from tests.core.cooperative import CONTRADICTION, Cooperative
 from tests.product.live import poll_until
 from tests.product.test_lost_disk import delete_store
 from tests.product.test_previews import ask_what_if
@@ -71,3 +72,13 @@ def test_recovery_does_not_renew_the_budget(live, recovery):
     poll_until(lambda: b.read_json("status")["neighbours"] == {"a": "online"})
     assert list_statuses(4, 5) == ["undecided"] * 2
     assert ("  3 of 8" if has_store else "at least 1 of 8") in a.run_command("get disclosure")
+
+
+def test_running_change_counts_its_own_list_and_the_channel_in_force():
+    cooperative = Cooperative(
+        {"operator": "a", "cells": CELLS}, {"operator": "b", "cells": {"y": {"channels": [1]}}}
+    )
+    core = cooperative.agents["a"].agent
+    core.save_document(apply_patch(core.document, {"cells": {"x": {"channels": [9]}}}))
+    disclosure = core.build_cell_disclosures()["x"]
+    assert (disclosure.channel_count, disclosure.shown) == (2, {"b": 1})

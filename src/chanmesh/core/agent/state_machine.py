@@ -290,11 +290,16 @@ class Agent:
         return {name: cell.shown for name, cell in self.build_cell_disclosures().items() if cell.shown}
 
     def build_cell_disclosures(self) -> dict[str, CellDisclosure]:
-        """Cover the cells and channels of both the saved revision and the one in force."""
-        log, channels = self._context.disclosure, dict[str, Collection[int]]()
-        for name, cell in chain(self.document.cells.items(), self.document_in_force.cells.items()):
+        """Cover the saved lists and the channels in force. A stopped change adds the lists in force."""
+        log, values = self._context.disclosure, self._committed.header.values
+        is_stopped = self._change.state not in (ChangeState.QUEUED, ChangeState.SEARCHING)
+        channels: dict[str, Collection[int]] = {
+            name: cell.channels for name, cell in self.document.cells.items()
+        }
+        for name, cell in self.document_in_force.cells.items():
             if channels.setdefault(name, cell.channels) != cell.channels:
-                channels[name] = {*channels[name], *cell.channels}
+                kept = (each for each in cell.channels if is_stopped or each == values.get(name))
+                channels[name] = {*channels[name], *kept}
         shown = log.count_channels(channels, self._committed.links)
         return {
             name: CellDisclosure(len(listed), shown.get(name, {}), log.lost_at is not None)
