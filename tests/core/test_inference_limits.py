@@ -1,0 +1,127 @@
+"""What a neighbour, another member or the coordinator can still infer, and what it can forge."""
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from chanmesh.core.agent.link.declarations import DeclarationIndex
+from chanmesh.core.agent.link.fingerprint import compute_fingerprint, hash_declarations
+from chanmesh.core.leader.rows import MemberRecord
+from chanmesh.model.parsing import parse_document
+from chanmesh.model.rules import Separation
+from chanmesh.search.options import SearchOptions
+from chanmesh.testing.simulator.recorder import decode_message
+from chanmesh.wire.peer import CopyReply
+from tests.core.cooperative import Cooperative, create_document, create_separation, create_star
+from tests.core.test_lost_consent import NAMING_DOCUMENT, replace_disk
+from tests.core.test_recovery_key import get_key
+from tests.search.correlation import Observer
+from tests.search.network import SearchNetwork
+from tests.search.scenarios import build_mycielski_graph
+
+CROWDED_LISTS = {
+    "a": [3, 4, 5, 7, 8, 9, 11, 13, 14, 15],
+    "b": [1, 4, 7, 10, 13, 14, 15, 16, 17, 19],
+    "c": [1, 4, 6, 8, 9, 12, 13, 15, 18, 19],
+    "d": [1, 4, 7, 8, 9, 11, 12, 13, 14, 19],
+    "e": [1, 4, 5, 8, 11, 12, 13, 16, 18, 19],
+    "f": [2, 4, 5, 6, 9, 11, 12, 14, 16, 18],
+    "g": [5, 7, 8, 9, 10, 14, 16, 17, 18, 19],
+    "h": [2, 3, 6, 7, 8, 9, 11, 12, 13, 16],
+}
+"""Eight cells barely fit these lists at distance 2 from each other."""
+
+
+def has_late_disclosure(channel):
+    """Return whether a blocked change with a cell on `channel` shows new channels in its minutes 2 to 6."""
+    names = "".join(CROWDED_LISTS)
+    documents = [
+        create_document(name, CROWDED_LISTS[name], names[:index])
+        | {"constraints": {peer: create_separation("x", f"{peer}/x", 2) for peer in names[index + 1 :]}}
+        for index, name in enumerate(names)
+    ]
+    documents[0]["constraints"]["z"] = create_separation("x", "z/x")
+    cooperative = Cooperative(create_document("z", [0], "a"), *documents)
+    cooperative.stop_agent("z")
+
+    def count_shown_channels():
+        rows = [row for name in names for row in cooperative.agents[name].agent.get_disclosure().values()]
+        return sum(count for row in rows for count in row.values())
+
+    constraints = {f"w{name}": create_separation("w", f"{name}/x", 2) for name in names[1:]}
+    constraints["y"] = create_separation("y", "z/x")
+    cells = {"y": {"channels": [0]}, "w": {"channels": [channel]}}
+    cooperative.patch_document("a", {"cells": cells, "constraints": constraints})
+    cooperative.run_for(60)
+    if cooperative.agents["a"].agent.get_status().state != "blocked":
+        return False
+    first_count = count_shown_channels()
+    for _ in range(5):
+        cooperative.run_for(60)
+        if count_shown_channels() > first_count:
+            return True
+    return False
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each relaxed attempt is a new random search")
+def test_blocked_change_shows_no_new_channels_after_its_first_minute():
+    assert not any(map(has_late_disclosure, range(1, 20)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="saved changes have no disclosure budget")
+def test_saved_changes_of_a_neighbour_do_not_show_it_a_whole_list():
+    channels, offset = [2, 3, 5, 8], {"type": "offset", "distance": 100}
+    cooperative = Cooperative(
+        create_document("a", channels) | {"accepted": {"b/k": offset | {"cells": ["x", "b/x"]}}},
+        create_document("b", [102]) | {"constraints": {"k": offset | {"cells": ["x", "a/x"]}}},
+    )
+    shown = set()
+    for channel in range(101, 110):
+        cooperative.set_channels("b", [channel])
+        cooperative.run_for(5)
+        shown.update(cooperative.agents["b"].agent.links["a"].peer.values)
+    assert shown != set(channels)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a literal's truth correlates with values")
+def test_follower_of_nogoods_decodes_no_channel_of_a_cell_that_is_not_shared_with_it():
+    observer = Observer(SearchNetwork(build_mycielski_graph(), SearchOptions()).start())
+    observer.run(600)
+    assert not observer.list_decoded()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recovery reads the names from the registry")
+def test_registry_does_not_hold_the_neighbours_of_a_member():
+    assert msgpack.encode(["a", "b", "c"]) not in create_star().cluster.registry.values()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all neighbours hold the fingerprint's one key")
+def test_key_of_a_neighbour_confirms_no_channel_that_is_shared_only_with_another():
+    document = create_document("a", [7], differs_from="b")
+    document["cells"]["y"] = {"channels": [40], "shared_with": ["c"]}
+    cooperative = Cooperative(document, create_document("b", [2], "a"), create_document("c", [3]))
+    key = get_key(cooperative, "c")
+    declarations = DeclarationIndex(parse_document(document), b"").declarations
+    digest = hash_declarations(key, declarations.items())
+    record = msgpack.decode(cooperative.cluster.registry["member/a"], type=MemberRecord)
+    guesses = {compute_fingerprint(key, digest, ["x", "y"], {"x": each, "y": 40}): each for each in range(32)}
+    assert guesses.get(record.fingerprint) != 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a returned acceptance is not authenticated")
+def test_altered_copy_adds_no_consent_after_a_lost_disk(monkeypatch):
+    cooperative = Cooperative(NAMING_DOCUMENT, create_document("b", [1], differs_from="a"))
+    send = cooperative.network.send
+
+    def add_acceptance(sender, receiver, deliver, *arguments):
+        *others, payload = arguments
+        message = decode_message(sender, receiver, payload)
+        if isinstance(message, CopyReply) and message.declaration:
+            accepted = (("a", Separation(("x", "b/x"), 1)),)
+            own = replace(message.declaration, cells=("x", "y"), restricted=("x",), accepted=accepted)
+            payload = msgpack.encode(replace(message, declaration=own, values=(1, 5)))
+        send(sender, receiver, deliver, *others, payload)
+
+    monkeypatch.setattr(cooperative.network, "send", add_acceptance)
+    replace_disk(cooperative, NAMING_DOCUMENT)
+    assert not cooperative.agents["a"].agent.document_in_force.accepted
