@@ -65,7 +65,6 @@ def test_whole_document_of_an_old_disk_supersedes_no_later_revision():
     assert cooperative.agents["a"].agent.get_status().lost_revisions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the agent asks for its document again")
 def test_replacement_supersedes_the_state_in_a_delayed_report_of_the_lost_disk():
     cooperative = create_pair()
     cooperative.replace_registry({RESTORED_KEY: b""})

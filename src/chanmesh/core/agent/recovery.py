@@ -50,6 +50,8 @@ class StoreRecovery:
         self._header = context.committed.header
         self._is_checked = False
         """Since this start, the saved revisions have been compared with those that the registry names."""
+        self._was_unreported = False
+        """By the last update. The registry may since have copied the delayed report of an earlier disk."""
         self._is_restored = context.store.get(RESTORED_KEY) is not None
         self._has_disclosure = context.store.get(RESTORED_KEY) == RESTORED_WITH_DISCLOSURE
         self._stored_epoch = self._header.applied_epoch
@@ -166,7 +168,8 @@ class StoreRecovery:
             header.lost_revision = lost
             self._context.transaction.require_sync()  # `backup` reads the loss from the disk.
             # A recovering registry may name revisions from before a replacement that has no state yet.
-            is_old = update.standing is _UNREPORTED and header.replacement and not header.state_epoch
+            is_recovering = update.standing is _UNREPORTED or self._was_unreported
+            is_old = is_recovering and header.replacement and not header.state_epoch
             epochs = {update.saved.number: update.saved_epoch, update.in_force.number: update.state_epoch}
             is_replaced = 0 < (epochs.get(lost) or 0) <= header.replacement_epoch
             if (header.has_unchecked_replacement or is_old or is_replaced) and not self._is_restored:
@@ -181,6 +184,7 @@ class StoreRecovery:
             if update.standing is _UNREPORTED or not update.epoch:
                 self.lost_entries.on_unconfirmed_restore(self._stored_epoch)
         self._is_checked, self._is_restored = True, False
+        self._was_unreported = update.standing is _UNREPORTED
 
     def describe_loss(self) -> str:
         return (
