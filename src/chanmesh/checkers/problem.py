@@ -62,6 +62,21 @@ def add_history(previous: JsonObject, document: JsonObject) -> JsonObject:
     return document | {SUPERSEDED: superseded}
 
 
+def undo_removals(
+    previous: JsonObject, document: JsonObject, in_force: JsonObject, is_refuted: bool
+) -> JsonObject:
+    """Return `previous` with the constraints of `in_force`, and their history, that `document` brings back.
+
+    They must have the same terms, unless a revision after `in_force` `is_refuted`.
+    """
+    constraints, superseded = dict(previous.get("constraints", {})), dict(previous.get(SUPERSEDED, {}))
+    for name, old in in_force.get("constraints", {}).items():
+        new = document.get("constraints", {}).get(name)
+        if name not in constraints and new is not None and (is_refuted or get_terms(new) == get_terms(old)):
+            constraints[name], superseded[name] = old, in_force.get(SUPERSEDED, {}).get(name, ())
+    return previous | {"constraints": constraints, SUPERSEDED: superseded}
+
+
 def remove_history(document: JsonObject) -> JsonObject:
     return {key: section for key, section in document.items() if key != SUPERSEDED}
 

@@ -6,7 +6,7 @@ from itertools import takewhile
 from msgspec import msgpack
 
 from chanmesh.checkers.neighbours import remove_neighbours
-from chanmesh.checkers.problem import SUPERSEDED, JsonObject, add_history
+from chanmesh.checkers.problem import SUPERSEDED, JsonObject, add_history, undo_removals
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import LinkState, derive_literal_key, map_values
 from chanmesh.core.agent.storage import rows as agent_rows
@@ -79,6 +79,8 @@ class Recorder(Observer):
         self._revisions: dict[Revision, SavedRevision] = {}
         self._latest: dict[str, JsonObject] = {}
         """The document of the last revision on each operator's disk."""
+        self._verdicts: dict[str, tuple[Revision, bool]] = {}
+        """Each agent's revision in force after its last step, and whether a later one was refuted."""
         self._applied_epochs: dict[str, int] = {}
         self._attempts: dict[int, Attempt] = {}
         self._attempt_documents: dict[tuple[int, str], Document] = {}
@@ -133,13 +135,23 @@ class Recorder(Observer):
 
     def get_saved_revision(self, driver: AgentDriver) -> SavedRevision:
         """Return it with its constraints' history, also before a step has written it."""
-        agent, latest = driver.agent, self._latest.get(driver.operator, {})
+        agent = driver.agent
         return self._revisions.get(agent.revisions.saved) or SavedRevision(
-            agent.saved_revision, add_history(latest, convert_document(agent.document))
+            agent.saved_revision, self._add_history(driver.operator, convert_document(agent.document))
         )
 
+    def _add_history(self, operator: str, document: JsonObject) -> JsonObject:
+        latest, (revision, is_refuted) = self._latest.get(operator, {}), self._verdicts[operator]
+        if (in_force := self._revisions.get(revision)) is not None:
+            latest = undo_removals(latest, document, in_force.document, is_refuted)
+        return add_history(latest, document)
+
+    def _record_verdict(self, driver: AgentDriver) -> None:
+        header = driver.agent._committed.header
+        self._verdicts[driver.operator] = (header.in_force.whole, bool(header.refuted.number))
+
     def _add_revision(self, driver: AgentDriver, revision: Revision, document: JsonObject) -> SavedRevision:
-        document = self._latest[driver.operator] = add_history(self._latest[driver.operator], document)
+        document = self._latest[driver.operator] = self._add_history(driver.operator, document)
         self._revisions[revision] = SavedRevision(revision.number, document)
         return self._revisions[revision]
 
@@ -183,6 +195,7 @@ class Recorder(Observer):
     def on_agent_start(self, driver: AgentDriver) -> None:
         self.log(f"{driver.operator} starts")
         self._applied_epochs.pop(driver.operator, None)
+        self._record_verdict(driver)
         self._latest[driver.operator] = self.get_saved_revision(driver).document
         self._record_unsynced_results(driver)
         self._revoked.discard(driver.operator)
@@ -223,6 +236,7 @@ class Recorder(Observer):
                     self._vote_channels[bytes.fromhex(name)] = values
             elif key == agent_rows.HEADER_KEY and data:
                 self._record_link_keys(driver.operator, msgpack.decode(data, type=agent_rows.Header).secret)
+        self._record_verdict(driver)
         if driver.operator in self.history.lost_disks and any(
             key.startswith(("revision/", "superseded/")) for key in output.writes
         ):
