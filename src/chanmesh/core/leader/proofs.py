@@ -122,15 +122,21 @@ class ProofTable:
         return [name for name, each in proof.plan_versions.items() if each < self._sessions.band_plan_version]
 
     def apply_band_plan_version(self) -> None:
-        """Remove the proofs that use an earlier band plan at an offline member, which cannot check them."""
+        """Remove the proofs that use an earlier band plan at an offline member, which cannot check them.
+
+        A proof stays while its owners are offline: they cannot commit, and neighbours need the exclusions.
+        """
         if self._plan_version != self._sessions.band_plan_version:
             self._plan_version, self._unchecked = self._sessions.band_plan_version, set(self.proofs)
         for number in sorted(self._unchecked):
             if not (names := self._list_outdated_members(self.proofs[number])):
                 self._unchecked.remove(number)
                 self.is_changed = True
-            elif not all(map(self._sessions.find_sync, names)):
+            elif not all(map(self._sessions.find_sync, names)) and self._list_online_owners(number):
                 self.remove_proof(number)
+
+    def _list_online_owners(self, number: int) -> list[str]:
+        return list(filter(self._sessions.find_sync, verdicts.list_owners(self.proofs[number])))
 
     def _get_role(self, operator: str, proof: ProofRecord) -> tuple[ProofRole, Revision]:
         if (sync := self._sessions.find_sync(operator)) is None:
@@ -228,7 +234,7 @@ class ProofTable:
         A proof with several owners may stand because of one of them. An owner that may still commit together
         with other saved revisions is therefore not refuted.
         """
-        waiting = {name for number in self._unchecked for name in verdicts.list_owners(self.proofs[number])}
+        waiting = {name for number in self._unchecked for name in self._list_online_owners(number)}
         failing = {
             name: each
             for name, each in verdicts.find_failing_alone(self.proofs.values()).items()

@@ -1,0 +1,35 @@
+"""No band plan ends the exclusions of a refuted revision while its owner is offline."""
+
+import pytest
+
+from chanmesh.model.band_plan import Band, BandPlan
+from tests.core.cooperative import Cooperative, create_document, create_separation
+
+
+def publish_band_plan(cooperative, last_channel):
+    cooperative.cluster.publish_band_plan(BandPlan(25_000, (Band(1, last_channel),)))
+    withdrawn = frozenset(range(last_channel + 1, 11))
+    cooperative.history.band_plans.append((cooperative.cluster.scheduler.now, withdrawn))
+    cooperative.run_for(10)
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize(
+    ("last_channel", "expected"), [(2, "unsatisfiable"), (4, "unsatisfiable"), (10, "solved")]
+)
+def test_neighbour_stays_incomplete_until_the_owner_returns(has_failover, last_channel, expected):
+    cooperative = Cooperative(create_document("a", [1]), create_document("b", [1], "a"))
+    cooperative.set_channels("a", [1, 10])
+    publish_band_plan(cooperative, 3)
+    cooperative.patch_document("a", {"constraints": {"k": create_separation("x", "b/x")}})
+    cooperative.run_for(5)
+    cooperative.stop_agent("a")
+    publish_band_plan(cooperative, last_channel)
+    if has_failover:
+        cooperative.replace_leader()
+        cooperative.run_for(10)
+    assert cooperative.read_latest("b").excluded == ("a/k",)
+    cooperative.start_agent("a")
+    cooperative.run_for(10)
+    assert cooperative.read_latest("a").status == expected
+    cooperative.check_promises()
