@@ -76,13 +76,10 @@ def find_removed_cells(new: Document, core: Agent, unknown_to: Document | None) 
 
 def find_lost_entries(new: Document, core: Agent, keeps_consent: bool) -> Iterator[ConsentChange]:
     """Yield the consent and constraints on remaining cells that the copies have and `new` lacks."""
+    index = core.declarations.derive_index(new)
     for peer, end in sorted(core.copied_ends.items()):
-        yield from find_omissions(core.get_copy(peer), peer, new, end.cells)
-        for name, entry in () if keeps_consent else end.accepted:
-            if f"{peer}/{name}" not in new.accepted and (cell := entry.cells[0]) in new.cells:
-                yield ConsentChange(
-                    "unbind", f"withdraws consent to constraint {name!r} of {peer} on {cell!r}"
-                )
+        own = index.get_declaration(peer)
+        yield from find_omissions(core.get_copy(peer), peer, own, new.cells, end.cells, keeps_consent)
 
 
 def describe_withdrawals(core: Agent) -> Iterator[str]:

@@ -159,6 +159,8 @@ class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
     """With `is_unlinked`: the receiver's `accepted` from a link that 0.3.0 dropped after a lost disk."""
     sender_declaration: Declaration | None = None
     """The other end, for the receiver's listings until the link is verified."""
+    admitted_epoch: Counter = 0
+    """The epoch that last brought the sender into force, or 0 if unknown. It kept no earlier link."""
 
 
 CopyMessage = CopyRequest | CopyReply

@@ -9,9 +9,11 @@ from collections.abc import Collection, Iterator, Mapping
 from msgspec.structs import replace
 
 from chanmesh.core.agent.context import AgentContext
+from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import UNKNOWN_END
-from chanmesh.core.agent.link.superseded import build_entry, is_declared
 from chanmesh.core.agent.storage.rows import CopyCheck
+from chanmesh.core.agent.storage.superseded_log import list_end_entries
+from chanmesh.core.transaction import Table
 from chanmesh.errors import InputError
 from chanmesh.model.consent import ConsentChange, restore_accepted
 from chanmesh.model.derived_dict import find_changed_names
@@ -20,6 +22,9 @@ from chanmesh.model.terms import get_terms, have_same_terms, mirror_constraint
 from chanmesh.wire.control import Standing
 from chanmesh.wire.declaration import Declaration, NamedConstraints
 from chanmesh.wire.peer import CopyReply
+
+MAX_EARLIER_END_COUNT = 4
+"""For each peer. The first ones are those of the backup or replacement."""
 
 
 def _list_unconsented_cells(copy: CopyReply, end: Declaration, peer: str) -> set[str]:
@@ -35,29 +40,61 @@ def _list_unconsented_cells(copy: CopyReply, end: Declaration, peer: str) -> set
     }
 
 
-def find_omissions(
-    copy: CopyReply, peer: str, document: Document, known_cells: Collection[str]
-) -> Iterator[ConsentChange]:
-    """Yield each cell, standing consent and constraint of the own end in `copy` that `document` lacks.
+def _find_dropped_terms(
+    end: Declaration, other: Declaration | None, peer: str, new: Declaration, keeps_consent: bool
+) -> Iterator[tuple[str, str]]:
+    """Yield (cell, message) for each constraint or acceptance of `end` that `new` lacks.
 
-    The operator may remove the `known_cells` without confirmation.
+    Other terms under the same name count too, if they may unbind a constraint of `other`.
+    """
+    requested = {name: mirror_constraint(terms, peer) for name, terms in (other.constraints if other else ())}
+    declared, accepted = dict(new.constraints), dict(new.accepted)
+    mirrored, kept = (set(map(get_terms, each.values())) for each in (requested, declared))
+    standing = set(new.cells).difference(new.restricted)
+    for name, terms in end.constraints:
+        cell, key = terms.cells[0], get_terms(terms)
+        if name not in declared:
+            yield cell, f"removes your constraint {name!r} on {peer}, which is in force"
+        elif key not in kept and cell not in standing and (other is None or key in mirrored):
+            verb = "may mirror" if other is None else "mirrors"
+            yield cell, f"changes your constraint {name!r}, whose terms in force {peer} {verb}"
+    for name, terms in () if keeps_consent else end.accepted:
+        cell = terms.cells[0]
+        if name not in accepted:
+            yield cell, f"withdraws consent to constraint {name!r} of {peer} on {cell!r}"
+        elif not any(have_same_terms(each, accepted[name]) for each in (terms, requested.get(name))):
+            yield cell, f"unbinds constraint {name!r} of {peer} on {cell!r} in favour of other terms"
+
+
+def find_omissions(
+    copy: CopyReply,
+    peer: str,
+    new: Declaration,
+    cells: Collection[str],
+    known_cells: Collection[str],
+    keeps_consent: bool,
+) -> Iterator[ConsentChange]:
+    """Yield each cell, consent and constraint of the own end in `copy` that the end `new` lacks.
+
+    `cells` are those of the document of `new`. The operator may remove the `known_cells` without
+    confirmation. With `keeps_consent`, the document regains the copy's acceptances.
     """
     if (end := copy.declaration) is None:
         return
-    needed = _list_unconsented_cells(copy, end, peer)
+    needed, standing = _list_unconsented_cells(copy, end, peer), set(new.cells).difference(new.restricted)
     for cell in end.cells:
-        if cell not in document.cells:
+        if cell not in cells:
             if cell not in known_cells:
                 yield ConsentChange(
                     "unbind", f"removes cell {cell!r}, which is in force and shared with {peer}"
                 )
-        elif cell not in end.restricted and peer not in document.cells[cell].shared_with:
+        elif cell not in end.restricted and cell not in standing:
             yield ConsentChange(
                 "unbind" if cell in needed else "drop", f"removes {peer} from shared_with of {cell!r}"
             )
-    for name, terms in end.constraints:
-        if terms.cells[0] in document.cells and not is_declared(document, name, peer):
-            yield ConsentChange("unbind", f"removes your constraint {name!r} on {peer}, which is in force")
+    for cell, message in _find_dropped_terms(end, copy.sender_declaration, peer, new, keeps_consent):
+        if cell in cells:
+            yield ConsentChange("unbind", message)
 
 
 def _remove_metadata(end: Declaration) -> Declaration:
@@ -70,6 +107,8 @@ class LostEntries:
         self._committed = context.committed
         self._header = context.committed.header
         self._compared: dict[str, CopyReply] = {}
+        self._earlier_ends = Table(context.transaction, "earlier_end/", str, tuple[Declaration, ...])
+        """By peer: the own ends of the backup or replacement, if they changed before the copy arrived."""
         self._restored: Document | None = None
         """The last result of `compare_copies`. Saving it is no decision of the operator."""
 
@@ -81,12 +120,22 @@ class LostEntries:
         self._forget_verified_links()
         if self._committed.is_in_force and not any(map(self.needs_copy, links)):
             header.awaits_consent, header.copy_check, header.restored_epoch = False, CopyCheck.NONE, 0
+            self._earlier_ends.remove(*self._earlier_ends)
 
     def on_unconfirmed_restore(self, epoch: int) -> None:
         """The store is a backup from `epoch`, and the registry is too old to name its later revisions."""
         header, links = self._header, self._committed.links
+        if header.copy_check is not CopyCheck.RESTORED:
+            self._earlier_ends.remove(*self._earlier_ends)
         header.copy_check, header.restored_epoch = CopyCheck.RESTORED, header.restored_epoch or max(epoch, 1)
         header.restored_links = tuple(peer for peer, link in links.items() if link.peer != UNKNOWN_END)
+        self._record_ends(self._committed.index, self._committed.get_index(self._context.revisions.saved))
+
+    def _record_ends(self, old: DeclarationIndex, new: DeclarationIndex) -> None:
+        for peer in filter(self.needs_copy, new.find_changed_peers(old)):
+            ends, end = self._earlier_ends.get(peer, ()), old.get_declaration(peer)
+            if end not in ends and len(ends) < MAX_EARLIER_END_COUNT:
+                self._earlier_ends.put(peer, (*ends, end))
 
     def on_new_state(self) -> None:
         """Call it before the standing changes."""
@@ -125,6 +174,10 @@ class LostEntries:
             header.inherited_declined = tuple(document.declined)
             header.withdrawn = () if header.lost_revision else header.withdrawn
             header.copy_check, is_repeat = CopyCheck.UNCONFIRMED, True
+            self._earlier_ends.remove(*self._earlier_ends)
+        elif header.copy_check in (CopyCheck.RESTORED, CopyCheck.UNCONFIRMED):
+            index = self._committed.get_index(self._context.revisions.saved)
+            self._record_ends(index, index.derive_index(document))
         if is_replacement:
             self._compared = {}
             if is_repeat and is_confirmed:
@@ -222,17 +275,24 @@ class LostEntries:
     def _describe_loss(self, peer: str, copy: CopyReply) -> str:
         committed, header, end = self._committed, self._header, copy.declaration
         saved = committed.get_index(self._context.revisions.saved)
+        earlier = self._earlier_ends.get(peer, ())
         if header.copy_check is CopyCheck.UNCONFIRMED and end is not None:
-            omissions = find_omissions(copy, peer, saved.document, header.removed_cells)
-            clause = next((each.message for each in omissions if each.kind == "unbind"), "")
+            keeps_consent = header.restored_consent is not None or header.awaits_consent
+            arguments = (saved.document.cells, header.removed_cells, keeps_consent)
+            # An entry that an earlier end had was removed by a later save, which passed the ordinary guards.
+            omitted = [set(find_omissions(copy, peer, each, *arguments)) for each in earlier]
+            omissions = find_omissions(copy, peer, saved.get_declaration(peer), *arguments)
+            lost = (each for each in omissions if all(each in others for others in omitted))
+            clause = next((each.message for each in lost if each.kind == "unbind"), "")
             return clause and f"and the replacement {clause}"
         if header.copy_check is not CopyCheck.RESTORED or (end is not None and end.is_suspended):
             return ""
-        stored = [index.get_declaration(peer) for index in (committed.index, saved)]
+        stored = [*earlier, *(index.get_declaration(peer) for index in (committed.index, saved))]
         if end is not None and end.cells:
             is_lost = _remove_metadata(end) not in map(_remove_metadata, stored)
         else:
             is_empty = bool(copy.held_epoch) and (end is not None or copy.is_unlinked)
+            is_empty &= copy.admitted_epoch <= header.restored_epoch
             is_lost = is_empty and peer in header.restored_links and all(each.cells for each in stored)
         return f"whose link {peer} holds" if is_lost else ""
 
@@ -247,7 +307,7 @@ class LostEntries:
     def _adopt_earlier_terms(self, peer: str, copy: CopyReply) -> None:
         committed, header = self._committed, self._header
         if (end := copy.declaration) is not None:
-            entries = (*(end.superseded or ()), *(build_entry(*each) for each in end.constraints))
+            entries = list_end_entries(end, copy.sender_declaration)
             if committed.superseded.adopt_entries(peer, entries, header.replacement):
                 committed.set_state(header.in_force, header.values)
 

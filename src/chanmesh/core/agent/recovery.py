@@ -131,6 +131,8 @@ class StoreRecovery:
     def on_new_state(self, epoch: int) -> None:
         header = self._header
         self.lost_entries.on_new_state()
+        if not header.state_epoch:
+            header.admitted_epoch = epoch
         header.state_epoch, header.unrecorded_states, header.is_removed = epoch, (), not epoch
         self._apply_event(Event.NEW_STATE)
 
@@ -161,6 +163,7 @@ class StoreRecovery:
         named = [] if is_outdated else [update.in_force, update.refuted, update.saved]
         lost = max([each.number for each in named if revisions.is_missing(each)], default=0)
         is_new_loss = lost > header.lost_revision and lost >= max(header.replacement, header.in_force.number)
+        is_new_loss &= not revisions.is_pruned(lost)
         if (is_new_loss or self._is_restored) and not self._has_disclosure:
             self._context.disclosure.record_loss(self._context.wall_clock() or 0.0)
         if is_new_loss:

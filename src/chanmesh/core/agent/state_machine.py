@@ -244,7 +244,7 @@ class Agent:
         kept = list(compress(CONSENT_SECTIONS, (keeps_consent, keeps_refusals)))
         number = self._recovery.prepare_save(document, is_replacement, kept, is_confirmed)
         old_locks = find_held_locks(self.document, committed.header.values)
-        committed.superseded.add_revision(number, document, is_successor)
+        committed.superseded.add_revision(number, document, is_successor, committed.header)
         self.revisions.save(document, number, idempotency)
         committed.apply_restrictions()
         self._enforce_new_locks(old_locks)

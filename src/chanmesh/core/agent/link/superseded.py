@@ -41,6 +41,33 @@ def select_declared(entries: Entries, document: Document, peer: str) -> Entries:
     return tuple(each for each in entries if is_declared(document, get_entry_name(each), peer))
 
 
+def find_reinstated_entries(
+    entries: Mapping[str, Entries], in_force: Document, old: Document, new: Document, is_refuted: bool
+) -> dict[str, Entries]:
+    """Return the entries, by peer, of the constraints of `in_force` that `old` removed and `new` has again.
+
+    `entries` are those of `in_force`. Other terms are a new constraint, unless the removal `is_refuted`.
+    """
+    names_by_peer: dict[str, dict[str, bool]] = {}
+    for name in sorted(find_changed_names(old.constraints, new.constraints)):
+        if name not in old.constraints and (terms := in_force.constraints.get(name)) is not None:
+            peer = split_reference(terms.cells[1])[0]
+            is_edited = not have_same_terms(new.constraints.get(name), terms)
+            if is_declared(new, name, peer) and (is_refuted or not is_edited):
+                names_by_peer.setdefault(peer, {})[name] = is_edited
+    return {
+        peer: (
+            *(each for each in entries.get(peer, ()) if get_entry_name(each) in names),
+            *(
+                build_entry(name, in_force.constraints[name])
+                for name, is_edited in names.items()
+                if is_edited
+            ),
+        )
+        for peer, names in names_by_peer.items()
+    }
+
+
 def update_entries(entries: Mapping[str, Entries], old: Document, new: Document) -> dict[str, Entries]:
     """Return the entries of `new` for each peer where they differ from `entries`, those of `old`."""
     added: dict[str, dict[str, None]] = {}

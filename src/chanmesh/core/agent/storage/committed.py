@@ -63,7 +63,7 @@ class CommittedState:
         self._indexes: dict[Revision, DeclarationIndex] = {}
         self.superseded = SupersededLog(transaction, revisions, self.links)
         for peer, link in self.links.items():
-            self.superseded.adopt_bound_terms(peer, link, self.header.in_force.number)
+            self._adopt_bound_terms(peer, link)
         self.index = self.get_index(self.held_revision)
         self.unverified: dict[str, None] = {}
         """The peers whose link is missing, is not verified, or differs from the document in force."""
@@ -280,11 +280,17 @@ class CommittedState:
             self._disclosure.on_link_replaced(peer, previous, link)
         if link is not None and (link.state or not link.is_empty):
             self.links.put(peer, link)
-            if self.superseded.adopt_bound_terms(peer, link, self.header.in_force.number):
+            # A copy from a release before 0.6.0 lacks the other end, which shows the terms that bound.
+            ends = replace(link, own=previous.own) if previous and previous.peer == UNKNOWN_END else link
+            is_adopted = ends is not link and self._adopt_bound_terms(peer, ends)
+            if self._adopt_bound_terms(peer, link) or is_adopted:
                 self.set_state(self.header.in_force, self.header.values)
         else:
             self.links.remove(peer)
         self._index_link(peer)
+
+    def _adopt_bound_terms(self, peer: str, link: Link) -> bool:
+        return self.superseded.adopt_bound_terms(peer, link, self.header.in_force.number)
 
     def _index_link(self, peer: str) -> None:
         self._changed_peers[peer] = None

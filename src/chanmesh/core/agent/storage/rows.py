@@ -81,6 +81,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     """That of the key which the neighbours were given."""
     is_removed: bool = False
     """An epoch has taken the state with `values` out of force, so a cell's `current` takes precedence."""
+    admitted_epoch: int = 0
+    """As in `CopyReply`."""
 
     @property
     def covered_number(self) -> int:

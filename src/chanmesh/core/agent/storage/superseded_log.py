@@ -7,18 +7,30 @@ from chanmesh.core.agent.link.state import Link
 from chanmesh.core.agent.link.superseded import (
     Entries,
     build_entry,
+    find_reinstated_entries,
     get_entry_name,
     select_declared,
     update_entries,
 )
 from chanmesh.core.agent.storage.revisions import RevisionLog
+from chanmesh.core.agent.storage.rows import Header
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import derive_dict
 from chanmesh.model.document import Document
 from chanmesh.model.terms import mirror_constraint
+from chanmesh.wire.declaration import Declaration
 
 MAX_UNACCEPTED_COUNT = 256
 """A link keeps this many of its latest entries, and all that the neighbour is known to accept."""
+
+
+def list_end_entries(own: Declaration, other: Declaration | None) -> Entries:
+    """Return the entries for all terms that the end `own` is known to have had, including the declared ones.
+
+    An end from a release before 0.6.0 has no list, so its earlier terms are those that bind with `other`.
+    """
+    earlier = find_earlier_terms(own, other) if own.superseded is None and other is not None else {}
+    return (*(own.superseded or ()), *(build_entry(*each) for each in (*earlier.items(), *own.constraints)))
 
 
 class SupersededLog:
@@ -40,12 +52,19 @@ class SupersededLog:
             self._cache[number] = {peer: entries for peer, entries in rows if entries}
         return self._cache[number]
 
-    def add_revision(self, number: int, document: Document, is_successor: bool) -> None:
+    def add_revision(self, number: int, document: Document, is_successor: bool, header: Header) -> None:
         """Call it before the save. Unless `is_successor`, lost revisions precede `document`."""
         revisions = self._revisions
         entries = self.get_entries(revisions.saved.number)
         if is_successor:
             updated = update_entries(entries, revisions.saved_document, document)
+            if (in_force := revisions.find_document(header.in_force.whole)) is not None:
+                held, is_refuted = self.get_entries(header.in_force.number), bool(header.refuted.number)
+                reinstated = find_reinstated_entries(
+                    held, in_force, revisions.saved_document, document, is_refuted
+                )
+                for peer, each in reinstated.items():
+                    updated[peer] = tuple(dict.fromkeys((*updated.get(peer, entries.get(peer, ())), *each)))
             changes = {peer: self._limit_entries(peer, each) for peer, each in updated.items()}
         else:
             changes = dict.fromkeys(entries, ())
@@ -75,12 +94,11 @@ class SupersededLog:
         return bool(changes)
 
     def adopt_bound_terms(self, peer: str, link: Link, first_number: int) -> bool:
-        """Adopt the earlier terms that bind on `link`, if its own end is from a release before 0.6.0."""
-        own, other = link.own.declaration, link.peer.declaration
-        if not other.accepted or own.superseded is not None:
+        """Adopt the terms of the own end of `link`, if that is from a release before 0.6.0."""
+        own = link.own.declaration
+        if not own.constraints or own.superseded is not None:
             return False
-        entries = tuple(build_entry(*each) for each in find_earlier_terms(own, other).items())
-        return self.adopt_entries(peer, entries, first_number)
+        return self.adopt_entries(peer, list_end_entries(own, link.peer.declaration), first_number)
 
     def _limit_entries(self, peer: str, entries: Entries) -> Entries:
         if len(entries) <= MAX_UNACCEPTED_COUNT:

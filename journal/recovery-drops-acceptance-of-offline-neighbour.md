@@ -1,0 +1,11 @@
+# An older export dropped the acceptance of an offline neighbour
+
+Found by the `core3` tester (a model).
+
+**Symptom.** After a lost disk, an unforced replacement unbound a constraint whose declarer returned later.
+
+**Cause.** Only the guard of the write compared `accepted`. The comparison with a late copy did not.
+
+**Fix.** Both use `find_omissions`, which now covers acceptances.
+
+**Test.** `tests/core/test_loss_detection.py::test_unconfirmed_replacement_without_the_consented_terms_is_a_loss`
