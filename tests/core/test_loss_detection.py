@@ -49,6 +49,7 @@ def test_removal_after_a_restore_is_no_loss():
 def test_readmission_of_a_neighbour_is_no_loss():
     cooperative, backups = create_backed_up_declarer()
     cooperative.stop_agent("a")
+    cooperative.stop_agent("b")
     readmit_member(cooperative, "b")
     restore_backups(cooperative, *backups)
     cooperative.run_for(20)
