@@ -8,4 +8,4 @@ Found by the `core3` tester (a model).
 
 **Fix.** A number below the saved revision whose identifier the store no longer keeps is no loss.
 
-**Test.** `tests/core/test_loss_detection.py::test_pruned_revision_that_a_restored_registry_names_is_no_loss` takes similar steps, but passes without the fix. Only the tester's script showed the bug.
+**Test.** `tests/core/test_recovery.py::test_pruned_revision_that_a_restored_registry_revives_is_not_lost`. A simulator seed showed the same bug.

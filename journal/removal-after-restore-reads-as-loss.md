@@ -8,4 +8,4 @@ Found by the `core3` tester (a model).
 
 **Fix.** The agent stores an own end that changes before its copy has arrived, under `earlier_end/`, and compares the copy with that too.
 
-**Test.** `tests/core/test_loss_detection.py::test_removal_after_a_restore_is_no_loss` takes similar steps, but passes without the fix. Only the tester's script showed the bug.
+**Test.** `tests/core/test_loss_detection.py::test_removal_after_a_restore_is_no_loss`.

@@ -24,13 +24,14 @@ def readmit_member(cooperative, operator):
 
 
 def create_backed_up_declarer():
-    """Only c saves a revision after the backups."""
+    """Only b and c save a revision after the backups."""
     constraints = {"k": create_separation("x", "b/x"), "other": create_separation("x", "b/x", 2)}
     document = create_document("a", [5]) | {"constraints": constraints}
     cooperative = Cooperative(document, create_document("b", [1], "a"), create_document("c", [1]))
     cooperative.read_statuses()
     backups = create_backups(cooperative)
     commit_patch(cooperative, "c", {"cells": {"y": {"channels": [9]}}})
+    commit_patch(cooperative, "b", {"cells": {"y": {"channels": [9]}}})
     return cooperative, backups
 
 
@@ -40,6 +41,7 @@ def test_removal_after_a_restore_is_no_loss():
     restore_backups(cooperative, *backups)
     cooperative.patch_document("a", {"constraints": {"k": None}})
     assert cooperative.wait_for_commit("a", 10)
+    cooperative.run_for(5)
     cooperative.start_agent("b")
     cooperative.run_for(20)
     assert not get_status(cooperative).lost_revisions
@@ -53,19 +55,6 @@ def test_readmission_of_a_neighbour_is_no_loss():
     readmit_member(cooperative, "b")
     restore_backups(cooperative, *backups)
     cooperative.run_for(20)
-    assert not get_status(cooperative).lost_revisions
-    assert cooperative.read_statuses() == {"solved"}
-
-
-def test_pruned_revision_that_a_restored_registry_names_is_no_loss():
-    cooperative = Cooperative(create_document("a", [1]))
-    _, registry = create_backups(cooperative)
-    for channel in (2, 3):
-        commit_patch(cooperative, "a", {"cells": {"x": {"channels": [channel]}}})
-    cooperative.stop_agent("a")
-    cooperative.replace_registry(registry)
-    cooperative.run_for(5)
-    readmit_member(cooperative, "a")
     assert not get_status(cooperative).lost_revisions
     assert cooperative.read_statuses() == {"solved"}
 

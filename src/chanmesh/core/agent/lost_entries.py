@@ -279,7 +279,7 @@ class LostEntries:
         if header.copy_check is CopyCheck.UNCONFIRMED and end is not None:
             keeps_consent = header.restored_consent is not None or header.awaits_consent
             # Unless the registry names the lost state, the copy may precede a withdrawal in the document.
-            keeps_consent |= header.standing is not Standing.LOST
+            keeps_consent |= header.standing is not Standing.LOST or not header.state_epoch
             arguments = (saved.document.cells, header.removed_cells, keeps_consent)
             # An entry that an earlier end had was removed by a later save, which passed the ordinary guards.
             omitted = [set(find_omissions(copy, peer, each, *arguments)) for each in earlier]

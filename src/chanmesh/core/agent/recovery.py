@@ -163,7 +163,6 @@ class StoreRecovery:
         named = [] if is_outdated else [update.in_force, update.refuted, update.saved]
         lost = max([each.number for each in named if revisions.is_missing(each)], default=0)
         is_new_loss = lost > header.lost_revision and lost >= max(header.replacement, header.in_force.number)
-        is_new_loss &= not revisions.is_pruned(lost)
         if (is_new_loss or self._is_restored) and not self._has_disclosure:
             self._context.disclosure.record_loss(self._context.wall_clock() or 0.0)
         if is_new_loss:

@@ -39,10 +39,6 @@ class RevisionLog:
         is_passed = revision.number < self.saved.number and revision.number not in self._identifiers
         return not (is_passed or self.contains(revision))
 
-    def is_pruned(self, number: int) -> bool:
-        """Whether `number` has no identifier, because a later revision was in force or replaced it."""
-        return number < self.saved.number and number not in self._identifiers
-
     def find_document(self, revision: Revision) -> Document | None:
         if revision.number == 0:
             return self._empty
