@@ -13,6 +13,6 @@ A constant limit was rejected. An audit needs the whole proof, whose size has no
 because another agent may have used them as premises.
 
 **Cost.** A proof that needs more than the allowance at one agent takes twice as long for each further 16 MiB. `private-graph` and `private-sites` with 20 operators (seed 41) were refuted
-in about 33 s, with under 3 MiB at any agent.
+in about 33 s, with under 3 MiB at any agent. That cost was too high, so [spare disk space now adds to the allowance](log-allowance-stalls-refutation.md).
 
 **Test.** `tests/search/test_step_bounds.py`, `tests/agent/test_store_size.py`

@@ -447,6 +447,7 @@ class AgentRunner:
             wall_clock=time.time,
             has_failed_write=isinstance(self._error, StorageError),
         )
+        self.core.load.has_spare_disk_space = self._store.has_spare_disk_space
         self.core.set_band_plan(self.band_plan.plan, self.band_plan.version)
         self._record_durable_state(self.core)
         if self._follower_count:

@@ -7,6 +7,7 @@ transaction. It blocks, so the driver calls it on a worker thread and does not u
 import contextlib
 import fcntl
 import os
+import shutil
 import sqlite3
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
@@ -22,6 +23,7 @@ MAX_STATEMENT_ROW_COUNT = 333
 """A row has three parameters, and SQLite before 3.32 allows 999."""
 
 MIN_RELEASED_BYTES = 8 * 2**20
+RESERVED_DISK_BYTES = 512 * 2**20
 
 _COOPERATIVE_KEY = "cooperative"
 _PUT, _DELETE, _DELETE_PREFIX = 0, 1, 2
@@ -52,7 +54,7 @@ PRAGMA synchronous = FULL;
 PRAGMA fullfsync = ON;
 PRAGMA temp_store = MEMORY;
 PRAGMA cache_size = 2;
-PRAGMA cache_spill = OFF;
+PRAGMA cache_spill = 20000; -- Pages. Deleting a large derivation log must not hold it all in memory.
 PRAGMA shrink_memory;
 PRAGMA wal_autocheckpoint = 100;
 PRAGMA journal_size_limit = 1048576;
@@ -189,6 +191,13 @@ class Store:
     @property
     def has_staged_writes(self) -> bool:
         return bool(self._staged or self._staged_prefixes)
+
+    def has_spare_disk_space(self) -> bool:
+        """Return whether `RESERVED_DISK_BYTES` are free, besides the WAL that deleting all rows can need."""
+        try:
+            return shutil.disk_usage(self.path).free >= RESERVED_DISK_BYTES + self.path.stat().st_size
+        except OSError:
+            return False
 
     def get(self, key: str) -> bytes | None:
         if key in self._staged:

@@ -31,6 +31,10 @@ class Load(Protocol):
     is_cpu_busy: bool
     """Whether the CPU, and not the network, limits this agent's searches now."""
 
+    @property
+    def has_spare_disk_space(self) -> Callable[[], bool]:
+        """Whether a derivation log may use `extra_log_allowance_bytes` now."""
+
 
 @dataclass(frozen=True, slots=True)
 class AttemptContext:

@@ -5,6 +5,8 @@ agent tells its peers the least interval between their frames. Their values coal
 is stale by about that interval (journal/transport.md).
 """
 
+from collections.abc import Callable
+
 from msgspec import Struct
 
 MAX_PACE_MS = 10_000
@@ -21,6 +23,7 @@ class LoadMeter(Struct, gc=False):
     inbox_delay_s: float = 0.0
     """The age of the oldest peer message that the driver has not passed in yet."""
     is_cpu_busy: bool = False
+    has_spare_disk_space: Callable[[], bool] = lambda: True
     pace_ms: int = 0
     _frame_count: int = 0
     _started_at: float = 0.0
