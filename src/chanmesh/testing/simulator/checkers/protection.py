@@ -165,7 +165,7 @@ def _find_lost_constraint(
     ]
     for result in history.results.get((operator, epoch.number), ())[:1]:
         for state in islice(history.iterate_states(neighbour, epoch), 1):
-            conflicts = [_find_conflict(state, each, result) for each in revisions]
+            conflicts = [_find_conflict(state, each, result, checks_rules=False) for each in revisions]
             if result.channels and neighbour not in result.unverified and all(conflicts):
                 return conflicts[0]
     return None
@@ -205,7 +205,9 @@ def _check_neighbours(
                     yield f"{result} does not protect the channels that {operator} was told: {conflicts[-1]}"
 
 
-def _find_conflict(state: OperatorState, revision: SavedRevision, result: Result) -> str | None:
+def _find_conflict(
+    state: OperatorState, revision: SavedRevision, result: Result, checks_rules: bool = True
+) -> str | None:
     """A constraint that `result` lists as unbound or excluded is not claimed to hold."""
     problem = build_problem([state.revision.document, revision.document])
     channels = [
@@ -217,4 +219,6 @@ def _find_conflict(state: OperatorState, revision: SavedRevision, result: Result
         for name in (*result.unbound, *result.excluded)
     }
     problem.relations[:] = [each for each in problem.relations if (each.operator, each.entry) not in listed]
+    if not checks_rules:
+        problem.relations[:] = [each for each in problem.relations if not each.entry.startswith("rules.")]
     return next(check_relations(problem, channels), None)
