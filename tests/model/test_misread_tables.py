@@ -266,7 +266,10 @@ def test_size_limit_holds_for_tables(monkeypatch):
         merge_texts(f"{CONSTRAINTS},tuples\nk,forbidden,a,birch/x,{'1 2;' * 100}")
 
 
-@pytest.mark.parametrize("header", ["间隔(兆赫)", "Spacing in megahertz", "Spacing (MHz) min."])
+@pytest.mark.parametrize(
+    "header",
+    ["间隔(兆赫)", "Spacing (Mega Hertz)", "SpacingMHz", "Spacing in megahertz", "Spacing (MHz) min."],
+)
 def test_unit_is_read_anywhere_in_a_mapped_header(header):
     assert read_distance("2", header=header) == 160
 
@@ -309,3 +312,8 @@ def test_ditto_marks_hide_no_row():
 def test_range_with_a_thousands_separator_is_no_list(text):
     with pytest.raises(InputError, match="readings"):
         merge_texts(f"cell;channels\nmast;{text}")
+
+
+def test_unit_with_an_unknown_prefix_is_refused():
+    with pytest.raises(InputError, match=r"row 1.*multiplier"):
+        read_distance("2", header="Spacing (hectohertz)")

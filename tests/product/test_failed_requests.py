@@ -89,3 +89,38 @@ def test_command_verifies_the_server_between_a_prompt_and_a_body(alder, monkeypa
     monkeypatch.setattr("click.confirm", lambda *arguments, **options: steps.append("prompt") or True)
     alder.run_command("add rule never x --type forbidden --tuples '1;2'")
     assert steps[steps.index("prompt") :][:3] == ["prompt", "GET", "PATCH"]
+
+
+@pytest.fixture
+def restored(live):
+    """Cell x has moved from 1 to 2 since the restored backup. Both agents are stopped."""
+    birch = live.add_operator("birch", cells={"y": {"channels": [3]}})
+    cells = {"x": {"channels": [1, 2], "current": 1, "shared_with": ["birch"]}}
+    alder = live.add_operator("alder", cells=cells)
+    birch.run_command("add constraint k y alder/x --distance 1 --wait")
+    alder.run_command("backup old.backup")
+    for channels in ("[1]", "[1, 3]"):
+        birch.run_command("patch - --wait", stdin=f'{{"cells": {{"y": {{"channels": {channels}}}}}}}')
+    assert alder.get_result().assignment == {"x": 2}
+    alder.stop_agent()
+    birch.stop_agent()
+    alder.run_command("restore old.backup --force")
+    return alder, birch
+
+
+def test_lock_is_refused_while_the_channels_in_force_are_unknown(restored):
+    alder, birch = restored
+    alder.start_agent()
+    assert "does not know" in alder.run_command("lock x", exit_code=1)
+    birch.start_agent()
+    alder.run_command("get --wait")
+    alder.run_command("lock x --wait")
+    assert alder.read_json("get cells")["x"]["locked"] == 2
+
+
+def test_restored_store_does_not_know_its_channels_before_a_session(live, restored, monkeypatch):
+    alder, _ = restored
+    live.run_coroutine(live.cooperative.stop_replica())
+    monkeypatch.setattr("chanmesh.agent.reads.READ_TIMEOUT_S", 0.05)
+    alder.start_agent(is_connected=False)
+    assert "does not know" in alder.run_command("lock x", exit_code=1)

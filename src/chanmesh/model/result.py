@@ -147,5 +147,7 @@ class AgentStatus(Struct, frozen=True):
     """For the edited constraints in `unbound`: the accepted terms that bind in their place."""
     has_withdrawn_acceptance: bool = False
     """An export must then state an empty `accepted`, or a neighbour could return the entry after a loss."""
+    has_unknown_channels: bool = False
+    """The store was restored or has lost its state, so other channels than it has may be in force."""
     loss_cause: str = ""
     """With `lost_revisions`: a clause that says what a neighbour has shown to be missing, if one has."""

@@ -1,5 +1,6 @@
 """`set`, `lock` and `unlock`: private control over which cells are retuned."""
 
+import contextlib
 from collections.abc import Mapping
 
 import click
@@ -11,7 +12,7 @@ from chanmesh.cli.operator.files import add_comma_option
 from chanmesh.cli.operator.output import print_line
 from chanmesh.cli.parameters import Command
 from chanmesh.client import AgentClient
-from chanmesh.errors import ExitCode, InputError
+from chanmesh.errors import ConflictError, ExitCode, InputError, UndecidedError
 from chanmesh.model import editing, notation
 from chanmesh.model.document import Document
 from chanmesh.model.feasibility import find_start_values
@@ -74,13 +75,29 @@ async def set_command(
     )
 
 
+async def _read_channels_in_force(client: AgentClient) -> dict[str, int]:
+    """Without a coordinator, return the last known channels, but never those of a backup."""
+    if (await client.get_status()).has_unknown_channels:
+        with contextlib.suppress(UndecidedError):
+            if channels := (await client.get_assignment()).channels:
+                return dict(channels)
+    else:
+        channels = (await read_last_known(client, REFRESH_TIMEOUT_S)).channels
+        if channels or not (await client.get_status()).has_unknown_channels:
+            return dict(channels or {})
+    raise ConflictError(
+        "the agent is recovering and does not know its channels in force, so nothing was saved; "
+        "repeat the command later, or use `chanmesh set --locked CHANNEL`"
+    )
+
+
 @click.command("lock")
 @add_cells_argument
 @add_change_options
 @pass_client
 async def lock_command(client: AgentClient, cells: tuple[str, ...], options: ChangeOptions) -> ExitCode:
     """Keep cells on their channels in force. A change that needs to move one is unsatisfiable."""
-    in_force = dict((await read_last_known(client, REFRESH_TIMEOUT_S)).channels or {})
+    in_force = await _read_channels_in_force(client)
 
     def edit_document(saved: Document) -> Document:
         channels = find_start_values(saved, in_force)

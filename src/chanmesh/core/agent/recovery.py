@@ -188,6 +188,10 @@ class StoreRecovery:
         self._is_checked, self._is_restored = True, False
         self._was_unreported = update.standing is _UNREPORTED
 
+    @property
+    def has_unknown_channels(self) -> bool:
+        return self._is_restored or (self._header.standing is not _CURRENT and bool(self._header.state_epoch))
+
     def describe_loss(self) -> str:
         return (
             f"the store of {self._context.operator!r} lacks revision {self._header.lost_revision}, "

@@ -12,6 +12,8 @@ from itertools import chain, compress
 from math import inf
 from typing import cast
 
+from msgspec.structs import replace
+
 from chanmesh.core.agent.attempt.table import AttemptTable
 from chanmesh.core.agent.audit.auditor import Auditor
 from chanmesh.core.agent.audit.unsat_core import build_explanation
@@ -320,7 +322,8 @@ class Agent:
         return self.what_ifs.add_what_if(document)
 
     def get_status(self) -> AgentStatus:
-        return build_status(self._context, self.attempts, self._get_state(), self._change.waiting_for)
+        status = build_status(self._context, self.attempts, self._get_state(), self._change.waiting_for)
+        return replace(status, has_unknown_channels=self._recovery.has_unknown_channels)
 
     def _get_state(self) -> AgentState:
         if self._committed.header.lost_revision or not self._is_reported:

@@ -9,14 +9,15 @@ from chanmesh.model.diagnostics import format_value
 from chanmesh.model.frequencies import UNIT_EXPONENTS, UNITS_BY_FOLDED_NAME, FrequencyUnit
 from chanmesh.model.notation import NumberFormat, convert_full_width
 
-_PREFIXES = {"kilo": "k", "mega": "m", "giga": "g", "千": "k", "兆": "m", "吉": "g", "千兆": "g"}
-_UNIT_WORD = re.compile(f"({'|'.join(_PREFIXES)})?(?:hertz|赫兹?)")
+_PREFIXES = {"kilo": "k", "mega": "m", "giga": "g", "千": "k", "仟": "k", "兆": "m", "吉": "g", "千兆": "g"}
+_UNIT_WORD = re.compile(f"(?:({'|'.join(_PREFIXES)})[-_ ]?)?(?:hertz|赫兹?)")
 _TIMES = "[x*\N{MULTIPLICATION SIGN}]"
-_UNIT = re.compile(r"(?<![a-z])[kmg]?hz(?![a-wyz])")
+_UNIT = re.compile(r"[kmg]?hz(?![a-wyz])")
 _FREQUENCY = re.compile(r"(?<![a-wyz0-9])([0-9]+(?:[.,][0-9]+)?)[ _-]*([kmg]?hz)")
 _FACTOR = re.compile(
     rf"(?:(?<![a-y]){_TIMES}|hz\W*[/÷])[ _]*[0-9]|[0-9] ?{_TIMES}(?![a-z])|10 ?(?:\^|e[-+0-9]|[⁻¹²³⁴⁵⁶⁹])"
     r"|(?<![a-z])(?:ten|hundred|thousand|million)(?:th)?s?(?![a-z])|[十百千万] ?[kmg]?hz"
+    r"|[^\W0-9_kmg]hz"
 )
 
 
