@@ -1,0 +1,11 @@
+# An acceptance that fits retuned a third operator
+
+Found by the `clients` tester (a model).
+
+**Symptom.** The declarer could not move, and `accept --dry-run` moved two of the acceptor's cells, which were under `max_distinct`. The save retuned a third operator.
+
+**Cause.** The acceptor left the accepted constraints to the declarer, and did not try to move alone after the declarer had failed. The priorities decided.
+
+**Fix.** Open.
+
+**Test.** `tests/product/test_acceptance_retuning.py::test_acceptor_moves_alone_before_a_third_operator`

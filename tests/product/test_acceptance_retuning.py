@@ -1,0 +1,47 @@
+"""An acceptance retunes only the declarer if it can move alone, or else only the acceptor if that can."""
+
+import pytest
+
+from tests.core.cooperative import create_separation
+from tests.product.test_disclosure_records import save_patch
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the acceptor does not try to move alone")
+def test_acceptor_moves_alone_before_a_third_operator(live):
+    west = {"channels": [2, 9], "current": 2, "shared_with": ["alder"]}
+    cedar = live.add_operator("cedar", cells={"west": west})
+    cells = {
+        "north": {"channels": [1, 2, 3], "current": 1},
+        "south": {"channels": [2, 3], "current": 2},
+        "core": {"channels": [1]},
+    }
+    alder = live.add_operator(
+        "alder",
+        cells=cells,
+        rules={"carriers": {"type": "max_distinct", "cells": list(cells), "count": 2}},
+        constraints={"valley": create_separation("north", "cedar/west")},
+    )
+    constraints = {"ridge": create_separation("east", "alder/north")}
+    birch = live.add_operator("birch", cells={"east": {"channels": [1]}})
+    save_patch(birch, {"constraints": constraints}, exit_code=5)
+    alder.run_command("accept birch ridge --wait")
+    assert cedar.get_result().assignment == {"west": 2}
+    assert alder.get_result().assignment == {"north": 3, "south": 3, "core": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the declarer repairs one constraint at a time")
+def test_declarer_moves_for_two_constraints_that_are_accepted_at_once(live):
+    alder = live.add_operator("alder", cells={"north": {"channels": [1, 9], "current": 1}})
+    birch = live.add_operator(
+        "birch",
+        cells={name: {"channels": [1, 2, 3], "current": 1} for name in "xyz"},
+        rules={"simulcast": {"type": "max_distinct", "cells": list("xyz"), "count": 1}},
+    )
+    constraints = {
+        "ridge": create_separation("x", "alder/north", 1),
+        "valley": create_separation("y", "alder/north", 2),
+    }
+    save_patch(birch, {"constraints": constraints}, exit_code=5)
+    alder.run_command("accept birch ridge valley --wait")
+    assert alder.get_result().assignment == {"north": 1}
+    assert birch.get_result().assignment == dict.fromkeys("xyz", 3)
