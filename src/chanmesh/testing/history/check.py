@@ -10,6 +10,7 @@ from functools import cache, partial
 
 from msgspec import Struct
 
+from chanmesh.checkers.neighbours import list_named_neighbours
 from chanmesh.checkers.problem import build_problem
 from chanmesh.checkers.refuted import check_refuted_counts, get_in_force, is_global_refutation
 from chanmesh.checkers.verify import DEFAULT_TIMEOUT_S
@@ -160,6 +161,18 @@ def _is_suspended(history: HistoryIndex, epoch: int, *ends: str) -> bool:
     )
 
 
+def _is_deferred_by_left_out(
+    history: HistoryIndex, epoch: int, operator: str, neighbour: str, blocked: set[str]
+) -> bool:
+    """`operator` shares a cell with `neighbour`, which defers their link and is refuted or `blocked`."""
+    own, other = history.by_epoch[epoch][operator].in_force, history.by_epoch[epoch].get(neighbour)
+    return (
+        bool(own and neighbour in list_named_neighbours(own.document))
+        and bool(other and operator in other.deferred and (other.refuted or neighbour in blocked))
+        and history.is_deferred_by(operator, neighbour, epoch)
+    )
+
+
 def check_quiet_nightly(history: HistoryIndex) -> Iterator[Violation]:
     for nightly in (event for event in history.events if isinstance(event, QuietNightly)):
         later_epochs = [epoch for epoch in history.by_epoch if epoch > nightly.epoch]
@@ -186,7 +199,8 @@ def check_quiet_nightly(history: HistoryIndex) -> Iterator[Violation]:
                 for name in set(report.result.get("unverified", ())) - (
                     report.deferred if is_left_out else set()
                 ):
-                    if lost.isdisjoint((operator, name)) and not _is_suspended(
-                        history, epoch, operator, name
+                    if lost.isdisjoint((operator, name)) and not (
+                        _is_suspended(history, epoch, operator, name)
+                        or _is_deferred_by_left_out(history, epoch, operator, name, blocked)
                     ):
                         yield Violation("P6", f"{operator}: epoch {epoch} still has {name!r} unverified")
