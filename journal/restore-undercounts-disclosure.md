@@ -6,6 +6,6 @@ Found by the `clients` tester (a model).
 
 **Cause.** `collect_disclosure_rows` copied only the disclosure rows, which need not have the channels of the committed links.
 
-**Fix.** Open.
+**Fix.** It adds the own channels of the replaced store's links. Counts that an earlier restore has lost are not recovered.
 
 **Test.** `tests/product/test_restored_disclosure.py::test_restore_counts_the_channel_in_force_while_the_neighbour_is_offline`

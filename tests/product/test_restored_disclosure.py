@@ -1,11 +1,8 @@
 """`restore` keeps the disclosure counts of the store that it replaces."""
 
-import pytest
-
 from tests.product.test_disclosure_records import add_neighbours, get_disclosure, save_patch
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replaced store's links are not read")
 def test_restore_counts_the_channel_in_force_while_the_neighbour_is_offline(live):
     a, b = add_neighbours(live)
     a.run_command("backup a.backup")

@@ -17,7 +17,7 @@ from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, build_end, compute_link_digest
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
 from chanmesh.core.agent.storage.revisions import RevisionLog
-from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, Candidate, Header
+from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, LINK_PREFIX, Candidate, Header
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.derived_dict import find_changed_names
@@ -50,7 +50,7 @@ class CommittedState:
         header = transaction.load(HEADER_KEY, Header)
         self.header = header or Header(FORMAT_VERSION, random_bytes(32))
         self._stored_header = copy(header)
-        self.links = Table(transaction, "link/", str, Link)
+        self.links = Table(transaction, LINK_PREFIX, str, Link)
         self.candidates = Table(transaction, "vote/", bytes.fromhex, Candidate)
         self.exclusions = Table(transaction, "exclusion/", str, Exclusion)
         """The declarations of neighbours' refuted revisions. None if this agent could not read one."""

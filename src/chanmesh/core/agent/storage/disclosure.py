@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping
 from msgspec import DecodeError, Struct
 
 from chanmesh.core.agent.link.state import Link, map_values
-from chanmesh.core.agent.storage.rows import HEADER_KEY, RESTORED_KEY, Header
+from chanmesh.core.agent.storage.rows import HEADER_KEY, LINK_PREFIX, RESTORED_KEY, Header
 from chanmesh.core.io import StoreReader
 from chanmesh.core.transaction import Table, Transaction
 from chanmesh.model.what_if import BUDGET_WINDOW_S, WhatIfBudget
@@ -28,14 +28,17 @@ def collect_disclosure_rows(store: StoreReader, backup: StoreReader) -> dict[str
     transaction = Transaction(store)
     try:
         new, old = transaction.load(HEADER_KEY, Header), Transaction(backup).load(HEADER_KEY, Header)
-        DisclosureLog(transaction)
+        log = DisclosureLog(transaction)
+        for peer, link in transaction.load_all(LINK_PREFIX, Link):
+            log.on_link_replaced(peer, link, None)
         Table(transaction, _BUDGET_PREFIX, str, WhatIfBudget)
-    except DecodeError:
+    except (DecodeError, ValueError):
         return None
     is_successor = new and old and new.secret == old.secret and new.applied_epoch >= old.applied_epoch
     if not is_successor or store.get(RESTORED_KEY) not in (None, RESTORED_WITH_DISCLOSURE):
         return None
-    return dict(row for prefix in (_CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY) for row in store.scan(prefix))
+    rows = dict(row for prefix in (_CELL_PREFIX, _BUDGET_PREFIX, _LOSS_KEY) for row in store.scan(prefix))
+    return rows | {key: data for key, data in transaction.take_writes().items() if data is not None}
 
 
 class DisclosureLog:

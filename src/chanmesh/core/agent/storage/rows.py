@@ -8,6 +8,7 @@ from chanmesh.core.agent.link.state import LinkEnd
 from chanmesh.wire.control import NO_REVISION, Revision, Standing
 
 FORMAT_VERSION = 3
+LINK_PREFIX = "link/"
 HEADER_KEY = "header"
 RESTORED_KEY = "restored"
 """Written into a store that is restored from a backup. Its agent saves nothing until it has caught up."""
