@@ -6,6 +6,6 @@ Found by the `clients` tester (a model).
 
 **Cause.** The acceptor left the accepted constraints to the declarer, and did not try to move alone after the declarer had failed. The priorities decided.
 
-**Fix.** Open.
+**Fix.** If an accepted constraint is still violated when the declarer's priority arrives, the acceptor tries once to move alone. Cost: further solver calls, within the same limit of 64. The channels may still differ from the preview's if several fit.
 
 **Test.** `tests/product/test_acceptance_retuning.py::test_acceptor_moves_alone_before_a_third_operator`

@@ -1,12 +1,9 @@
 """An acceptance retunes only the declarer if it can move alone, or else only the acceptor if that can."""
 
-import pytest
-
 from tests.core.cooperative import create_separation
 from tests.product.test_disclosure_records import save_patch
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the acceptor does not try to move alone")
 def test_acceptor_moves_alone_before_a_third_operator(live):
     west = {"channels": [2, 9], "current": 2, "shared_with": ["alder"]}
     cedar = live.add_operator("cedar", cells={"west": west})
@@ -29,7 +26,6 @@ def test_acceptor_moves_alone_before_a_third_operator(live):
     assert alder.get_result().assignment == {"north": 3, "south": 3, "core": 1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the declarer repairs one constraint at a time")
 def test_declarer_moves_for_two_constraints_that_are_accepted_at_once(live):
     alder = live.add_operator("alder", cells={"north": {"channels": [1, 9], "current": 1}})
     birch = live.add_operator(

@@ -1,8 +1,9 @@
 """The moves that no higher agent forces. They save retunings, and are finitely many in an attempt.
 
 In a change, the operator that causes a conflict moves first, whatever the priorities. That is the initiator,
-except under a constraint that it has only accepted, where it is the declarer. Each tries once to end the
-conflict with its own cells alone, at any `retune_cost`. Then the priorities decide.
+except under a constraint that it has only accepted, where it is the declarer, and then the acceptor.
+Each tries once to end the conflict with its own cells alone, at any `retune_cost`.
+Then the priorities decide.
 An agent that regains a lost state first tries to keep the channels that its neighbours have returned.
 """
 
@@ -35,6 +36,7 @@ def _is_forced_by_chain(scope: AttemptScope, cell: Cell) -> bool:
 
 class UnforcedMoves:
     __slots__ = (
+        "_accepted_arcs",
         "_optional_move_arcs",
         "_restoration_counts",
         "_scope",
@@ -45,6 +47,8 @@ class UnforcedMoves:
     def __init__(self, scope: AttemptScope) -> None:
         self._scope = scope
         self._solver_call_count = 0
+        self._accepted_arcs: list[Arc] = []
+        """Those that the first decision left to their declarers, and that this agent has not tried since."""
         self._yielded_arcs: set[Arc] = set()
         self._optional_move_arcs: set[Arc] = set()
         self._restoration_counts: dict[Cell, int] = {}
@@ -64,21 +68,58 @@ class UnforcedMoves:
         if not is_resumed and any(self._scope.get_priority(arc.peer) != UNKNOWN_PRIORITY for arc in arcs):
             return None
         accepted: set[Reason] = {arc for arc in arcs if _is_awaiting_declarer(self._scope, arc)}
+        self._accepted_arcs = [arc for arc in arcs if arc in accepted]
         return self._repair_alone(conflicts + [(arc.cell,) for arc in arcs if arc not in accepted], accepted)
 
-    def yield_as_declarer(self, arc: Arc) -> Repair | None:
-        """Return a repair of `arc`, if it is own and violated, and its cells have not moved."""
-        if (
+    def yield_as_acceptor(self) -> Repair | None:
+        """Return a repair of the accepted arcs that are still violated after their declarers' decisions."""
+        scope, values = self._scope, self._scope.assignment.values
+        violated = [
+            arc
+            for arc in self._accepted_arcs
+            if arc in scope.assignment.violated_arcs and values[arc.cell] & arc.cell.initial_value
+        ]
+        self._accepted_arcs = violated
+        pending = [arc for arc in violated if scope.get_priority(arc.peer) == UNKNOWN_PRIORITY]
+        ignored: set[Reason] = set(pending)
+        repair = self._repair_alone([(arc.cell,) for arc in violated if arc not in ignored], ignored)
+        if repair is None or not repair.remaining_conflicts:
+            self._accepted_arcs = pending
+        return repair
+
+    def _must_yield(self, arc: Arc) -> bool:
+        return bool(
             arc.is_own
             and arc.mask & self._scope.assignment.values[arc.cell] & arc.cell.initial_value
             and arc not in self._yielded_arcs
             and not self._scope.context.has_peer_moved(arc.peer.name, arc.peer_cell, arc.peer_channel)
-        ):
+        )
+
+    def yield_as_declarer(self, arc: Arc) -> Repair | None:
+        """Return a repair of `arc`, if it is own and violated, and its cells have not moved."""
+        if self._must_yield(arc):
             repair = self._repair_alone([(arc.cell,)], set())
+            if repair is not None and not repair.remaining_conflicts:
+                repair = self._extend_repair(repair)
             if repair is None or not repair.remaining_conflicts:
                 self._yielded_arcs.add(arc)
             return repair
         return None
+
+    def _extend_repair(self, repair: Repair) -> Repair:
+        """If `repair` moves the cell of another declared arc and leaves that violated, try all at once."""
+        assignment = self._scope.assignment
+        if any(
+            arc.mask & value and self._must_yield(arc)
+            for cell, value in repair.values.items()
+            if value != assignment.values[cell]
+            for arc in cell.arcs
+        ):
+            arcs = filter(self._must_yield, assignment.changed_arcs)
+            joint = self._repair_alone([(arc.cell,) for arc in arcs], set())
+            if joint is not None and not joint.remaining_conflicts:
+                return joint
+        return repair
 
     def _repair_alone(
         self, conflicts: list[tuple[Cell, ...]], ignored: Set[Reason], pinned: Sequence[Cell] = ()
