@@ -8,3 +8,5 @@
 - **Cost.** A second encoding of the rule, once a slice has ended without a result.
 - **Not covered.** Cliques with over 128 channels, or whose rule is too large to encode in one step. The search over sets is still exponential.
 - **Tests.** `test_too_many_separated_cells_under_intermodulation_are_refuted` and `test_largest_set_without_intermodulation_is_solved` in `tests/search/test_usage_bounds.py`.
+- **Open.** 8 cells with a separation of 16 are refuted in 1.2 s on 128 channels, and had no verdict after 120 s on 129. Expected failure:
+  `tests/search/test_usage_bound_limits.py::test_intermodulation_over_many_channels_is_refuted[129]`

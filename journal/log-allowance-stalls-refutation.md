@@ -14,3 +14,6 @@ Compression was rejected: zlib saved 21% of a row.
 **Cost.** An undecided search can again take gigabytes, where they are spare, until it ends. Deleting them blocks the store's commits: 2.7 s for 185 MiB. Without spare space, a large proof is still slow.
 
 **Test.** `tests/search/test_extra_log_allowance.py`, `tests/agent/test_spare_disk_space.py`
+
+**Open.** One transaction deletes the whole log. Expected failure:
+`tests/agent/test_log_deletion.py::test_commit_deletes_a_bounded_part_of_a_large_derivation_log`

@@ -9,3 +9,5 @@
 - **Not covered.** The clique is greedy and has at most 129 cells. Cells that need more channels than their largest clique are left to resolution.
 - **Test.** `tests/search/test_usage_bounds.py::test_max_distinct_below_the_size_of_a_separation_is_refuted`. Two tests there compare the solver's bounds, and the
   audit of arbitrary certificates, with the central solver.
+- **Open.** 15 cells that need 9 channels, with a largest clique of 6, had no verdict under `count: 8` after 120 s. Expected failure:
+  `tests/search/test_usage_bound_limits.py::test_max_distinct_between_the_clique_size_and_the_chromatic_number_is_refuted`

@@ -14,3 +14,6 @@ against the present bands applies.
 
 **Test.** In `tests/product/test_watch.py`: `test_replay_never_gets_the_frequencies_of_a_later_plan`,
 `test_replay_moves_no_cell_outside_the_plan`.
+
+**Open.** After such a change and its reversal, a replay has a frequency that was never assigned. Expected failure:
+`tests/product/test_watch.py::test_replay_is_not_converted_with_a_unit_that_changed_back`

@@ -13,4 +13,6 @@
   Twelve attempts, each with nearly all members, stayed open for over 300 s without a restart, and no epoch was decided for six minutes. Seven were relaxed attempts,
   beside two members that stayed unavailable. Relaxed and joint attempts never yield (`core/agent/attempt/table.py`), so nothing bounds how many share the CPU.
 - **Not known.** Whether the third run would have ended, and why those two members stayed unavailable. Their own attempts were restarted repeatedly.
-- **No fix was attempted,** and there is no deterministic test.
+- **No fix was attempted.**
+- **Test.** An expected failure shows that seven relaxed attempts all keep searching through 120 s of overload. It covers neither joint attempts nor the recovery time:
+  `tests/core/test_search_contention.py::test_relaxed_attempts_yield_at_an_overloaded_agent`

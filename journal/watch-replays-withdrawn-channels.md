@@ -13,3 +13,6 @@ as in any catch-up, which ends on them.
 **Cost.** Those replays are skipped.
 
 **Test.** In `tests/product/test_watch.py`: `test_readmitted_operator_without_channels_gets_no_replay`.
+
+**Open.** That catch-up replays channels from before the removal, even one that a neighbour has taken. Expected failure:
+`tests/product/test_watch.py::test_readmission_with_channels_replays_nothing_from_before_an_unseen_removal`

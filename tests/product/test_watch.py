@@ -457,3 +457,38 @@ def test_readmitted_operator_without_channels_gets_no_replay(live, alder, birch)
     with run_watch(alder):
         wait_for_event(status="revoked")
     assert [event["assignment"] for event in read_events()] == [{"x": 1}, {}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replayed history does not show a removal")
+def test_readmission_with_channels_replays_nothing_from_before_an_unseen_removal(live, alder, birch):
+    run_once(alder)
+    for channel in (4, 5):
+        set_channel(alder, "x", channel)
+    alder.run_command("leave --yes")
+    alder.stop_agent()
+    birch.run_command("patch - --wait", stdin='{"cells": {"y": {"channels": [4]}}}')
+    join_again(live, alder, is_replacement=True)
+    alder.start_agent()
+    set_channel(alder, "x", 6)
+    with run_watch(alder):
+        wait_for_event(assignment={"x": 6}, is_latest=True)
+    assert {"x": 4} not in [event["assignment"] for event in read_events()]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the history does not record an epoch's plan")
+def test_replay_is_not_converted_with_a_unit_that_changed_back(live, alder):
+    def set_unit(unit_hz):
+        plan = BandPlan(unit_hz, (Band(1, 20),), 1000)
+        live.run_coroutine(live.cooperative.client.publish_band_plan(plan, is_forced=True))
+        poll_until(lambda: alder.host.runners["alder"].band_plan.plan == plan)
+
+    set_unit(100)
+    run_once(alder)
+    set_unit(200)
+    for channel in (4, 5):
+        set_channel(alder, "x", channel)
+    set_unit(100)
+    with run_watch(alder):
+        wait_for_event(assignment={"x": 5}, is_latest=True)
+    assigned_frequencies_hz = {1100, 1200, 1800, 2000, 1500}
+    assert {event["frequencies_hz"]["x"] for event in read_events()} <= assigned_frequencies_hz

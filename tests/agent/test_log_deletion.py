@@ -1,0 +1,34 @@
+"""The end of a long search does not delay the store's other writes."""
+
+from contextlib import closing
+
+import pytest
+
+from chanmesh.agent.store import Store
+from chanmesh.core.agent.storage.attempt_rows import AttemptRows, _get_prefix
+from chanmesh.core.io import AgentOutput
+from chanmesh.core.transaction import Transaction
+from chanmesh.search.derivation import format_log_key
+
+ROW_BYTES = 4_096
+LOG_BYTES = 32 * 2**20
+MAX_DELETED_BYTES = 16 * 2**20
+"""About 0.25 s at the measured rate, which is the step delay of an overloaded agent."""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one transaction deletes the whole log")
+def test_commit_deletes_a_bounded_part_of_a_large_derivation_log(tmp_path):
+    prefix = _get_prefix(1)
+    keys = [prefix + format_log_key(index.to_bytes(16)) for index in range(LOG_BYTES // ROW_BYTES)]
+    with closing(Store(tmp_path / "store.sqlite", "a")) as store:
+        store.stage([], dict.fromkeys(keys, bytes(ROW_BYTES)))
+        store.commit()
+        transaction, output = Transaction(store), AgentOutput()
+        AttemptRows(transaction).delete_rows(1)
+        transaction.put("unrelated", 1)
+        transaction.move_to(output)
+        store.stage(output.deleted_prefixes, output.writes)
+        initial_change_count = store._connection.total_changes
+        store.commit()
+        changed_row_count = store._connection.total_changes - initial_change_count
+    assert changed_row_count <= MAX_DELETED_BYTES // ROW_BYTES
