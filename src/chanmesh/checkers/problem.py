@@ -72,8 +72,17 @@ def undo_removals(
     constraints, superseded = dict(previous.get("constraints", {})), dict(previous.get(SUPERSEDED, {}))
     for name, old in in_force.get("constraints", {}).items():
         new = document.get("constraints", {}).get(name)
-        if name not in constraints and new is not None and (is_refuted or get_terms(new) == get_terms(old)):
-            constraints[name], superseded[name] = old, in_force.get(SUPERSEDED, {}).get(name, ())
+        if new is None or get_neighbour(new) != get_neighbour(old):
+            continue
+        if is_refuted or get_terms(new) == get_terms(old):
+            history = in_force.get(SUPERSEDED, {}).get(name, ())
+            if name not in constraints or get_neighbour(constraints[name]) != get_neighbour(old):
+                constraints[name], superseded[name] = old, history
+            elif get_terms(constraints[name]) != get_terms(new):
+                superseded[name] = (
+                    *(each for each in (*history, old) if each not in superseded.get(name, ())),
+                    *superseded.get(name, ()),
+                )
     return previous | {"constraints": constraints, SUPERSEDED: superseded}
 
 
