@@ -44,13 +44,16 @@ def select_declared(entries: Entries, document: Document, peer: str) -> Entries:
 def find_reinstated_entries(
     entries: Mapping[str, Entries], in_force: Document, old: Document, new: Document, is_refuted: bool
 ) -> dict[str, Entries]:
-    """Return the entries, by peer, of the constraints of `in_force` that `old` removed and `new` has again.
+    """Return the entries, by peer, of the constraints of `in_force` that `new` declares again.
 
     `entries` are those of `in_force`. Other terms are a new constraint, unless the removal `is_refuted`.
+    `old` may lack the name, or use it for a new constraint with any peer.
     """
     names_by_peer: dict[str, dict[str, bool]] = {}
     for name in sorted(find_changed_names(old.constraints, new.constraints)):
-        if name not in old.constraints and (terms := in_force.constraints.get(name)) is not None:
+        if name in old.constraints and have_same_terms(new.constraints.get(name), old.constraints[name]):
+            continue
+        if (terms := in_force.constraints.get(name)) is not None:
             peer = split_reference(terms.cells[1])[0]
             is_edited = not have_same_terms(new.constraints.get(name), terms)
             if is_declared(new, name, peer) and (is_refuted or not is_edited):
