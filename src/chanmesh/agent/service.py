@@ -63,7 +63,10 @@ def _list_stale_peers(core: Agent, is_refreshed: bool) -> Collection[str]:
     """Return the neighbours that may have a constraint in force which `core.links` lacks."""
     if is_refreshed:
         with contextlib.suppress(UndecidedError):
-            peers = core.links.keys() & core.get_result().unverified
+            result = core.get_result()
+            peers = core.links.keys() & result.unverified
+            if result.channels is None:  # A refutation without channels lists no unverified peer.
+                peers.update(peer for peer, link in core.links.items() if link.state)
             return {peer for peer in peers if not core.links[peer].is_assumed}
     return core.links
 
