@@ -77,9 +77,12 @@ class LinkCopier:
         if awaited:
             return self._retry_at
         self._request_counts = {}
-        if self._guessed != (inputs := (context.revisions.saved, len(self.replies), len(links))):
+        indexes = (context.committed.index, context.committed.get_index(context.revisions.saved))
+        unlinked = (peer for index in indexes for peer in index.declarations if peer not in links)
+        absent = set(filter(context.peers.is_absent, unlinked))
+        if self._guessed != (inputs := (context.revisions.saved, len(self.replies), len(links), absent)):
             self._guessed = inputs
-            for index in (context.committed.index, context.committed.get_index(context.revisions.saved)):
+            for index in indexes:
                 self._confirm_guess(index)
         return inf
 
