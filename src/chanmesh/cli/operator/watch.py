@@ -168,7 +168,11 @@ async def watch_command(
         if stored is None:
             delivery.set_state(initial)
         feed = Feed(
-            client, 0 if initial.is_removed else initial.epoch, initial.undelivered, initial.band_plan
+            client,
+            0 if initial.is_removed else initial.epoch,
+            initial.undelivered,
+            initial.band_plan,
+            initial.is_plan_unknown,
         )
         return await _follow_feed(feed, delivery, result_count, is_unfiltered, is_json)
 

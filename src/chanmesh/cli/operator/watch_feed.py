@@ -112,10 +112,16 @@ class Feed:
     """Gives `undelivered`, and then each change above its epoch or `after`, through any outage."""
 
     def __init__(
-        self, client: AgentClient, after: int, undelivered: Result | None, plan: BandPlan | None
+        self,
+        client: AgentClient,
+        after: int,
+        undelivered: Result | None,
+        plan: BandPlan | None,
+        is_plan_unknown: bool,
     ) -> None:
-        """`plan` is the band plan of `undelivered`, or of the epoch `after`."""
+        """`plan` is the band plan of `undelivered`, or of the epoch `after`, unless `is_plan_unknown`."""
         self._plan = plan
+        self._is_plan_unknown = is_plan_unknown
         self._client = client
         self._after = undelivered.epoch if undelivered else after
         self._undelivered = undelivered
@@ -158,13 +164,15 @@ class Feed:
                 self._after = 0
                 continue
             self._after, self._plan = max(self._after, result.epoch), status.band_plan or self._plan
+            self._is_plan_unknown = False
             yield Observation(_mark_pending(result, status), _find_loss(status, result), status.band_plan)
 
     @property
     def _has_new_frequencies(self) -> bool:
-        """The unit or the origin has changed since the last result. The agent does not record when."""
-        plan = self._status.band_plan
-        return plan is not None and self._plan is not None and not plan.has_same_frequencies(self._plan)
+        """The unit or the origin may have changed since the last result. The agent does not record when."""
+        if (plan := self._status.band_plan) is None:
+            return False
+        return self._is_plan_unknown if self._plan is None else not plan.has_same_frequencies(self._plan)
 
     def _repeat_undelivered(self, following: Result) -> Iterator[Observation]:
         if self._undelivered is None:

@@ -33,6 +33,8 @@ class WatchState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The agent had a later change than `epoch`."""
     band_plan: BandPlan | None = None
     """The plan of the last run that started with one."""
+    is_plan_unknown: bool = False
+    """The state is from a release before 0.6.0, which recorded no `band_plan`."""
 
     def is_outdated_by(self, new: "WatchState") -> bool:
         """Return whether the command has to run for `new`. Removing the band plan changes no frequency."""
@@ -69,7 +71,9 @@ def build_state(result: Result, plan: BandPlan | None) -> WatchState:
 
 def load_state(path: Path, operator: str) -> WatchState | None:
     try:
-        state = msgspec.json.decode(path.read_bytes(), type=WatchState)
+        state = msgspec.json.decode(content := path.read_bytes(), type=WatchState)
+        if state.assignment and "band_plan" not in msgspec.json.decode(content):
+            state = msgspec.structs.replace(state, is_plan_unknown=True)
     except FileNotFoundError:
         return None
     except (OSError, msgspec.DecodeError, UnicodeError) as error:
