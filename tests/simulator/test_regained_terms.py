@@ -31,8 +31,8 @@ def test_checker_reports_forgotten_terms(monkeypatch):
 
 
 def test_checker_reports_revived_terms(monkeypatch):
-    def add_successor(add_revision, log, number, document, _):
-        add_revision(log, number, document, True)
+    def add_successor(add_revision, log, number, document, _, header):
+        add_revision(log, number, document, True, header)
 
     replace_disk_after_edits([None, 1], has_backup=True).check_promises()
     wrap_method(SupersededLog, "add_revision", add_successor)(monkeypatch)
