@@ -58,12 +58,14 @@ class AgentProcess:
 
 def measure_stall_s(pid, url, is_done):
     """Return the most CPU time that the event loop of the agent spent between two answers."""
-    process, times_s = psutil.Process(pid), []
+    process, times_s, had_session = psutil.Process(pid), [], False
     while True:
         is_last = is_done.wait(0.05)
         with contextlib.closing(HTTPConnection(urlsplit(url).netloc, timeout=TIMEOUT_S)) as connection:
             connection.request("GET", "/healthz")
-            assert connection.getresponse().status == 200
+            status = connection.getresponse().status
+        assert status == 200 or (status == 503 and not had_session), "the agent lost its session"
+        had_session = status == 200
         times_s.append(next(thread.user_time for thread in process.threads() if thread.id == pid))
         if is_last:
             return max((later - earlier for earlier, later in pairwise(times_s)), default=0)
