@@ -22,6 +22,21 @@ Each change was read by a language model that did not write it. The corrections 
 | 0bd4eb4 (`wire_audit.py`) | No check changed. | `LinkReport` holds operator names and digests under a link's key, which V4 allows. |
 | 216e475, 43e91a5, 93204e4, e77c883 and the test doubles | No assertion was removed. | Stricter, or the same. |
 
+## Later changes
+
+These verdicts are by reading, by another model that wrote none of the changes.
+
+| Commit | Was the old check wrong? | The new check |
+| --- | --- | --- |
+| 2fcab60 | Yes. P12 requires the listing that it rejected. | As strict. The member must name the neighbour, and that neighbour must defer it and be refuted or blocked. The leader's decision confirms the deferral where one was recorded. |
+| 9d9682b | Yes. A private rule is no consent, and no neighbour can return it. | As strict. Every constraint between the two operators is still checked, and only the check of lost consent leaves out rules. |
+| baac329 | Yes. By A11, `/healthz` is 503 before the first session. | As strict on stalls and on a lost session. The monitor alone no longer requires a first session, and leaves that to the test's requests. |
+
+The `history3` tester (a model) read 1cd33a1, 90b01d0, dd4a317, c8cdcd7 and 59907fa as strict. 1cd33a1 skips lost registries and deferred links, and c8cdcd7 still excuses K23.
+
+**Open:** that tester found 03161ee not independent. The recorder reads the revision in force, and whether a later one is refuted, from the agent's header (`Recorder._record_verdict`).
+So its model of an undone removal follows an agent that has either wrong. It should use its own record of epochs and applied epochs. That was not tried, for lack of time.
+
 ## Checks that had been loosened before 0.5.0
 
 | Commits | Now | Result |
