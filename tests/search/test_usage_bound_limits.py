@@ -5,7 +5,7 @@ from itertools import combinations
 import pytest
 
 from chanmesh.model.document import Cell, Document
-from chanmesh.model.rules import Intermodulation, MaxDistinct, Separation
+from chanmesh.model.rules import Forbidden, Intermodulation, MaxDistinct, Separation
 from chanmesh.search.options import SearchOptions
 from tests.search.test_usage_bounds import build_site, run_search
 
@@ -35,3 +35,19 @@ def test_intermodulation_over_many_channels_is_refuted(channel_count):
     """The seven gaps between eight cells must differ, so they span at least 16 + ... + 22 = 133 channels."""
     document = build_site(8, Intermodulation, 1, 3, separation=16, channel_count=channel_count)
     assert run_search(document, SearchOptions(), MAX_SLICE_COUNT) is not None
+
+
+NO_CLIQUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a table of only the common channels has distance 0"
+)
+
+
+@pytest.mark.parametrize("uses_tables", [False, pytest.param(True, marks=NO_CLIQUE)])
+def test_max_distinct_below_a_clique_with_different_lists_is_refuted(uses_tables):
+    """Seven cells must differ, by tables or by the equivalent separations, but may use only 6 channels."""
+    cells = {f"c{index}": Cell((*range(1, index), *range(index + 1, 31))) for index in range(1, 8)}
+    rules = {"usage": MaxDistinct(tuple(cells), 6)}
+    for pair in combinations(cells, 2):
+        rows = tuple((each, each) for each in cells[pair[0]].channels if each in cells[pair[1]].channels)
+        rules["-".join(pair)] = Forbidden(pair, rows) if uses_tables else Separation(pair, 1)
+    assert run_search(Document("a", cells, rules), SearchOptions(), MAX_SLICE_COUNT) is not None
