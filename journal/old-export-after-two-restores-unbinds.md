@@ -1,0 +1,7 @@
+# An older export after two restores unbinds a later acceptance
+
+- **Found by:** the `core4` tester (a model).
+- **Symptom:** After restores of both the store and the registry, an unforced export with an `accepted` section drops a later acceptance, and the operator is `solved` on the declarer's channel.
+- **Cause:** Unless the registry named the lost state, any `accepted` section counted as a stated withdrawal.
+- **Fix:** None yet. The test is an expected failure.
+- **Test:** `tests/core/test_outdated_exports.py::test_export_after_two_restores_keeps_a_later_acceptance`

@@ -1,0 +1,7 @@
+# Two older exports skip the guard that stops one
+
+- **Found by:** the `core4` tester (a model).
+- **Symptom:** After a lost disk and with the declarer offline, an export without an acceptance and then one with outdated terms of it unbind the constraint without confirmation.
+- **Cause:** Omissions were matched by message, and the two files gave different messages.
+- **Fix:** None yet. The test is an expected failure.
+- **Test:** `tests/core/test_outdated_exports.py::test_two_outdated_exports_keep_a_later_acceptance`
