@@ -26,7 +26,6 @@ def test_export_with_a_refusal_keeps_a_later_acceptance():
     assert cooperative.read_latest("b").unbound == ()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="omissions are matched by message")
 def test_two_outdated_exports_keep_a_later_acceptance():
     cooperative = create_cooperative()
     commit_patch(cooperative, "a", {"accepted": ACCEPTED})
@@ -35,7 +34,6 @@ def test_two_outdated_exports_keep_a_later_acceptance():
     assert cooperative.read_latest("b").unbound == ()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the guard ignores a newer copy")
 def test_export_after_two_restores_keeps_a_later_acceptance():
     cooperative = create_cooperative()
     backups = create_backups(cooperative)

@@ -60,10 +60,10 @@ def _find_dropped_terms(
             yield cell, f"changes your constraint {name!r}, whose terms in force {peer} {verb}"
     for name, terms in () if keeps_consent else end.accepted:
         cell = terms.cells[0]
-        if name not in accepted:
+        if name not in accepted or not any(
+            have_same_terms(each, accepted[name]) for each in (terms, requested.get(name))
+        ):
             yield cell, f"withdraws consent to constraint {name!r} of {peer} on {cell!r}"
-        elif not any(have_same_terms(each, accepted[name]) for each in (terms, requested.get(name))):
-            yield cell, f"unbinds constraint {name!r} of {peer} on {cell!r} in favour of other terms"
 
 
 def find_omissions(
@@ -278,8 +278,10 @@ class LostEntries:
         earlier = self._earlier_ends.get(peer, ())
         if header.copy_check is CopyCheck.UNCONFIRMED and end is not None:
             keeps_consent = header.restored_consent is not None or header.awaits_consent
-            # Unless the registry names the lost state, the copy may precede a withdrawal in the document.
-            keeps_consent |= header.standing is not Standing.LOST or not header.state_epoch
+            # Unless the registry names the lost state or the copy is newer than the restored store,
+            # the copy may precede a withdrawal in the document.
+            if not 0 < header.restored_epoch < copy.held_epoch:
+                keeps_consent |= header.standing is not Standing.LOST or not header.state_epoch
             arguments = (saved.document.cells, header.removed_cells, keeps_consent)
             # An entry that an earlier end had was removed by a later save, which passed the ordinary guards.
             omitted = [set(find_omissions(copy, peer, each, *arguments)) for each in earlier]
