@@ -18,7 +18,6 @@ def replace_store(cooperative, store, registry, *documents, keeps_consent=False)
     cooperative.run_for(60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the guard ignores refusals")
 def test_export_with_a_refusal_keeps_a_later_acceptance():
     cooperative = create_cooperative()
     commit_patch(cooperative, "a", {"accepted": ACCEPTED})

@@ -5,9 +5,13 @@ import pytest
 from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_offline_owner_band_plan import publish_band_plan
 
+UNKNOWN_PLANS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a new leader lacks earlier plans"
+)
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any new band plan removes the proof")
-def test_withdrawn_channel_keeps_a_refutation_with_an_offline_participant():
+
+@pytest.mark.parametrize("has_failover", [False, pytest.param(True, marks=UNKNOWN_PLANS)])
+def test_withdrawn_channel_keeps_a_refutation_with_an_offline_participant(has_failover):
     a = {
         "operator": "a",
         "cells": {"x": {"channels": [1]}, "u": {"channels": [2]}},
@@ -23,6 +27,9 @@ def test_withdrawn_channel_keeps_a_refutation_with_an_offline_participant():
     assert cooperative.read_latest("c").excluded == ("a/m",)
     cooperative.stop_agent("b")
     publish_band_plan(cooperative, 2)
+    if has_failover:
+        cooperative.replace_leader()
+        cooperative.run_for(20)
     assert cooperative.read_latest("c").status == "incomplete"
     cooperative.check_promises()
 

@@ -41,7 +41,12 @@ def _list_unconsented_cells(copy: CopyReply, end: Declaration, peer: str) -> set
 
 
 def _find_dropped_terms(
-    end: Declaration, other: Declaration | None, peer: str, new: Declaration, keeps_consent: bool
+    end: Declaration,
+    other: Declaration | None,
+    peer: str,
+    new: Declaration,
+    keeps_consent: bool,
+    stated_refusals: Collection[str],
 ) -> Iterator[tuple[str, str]]:
     """Yield (cell, message) for each constraint or acceptance of `end` that `new` lacks.
 
@@ -58,7 +63,10 @@ def _find_dropped_terms(
         elif key not in kept and cell not in standing and (other is None or key in mirrored):
             verb = "may mirror" if other is None else "mirrors"
             yield cell, f"changes your constraint {name!r}, whose terms in force {peer} {verb}"
-    for name, terms in () if keeps_consent else end.accepted:
+    refused = {name: terms for name, terms in new.refusals if f"{peer}/{name}" in stated_refusals}
+    for name, terms in end.accepted:
+        if keeps_consent and not have_same_terms(refused.get(name), terms):
+            continue
         cell = terms.cells[0]
         if name not in accepted or not any(
             have_same_terms(each, accepted[name]) for each in (terms, requested.get(name))
@@ -73,11 +81,13 @@ def find_omissions(
     cells: Collection[str],
     known_cells: Collection[str],
     keeps_consent: bool,
+    stated_refusals: Collection[str] = (),
 ) -> Iterator[ConsentChange]:
     """Yield each cell, consent and constraint of the own end in `copy` that the end `new` lacks.
 
     `cells` are those of the document of `new`. The operator may remove the `known_cells` without
-    confirmation. With `keeps_consent`, the document regains the copy's acceptances.
+    confirmation. With `keeps_consent`, the document regains the copy's acceptances, except those
+    that it declines under a key in `stated_refusals`.
     """
     if (end := copy.declaration) is None:
         return
@@ -92,7 +102,9 @@ def find_omissions(
             yield ConsentChange(
                 "unbind" if cell in needed else "drop", f"removes {peer} from shared_with of {cell!r}"
             )
-    for cell, message in _find_dropped_terms(end, copy.sender_declaration, peer, new, keeps_consent):
+    for cell, message in _find_dropped_terms(
+        end, copy.sender_declaration, peer, new, keeps_consent, stated_refusals
+    ):
         if cell in cells:
             yield ConsentChange("unbind", message)
 
@@ -282,7 +294,8 @@ class LostEntries:
             # the copy may precede a withdrawal in the document.
             if not 0 < header.restored_epoch < copy.held_epoch:
                 keeps_consent |= header.standing is not Standing.LOST or not header.state_epoch
-            arguments = (saved.document.cells, header.removed_cells, keeps_consent)
+            stated_refusals = set(saved.document.declined).difference(header.inherited_declined)
+            arguments = (saved.document.cells, header.removed_cells, keeps_consent, stated_refusals)
             # An entry that an earlier end had was removed by a later save, which passed the ordinary guards.
             omitted = [set(find_omissions(copy, peer, each, *arguments)) for each in earlier]
             omissions = find_omissions(copy, peer, saved.get_declaration(peer), *arguments)

@@ -119,7 +119,8 @@ class ProofTable:
         return True
 
     def _list_outdated_members(self, proof: ProofRecord) -> list[str]:
-        return [name for name, each in proof.plan_versions.items() if each < self._sessions.band_plan_version]
+        version = self._sessions.relaxing_plan_version
+        return [name for name, each in proof.plan_versions.items() if each < version]
 
     def apply_band_plan_version(self) -> None:
         """Remove the proofs that use an earlier band plan at an offline member, which cannot check them.

@@ -142,8 +142,9 @@ class Leader:
         """An empty registry may have replaced a lost one, so its epochs must not start at 1."""
         self._registry.skip_to_minimum_epoch()
 
-    def set_band_plan_version(self, version: int) -> None:
+    def set_band_plan_version(self, version: int, relaxing_version: int) -> None:
         self._sessions.band_plan_version = version
+        self._sessions.relaxing_plan_version = relaxing_version
 
     def request_solve(self, is_cold: bool) -> None:
         if is_cold:
