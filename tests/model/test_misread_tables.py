@@ -221,7 +221,13 @@ def test_distance_header_with_another_multiplier_than_the_unit_is_refused(header
 
 @pytest.mark.parametrize(
     ("header", "expected"),
-    [("Spacing (x 12.5 kHz)", 50), ("12,5 kHz steps", 50), ("kHz spacing", 4), ("Spacing 2 (kHz)", 4)],
+    [
+        ("Spacing (x 12.5 kHz)", 50),
+        ("12,5 kHz steps", 50),
+        ("kHz spacing", 4),
+        ("间隔Hz", 1),
+        ("Spacing 2 (kHz)", 4),
+    ],
 )
 def test_distance_header_gives_its_unit(header, expected):
     assert read_distance("50", header=header) == expected
@@ -314,6 +320,7 @@ def test_range_with_a_thousands_separator_is_no_list(text):
         merge_texts(f"cell;channels\nmast;{text}")
 
 
-def test_unit_with_an_unknown_prefix_is_refused():
+@pytest.mark.parametrize("header", ["Spacing (hectohertz)", "SpacingHz", "Spacing (kilo Hz)", "spacing_k_hz"])
+def test_unit_with_an_unknown_prefix_is_refused(header):
     with pytest.raises(InputError, match=r"row 1.*multiplier"):
-        read_distance("2", header="Spacing (hectohertz)")
+        read_distance("2", header=header)

@@ -17,12 +17,13 @@ _FREQUENCY = re.compile(r"(?<![a-wyz0-9])([0-9]+(?:[.,][0-9]+)?)[ _-]*([kmg]?hz)
 _FACTOR = re.compile(
     rf"(?:(?<![a-y]){_TIMES}|hz\W*[/÷])[ _]*[0-9]|[0-9] ?{_TIMES}(?![a-z])|10 ?(?:\^|e[-+0-9]|[⁻¹²³⁴⁵⁶⁹])"
     r"|(?<![a-z])(?:ten|hundred|thousand|million)(?:th)?s?(?![a-z])|[十百千万] ?[kmg]?hz"
-    r"|[^\W0-9_kmg]hz"
+    r"|(?:[a-z][kmg]|[a-fh-jln-z])hz|(?<![a-z])(?:[kmg]|kilo|mega|giga)[-_. ]+hz"
 )
 
 
 def _normalize_header(header: str) -> str:
-    text = convert_full_width(header[: limits.MAX_NAME_LENGTH]).casefold()
+    text = convert_full_width(header[: limits.MAX_NAME_LENGTH])
+    text = re.sub("(?<=[a-z])(?=[KMG]Hz)", " ", text).casefold()
     return _UNIT_WORD.sub(lambda match: f"{_PREFIXES.get(match[1], '')}hz", text)
 
 
