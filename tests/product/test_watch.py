@@ -492,3 +492,16 @@ def test_replay_is_not_converted_with_a_unit_that_changed_back(live, alder):
         wait_for_event(assignment={"x": 5}, is_latest=True)
     assigned_frequencies_hz = {1100, 1200, 1800, 2000, 1500}
     assert {event["frequencies_hz"]["x"] for event in read_events()} <= assigned_frequencies_hz
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the history has no epoch's band plan")
+def test_replay_from_before_the_first_plan_is_not_converted_with_a_later_one(live, alder):
+    run_once(alder)
+    publish_plan(live, 1000, is_forced=True)
+    for channel in (4, 5):
+        set_channel(alder, "x", channel)
+    plan = publish_plan(live, 2000, is_forced=True)
+    poll_until(lambda: alder.host.runners["alder"].band_plan.plan == plan)
+    with run_watch(alder):
+        wait_for_event(assignment={"x": 5}, is_latest=True)
+    assert {"x": 2400} not in [event.get("frequencies_hz") for event in read_events()]
