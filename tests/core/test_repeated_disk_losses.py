@@ -43,7 +43,6 @@ def test_accepted_terms_bind_after_the_declarer_loses_its_disk(neighbour_disk):
     assert [cooperative.read_latest(operator).channels["x"] for operator in "ab"] == [1, 5]
 
 
-@mark_open("a replacement supersedes every lost revision with a lower number")
 def test_replacement_on_an_old_disk_supersedes_no_later_revision_with_a_lower_number():
     document = create_document("a", [1]) | create_constraint(2)
     cooperative = Cooperative(document, create_document("b", [5], "a"))

@@ -55,6 +55,8 @@ class StoreRecovery:
         self._is_restored = context.store.get(RESTORED_KEY) is not None
         self._has_disclosure = context.store.get(RESTORED_KEY) == RESTORED_WITH_DISCLOSURE
         self._stored_epoch = self._header.applied_epoch
+        self._known_in_force = self._header.in_force.whole
+        """As of the last update."""
         self.lost_entries = LostEntries(context)
         self.copier = LinkCopier(context)
 
@@ -143,7 +145,7 @@ class StoreRecovery:
             self._committed.fingerprint = update.fingerprint
             if (header.standing, header.state_epoch) != (update.standing, update.state_epoch):
                 self.on_foreign_entry(first_epoch)
-        self._check_revisions(update)
+        self._check_revisions(update, first_epoch)
 
     def build_summary(self) -> StateSummary | None:
         """Return the summary for the next sync, if the leader needs one."""
@@ -156,13 +158,33 @@ class StoreRecovery:
 
     # Lost revisions
 
-    def _check_revisions(self, update: Update) -> None:
+    def _find_later_revision(self, update: Update, first_epoch: int) -> int:
+        """Return the number of a revision from a disk that ran after this store's last update, or 0.
+
+        Revision numbers repeat after a lost disk, so only the epochs order the revisions of two disks.
+        """
+        header, revisions = self._header, self._context.revisions
+        if header.has_unchecked_replacement and not header.is_replacement_dated:
+            return 0
+        later = []
+        if update.state_epoch >= first_epoch and update.in_force.whole != self._known_in_force:
+            later.append(update.in_force)
+        # A recovering registry dates a saved revision by its report, which may be a delayed one.
+        if (update.saved_epoch or 0) > first_epoch and not self._was_unreported:
+            later.append(update.saved)
+        return max((each.number for each in later if not revisions.contains(each)), default=0)
+
+    def _check_revisions(self, update: Update, first_epoch: int) -> None:
         header, revisions = self._header, self._context.revisions
         is_later = header.state_epoch != update.state_epoch < max(header.state_epoch, header.held_epoch)
         is_outdated = update.standing is _UNREPORTED and is_later  # The report will replace that record.
         named = [] if is_outdated else [update.in_force, update.refuted, update.saved]
         lost = max([each.number for each in named if revisions.is_missing(each)], default=0)
         is_new_loss = lost > header.lost_revision and lost >= max(header.replacement, header.in_force.number)
+        if later := 0 if is_outdated else self._find_later_revision(update, first_epoch):
+            lost, is_new_loss = max(lost, later, header.lost_revision), True
+            header.has_unchecked_replacement, header.loss_cause = False, ""
+            header.replacement = header.replacement_epoch = 0
         if (is_new_loss or self._is_restored) and not self._has_disclosure:
             self._context.disclosure.record_loss(self._context.wall_clock() or 0.0)
         if is_new_loss:
@@ -181,12 +203,13 @@ class StoreRecovery:
         is_recorded = any(each.number >= header.replacement and revisions.contains(each) for each in named)
         # A registry without an epoch may stand in for one that knows the earlier disks.
         header.has_unchecked_replacement &= not (self._is_restored or (is_recorded and update.epoch))
+        header.is_replacement_dated |= header.has_unchecked_replacement and bool(update.epoch)
         if self._is_restored:
             self._context.transaction.delete(RESTORED_KEY)
             if update.standing is _UNREPORTED or not update.epoch:
                 self.lost_entries.on_unconfirmed_restore(self._stored_epoch)
         self._is_checked, self._is_restored = True, False
-        self._was_unreported = update.standing is _UNREPORTED
+        self._was_unreported, self._known_in_force = update.standing is _UNREPORTED, update.in_force.whole
 
     @property
     def has_unknown_channels(self) -> bool:
@@ -216,6 +239,7 @@ class StoreRecovery:
         self.lost_entries.on_save(document, is_replacement, is_recovery, kept, is_confirmed)
         if is_replacement:
             header.replacement_epoch = header.applied_epoch
+            header.is_replacement_dated = self._is_checked and bool(header.applied_epoch)
         if is_replacement and is_recovery:
             header.has_unchecked_replacement = True
             header.lost_revision, header.loss_cause, header.replacement = 0, "", number

@@ -10,6 +10,8 @@ from chanmesh.model.document import Document
 from chanmesh.wire.control import Revision
 
 IDEMPOTENCY_KEY_COUNT = 1000
+KEPT_IDENTIFIER_COUNT = 100
+"""Of the revisions before the one in force. They tell this store's ancestors from another disk's."""
 
 
 class RevisionLog:
@@ -70,5 +72,6 @@ class RevisionLog:
         self.rows.retain_documents({in_force, self.saved.number, *retained})
         documents = self.rows.documents
         self._reduced = {key: row for key, row in self._reduced.items() if key.number in documents}
-        pruned = [number for number in self._identifiers if number < in_force and number not in documents]
+        first = in_force - KEPT_IDENTIFIER_COUNT
+        pruned = [number for number in self._identifiers if number < first and number not in documents]
         self._identifiers.remove(*pruned)
