@@ -1,7 +1,6 @@
 import asyncio
 import json
 import os
-import socket
 import subprocess
 import sys
 import tarfile
@@ -15,6 +14,8 @@ from chanmesh.errors import InputError
 from chanmesh.testing.launcher import keys, polling
 from chanmesh.testing.launcher.layout import ClusterOptions
 from chanmesh.testing.launcher.local import LocalCluster
+from chanmesh.testing.launcher.machine import Machine
+from chanmesh.testing.launcher.static_ports import find_static_ports, read_ephemeral_ports
 from chanmesh.testing.workloads.generate import generate_workload
 from tests.launcher.commands import REPOSITORY, VALLEY, list_processes, run_chanmesh
 
@@ -104,6 +105,8 @@ def test_cluster_resumes_after_down(tmp_path, monkeypatch):
         run_chanmesh("cluster", "down", *directory)
         assert list_processes(tmp_path) == []
         run_chanmesh("cluster", "status", *directory, expected_code=1)
+        for process in Machine(directory[1]).processes.values():
+            assert {process.port, process.api_port}.isdisjoint(read_ephemeral_ports())
         run_chanmesh("cluster", "up", *directory)
         output = run_chanmesh("cluster", "solve", "--cold", *directory).stdout
         status = json.loads(run_chanmesh("cluster", "status", "--json", *directory).stdout)
@@ -121,8 +124,7 @@ def test_cluster_resumes_after_down(tmp_path, monkeypatch):
 def test_bundles_run_on_separate_addresses(tmp_path):
     hosts = ["127.0.0.2", "127.0.0.3"]
     (tmp_path / "hosts").write_text("\n".join(hosts))
-    with socket.create_server((hosts[0], 0)) as probe:
-        first_port = min(probe.getsockname()[1], 65_000)
+    first_port = find_static_ports(hosts, 8).start
     prepared = ("--data-dir", tmp_path / "prepared")
     run_chanmesh(
         "cluster", "prepare", VALLEY, "--hosts", tmp_path / "hosts", "--first-port", first_port, *prepared

@@ -14,6 +14,7 @@ from benchmarks.matrix.inputs import Inputs
 from benchmarks.matrix.measurement import Measurement, WrongAnswerError
 from chanmesh.model.document import Cell, Document
 from chanmesh.testing.launcher.layout import ClusterOptions
+from chanmesh.testing.launcher.static_ports import find_static_ports
 from chanmesh.testing.workloads.files import Change
 from chanmesh.testing.workloads.regions import kinds
 from tests.launcher.commands import REPOSITORY
@@ -28,16 +29,7 @@ def start_matrix(arguments, directory):
 
 
 def find_free_port_range(count):
-    """The range is below the ephemeral ports, so that no outgoing connection takes one of them."""
-    for first_port in range(21_000, 22_000, count):
-        try:
-            for port in range(first_port, first_port + count):
-                for host in ("127.0.0.1", "127.0.0.2"):
-                    socket.create_server((host, port)).close()
-        except OSError:
-            continue
-        return first_port
-    raise AssertionError("no free port range")
+    return find_static_ports(["127.0.0.1", "127.0.0.2"], count).start
 
 
 def measure_inputs(inputs, timeout_s=30):

@@ -6,6 +6,7 @@ import pytest
 
 from chanmesh.net.connection import connect
 from chanmesh.net.mesh_options import MeshOptions
+from chanmesh.testing.launcher.etcd import reserve_loopback_port
 from chanmesh.versions import get_build
 from chanmesh.wire.control import Presence
 from tests.net.helpers import create_identity, run_async, wait_until
@@ -120,7 +121,8 @@ async def test_revoked_operator_is_cut_off_from_its_cohosted_agents(network):
 async def test_unreachable_peer_is_offline_until_it_returns(network):
     with network:
         options = MeshOptions(unreachable_timeout_s=0.1, max_redial_delay_s=0.05)
-        left, right = await network.add_node("a", options=options), await network.add_node("b")
+        left = await network.add_node("a", options=options)
+        right = await network.add_node("b", address=f"127.0.0.1:{reserve_loopback_port(network)}")
         left.mesh.watch("a", ["b"])
         left.mesh.send("a", "b", b"x")
         await wait_until(lambda: right.messages)

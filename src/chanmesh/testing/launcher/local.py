@@ -8,11 +8,12 @@ from typing import Self
 from chanmesh.model.document import Document
 from chanmesh.net.descriptors import get_open_file_limit, raise_open_file_limit
 from chanmesh.testing.launcher.driver import ClusterDriver
-from chanmesh.testing.launcher.etcd import reserve_loopback_port
+from chanmesh.testing.launcher.etcd import reserve_loopback_port, reserve_port
 from chanmesh.testing.launcher.layout import ClusterOptions, choose_process_count, count_cores, plan_processes
 from chanmesh.testing.launcher.machine import Machine
 from chanmesh.testing.launcher.progress import ProgressCallback, ignore_progress
 from chanmesh.testing.launcher.provisioning import create_empty_directory, provision_cluster
+from chanmesh.testing.launcher.static_ports import find_static_ports
 
 LOOPBACK_HOST = "127.0.0.1"
 
@@ -80,4 +81,7 @@ class LocalCluster(Machine):
 
     def _reserve_port(self, host: str) -> int:
         """No other program is assigned the port while its process is down."""
+        if self._is_detached:
+            # The reservation ends with this program, and `cluster up` needs the port again after `down`.
+            return reserve_port(self._reservations, host, find_static_ports([host]).start)
         return reserve_loopback_port(self._reservations)
