@@ -324,3 +324,23 @@ def test_range_with_a_thousands_separator_is_no_list(text):
 def test_unit_with_an_unknown_prefix_is_refused(header):
     with pytest.raises(InputError, match=r"row 1.*multiplier"):
         read_distance("2", header=header)
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        *(
+            "间隔(兆Hz)",
+            "间隔(吉 Hz)",
+            "间隔仟Hz",
+            "间隔(兆)",
+            "Spacing (Mc/s)",
+            "Spacing (M\N{NO-BREAK SPACE}Hz)",
+        ),
+        *("MHzSpacing", "SpacingMHzMin", "Spacing (MHz not kHz)", "Spacing (\u041cHz)", "(\u041c Hz)"),
+        "Spacing (\u041c\u0413\u0446)",
+    ],
+)
+def test_header_whose_unit_would_be_lost_is_refused(header):
+    with pytest.raises(InputError, match=r"row 1.*(multiplier|unit)"):
+        read_distance("2", header=header)

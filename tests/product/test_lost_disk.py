@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from chanmesh.client import RETRY_INTERVAL_S
+from tests.core.cooperative import create_separation
 from tests.product.live import poll_until
 
 
@@ -130,3 +131,32 @@ def test_running_watch_follows_an_agent_that_is_restored_on_another_port(live):
             assert any('"x":8' in line for line in watch.stdout)
         finally:
             watch.kill()
+
+
+def test_forced_replacement_stays_confirmed_when_a_neighbour_returns(live):
+    cell = {"channels": [1, 2], "shared_with": ["birch"]}
+    birch = live.add_operator("birch", cells={"y": {"channels": [1], "shared_with": ["alder"]}})
+    alder = live.add_operator("alder", cells={"x": cell, "removed": cell})
+    birch.stop_agent()
+    delete_store(alder)
+    alder.start_agent(is_connected=False)
+    poll_until(lambda: alder.read_json("status")["lost_revisions"])
+    alder.apply_document("--force", cells={"x": cell})
+    birch.start_agent()
+    result = alder.call_client(lambda client: client.wait_for_assignment(revision=2, timeout_s=30))
+    assert list(result.assignment) == ["x"]
+
+
+def test_preview_of_a_replacement_keeps_the_consent_that_its_save_keeps(live):
+    cells = {"x": {"channels": [1, 2]}}
+    alder = live.add_operator("alder", cells=cells)
+    constraints = {"k": create_separation("y", "alder/x")}
+    live.add_operator("birch").apply_document(
+        exit_code=5, cells={"y": {"channels": [1]}}, constraints=constraints
+    )
+    alder.run_command("accept birch --wait")
+    delete_store(alder)
+    alder.start_agent(is_connected=False)
+    poll_until(lambda: alder.host.runners["alder"].core.links)
+    assert "withdraws consent" not in alder.apply_document("--dry-run", None, cells=cells)
+    assert "withdraws consent" in alder.apply_document("--dry-run", None, cells=cells, accepted={})

@@ -8,6 +8,7 @@ import msgspec
 
 from chanmesh.errors import InputError
 from chanmesh.files import write_private_file
+from chanmesh.model.parsing import validate_operator_name
 from chanmesh.net.pki import IDENTITY_FILE, Credentials
 
 _MIN_TOKEN_LENGTH = 16
@@ -87,3 +88,16 @@ def find_operator_directories(path: Path) -> list[OperatorDirectory]:
     if not directories:
         raise InputError(f"{path}: no {IDENTITY_FILE} here or one level below; enrol with `chanmesh join`")
     return directories
+
+
+def find_operator_directory(data_directory: Path, operator: str | None) -> OperatorDirectory:
+    """Return `data_directory`, or its subdirectory for `operator`. Refuse that of another operator."""
+    path = data_directory.expanduser()
+    if operator and (path / validate_operator_name(operator)).is_dir():
+        path /= operator
+    if not path.is_dir():
+        raise InputError(f"{path}: no such data directory; run `chanmesh join`, or pass --data-dir")
+    directory = OperatorDirectory(path)
+    if operator and operator != (owner := directory.read_operator()):
+        raise InputError(f"{path} belongs to the operator {owner!r}, not to {operator!r}")
+    return directory

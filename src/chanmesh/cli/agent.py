@@ -8,8 +8,9 @@ from typing import TYPE_CHECKING
 import click
 import uvloop
 
-from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.agent.directory import OperatorDirectory, find_operator_directory
 from chanmesh.agent.process import catch_stop_signals, disable_system_certificates, tune_interpreter
+from chanmesh.cli.parameters import get_environment_operator
 from chanmesh.cli.settings import (
     ADDRESS,
     SEARCH_PRESETS,
@@ -100,7 +101,8 @@ def backup_command(backup_path: Path, data_directory: Path) -> None:
     """
     from chanmesh.agent.backup import create_backup
 
-    operator, revision = create_backup(OperatorDirectory(data_directory), backup_path)
+    directory = find_operator_directory(data_directory, get_environment_operator())
+    operator, revision = create_backup(directory, backup_path)
     content = f"revision {revision}" if revision else "no document"
     click.echo(f"Backed up {operator} to {backup_path}, with {content}.")
 

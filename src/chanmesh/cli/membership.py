@@ -6,7 +6,8 @@ from pathlib import Path
 
 import click
 
-from chanmesh.cli.parameters import create_timeout_option
+from chanmesh.agent.directory import find_operator_directory
+from chanmesh.cli.parameters import create_timeout_option, get_environment_operator
 from chanmesh.cli.settings import add_data_directory_option
 from chanmesh.coordinator.enrolment import Token, join_cooperative, leave_cooperative
 from chanmesh.errors import ChanmeshError
@@ -39,6 +40,7 @@ def join_command(token_text: str, data_directory: Path, timeout_s: float) -> Non
 @click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
 def leave_command(data_directory: Path, timeout_s: float, is_confirmed: bool) -> None:
     """Leave the cooperative. The next epoch drops this operator's cells and constraints."""
+    data_directory = find_operator_directory(data_directory, get_environment_operator()).path
     credentials = Credentials.load(data_directory)
     operator = credentials.operator
     if not is_confirmed:

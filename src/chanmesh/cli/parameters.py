@@ -59,3 +59,9 @@ def list_overridden_parameters() -> set[str]:
     has_server = context.params["url"] and context.params["token"]
     is_overridden = "data_directory" in flags and has_server and "token" not in flags
     return {"url", "operator", "token"} - flags if is_overridden else set()
+
+
+def get_environment_operator() -> str | None:
+    """Return the operator that CHANMESH_OPERATOR selects, unless the flag --data-dir overrides it."""
+    source = click.get_current_context().get_parameter_source("data_directory")
+    return None if source == ParameterSource.COMMANDLINE else os.environ.get("CHANMESH_OPERATOR")

@@ -119,6 +119,9 @@ class _Change:
     is_replacement: bool
     kept_sections: tuple[str, ...]
 
+    def get_replaced_sections(self) -> dict[str, Any]:
+        return {name: each for name, each in asdict(self.new).items() if name not in self.kept_sections}
+
 
 def _find_removed_sharing(old: Document, new: Document) -> dict[str, list[str]]:
     """Return, for the cells in both documents, the operators that only `old` lists in `shared_with`."""
@@ -207,11 +210,8 @@ async def _save_change(
     async def write_change(is_forced: bool) -> WriteReply:
         await _verify_server(client)
         if change.is_replacement:
-            sections = {
-                name: each for name, each in asdict(change.new).items() if name not in change.kept_sections
-            }
             return await client.write_document(
-                "PUT", "document", sections, change.revision, is_forced=is_forced
+                "PUT", "document", change.get_replaced_sections(), change.revision, is_forced=is_forced
             )
         return await client.write_document(
             "PATCH", "document", change.patch, change.revision, is_forced=is_forced
@@ -230,10 +230,10 @@ async def _save_change(
     if reason and not _ask_to_save(f"The document contradicts itself: {reason}."):
         raise ContradictionError(f"the document contradicts itself: {reason}; pass --force to save it anyway")
     try:
-        return await write_change(is_forced=False)
+        return await write_change(options.is_forced)
     except ConsentChangeError as error:
         changes = error.changes
-    unconfirmed = [item for item in changes if item.kind not in confirmed and not options.is_forced]
+    unconfirmed = [item for item in changes if item.kind not in confirmed]
     if any(item.kind != "drop" for item in unconfirmed) and not _ask_to_save(
         f"This change {format_names([item.message for item in unconfirmed])}."
     ):
@@ -244,7 +244,7 @@ async def _save_change(
 async def _try_change(client: AgentClient, change: _Change, options: ChangeOptions) -> ExitCode:
     run_what_if = functools.partial(
         client.run_what_if,
-        document=asdict(change.new) if change.is_replacement else None,
+        document=change.get_replaced_sections() if change.is_replacement else None,
         patch=None if change.is_replacement else change.patch,
         local=options.is_local,
         timeout_s=min(options.timeout_s, limits.MAX_POLL_TIMEOUT_S),

@@ -11,7 +11,7 @@ from typing import Any
 
 import click
 
-from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.agent.directory import OperatorDirectory, find_operator_directory
 from chanmesh.cli.operator.output import UnboundCauses, format_waiting_for
 from chanmesh.cli.parameters import (
     DEFAULT_DATA_DIRECTORY,
@@ -23,7 +23,6 @@ from chanmesh.client import AgentClient, AgentUnreachableError
 from chanmesh.errors import ExitCode, InputError, UndecidedError
 from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.glossary import AGENT_STATES
-from chanmesh.model.parsing import validate_operator_name
 from chanmesh.model.result import Result
 
 REFRESH_TIMEOUT_S = 2.0
@@ -57,15 +56,8 @@ def find_endpoint(data_directory: Path, url: str | None, operator: str | None, t
     """Read from the data directory whatever the other arguments leave open."""
     if url and operator and token:
         return Endpoint(url, operator, token)
-    path = data_directory.expanduser()
-    if operator and (path / validate_operator_name(operator)).is_dir():
-        path /= operator
-    if not path.is_dir():
-        raise InputError(f"{path}: no such data directory; run `chanmesh join`, or pass --data-dir")
-    directory = OperatorDirectory(path)
-    owner = directory.read_operator()
-    if operator and operator != owner:
-        raise InputError(f"{path} belongs to the operator {owner!r}, not to {operator!r}")
+    directory = find_operator_directory(data_directory, operator)
+    owner = operator or directory.read_operator()
     find_url = None if url else functools.partial(_follow_api_url, directory)
     return Endpoint(url or _read_api_url(directory), owner, token or directory.read_token(), find_url)
 

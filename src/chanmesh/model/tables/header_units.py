@@ -12,17 +12,21 @@ from chanmesh.model.notation import NumberFormat, convert_full_width
 _PREFIXES = {"kilo": "k", "mega": "m", "giga": "g", "千": "k", "仟": "k", "兆": "m", "吉": "g", "千兆": "g"}
 _UNIT_WORD = re.compile(f"(?:({'|'.join(_PREFIXES)})[-_ ]?)?(?:hertz|赫兹?)")
 _TIMES = "[x*\N{MULTIPLICATION SIGN}]"
+_LETTER = r"[^\W\d_\u4e00-\u9fff]"
+"""A letter of any alphabet. Chinese is left out, because it has no space before a unit."""
 _UNIT = re.compile(r"[kmg]?hz(?![a-wyz])")
 _FREQUENCY = re.compile(r"(?<![a-wyz0-9])([0-9]+(?:[.,][0-9]+)?)[ _-]*([kmg]?hz)")
 _FACTOR = re.compile(
     rf"(?:(?<![a-y]){_TIMES}|hz\W*[/÷])[ _]*[0-9]|[0-9] ?{_TIMES}(?![a-z])|10 ?(?:\^|e[-+0-9]|[⁻¹²³⁴⁵⁶⁹])"
-    r"|(?<![a-z])(?:ten|hundred|thousand|million)(?:th)?s?(?![a-z])|[十百千万] ?[kmg]?hz"
-    r"|(?:[a-z][kmg]|[a-fh-jln-z])hz|(?<![a-z])(?:[kmg]|kilo|mega|giga)[-_. ]+hz"
+    r"|(?<![a-z])(?:ten|hundred|thousand|million)(?:th)?s?(?![a-z])|[十百千仟万亿兆吉毫][-_. ]*[kmg]?hz"
+    rf"|(?:{_LETTER}[kmg]|(?![kmg]){_LETTER})hz|(?<!{_LETTER})(?:{_LETTER}|kilo|mega|giga)[-_. ]+hz"
 )
+_ANY_UNIT = re.compile(r"hz|\u0433\u0446|(?<![a-z])[kmg]?c/s|[(\[] ?[千仟兆吉]+周? ?[)\]]")
+"""Also matches spellings that are not converted: the Cyrillic one, cycles per second, and a prefix alone."""
 
 
 def _normalize_header(header: str) -> str:
-    text = convert_full_width(header[: limits.MAX_NAME_LENGTH])
+    text = " ".join(convert_full_width(header[: limits.MAX_NAME_LENGTH]).split())
     text = re.sub("(?<=[a-z])(?=[KMG]Hz)", " ", text).casefold()
     return _UNIT_WORD.sub(lambda match: f"{_PREFIXES.get(match[1], '')}hz", text)
 
@@ -35,9 +39,14 @@ def find_unit(header: str) -> FrequencyUnit | None:
 
 
 def check_multiplier(header: str, column: str, numbers: NumberFormat) -> None:
-    """Refuse a `header` whose multiplier would be lost if `column` were read with `numbers`."""
+    """Refuse a `header` whose unit or multiplier would be lost if `column` were read with `numbers`."""
     text = _normalize_header(header)
     frequency, has_factor = _FREQUENCY.search(text), _UNIT.search(text) and _FACTOR.search(text)
+    if not has_factor and numbers.unit is None and _ANY_UNIT.search(_FREQUENCY.sub("", text)):
+        raise InputError(
+            f"the header {format_value(header)} does not name exactly one unit of Hz, kHz, MHz and GHz; "
+            f"rename it, as in '{column} (MHz)'"
+        )
     if frequency is None or find_unit(header):
         is_exact = not has_factor
     elif column == "distance":
