@@ -221,7 +221,6 @@ def test_restored_member_is_not_solved_beside_an_offline_neighbour_that_joined_a
     assert (result.status, result.assignment) != ("solved", {"x": 1})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a restored store asks for the copies")
 def test_unmarked_old_disk_drops_no_consent_beside_a_restored_registry():
     cooperative = create_cooperative()
     store, registry = dict(cooperative.agents["a"].store.rows), create_backups(cooperative)[1]

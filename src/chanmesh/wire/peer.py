@@ -161,6 +161,8 @@ class CopyReply(Struct, frozen=True, array_like=True, tag=5, gc=False):
     """The other end, for the receiver's listings until the link is verified."""
     admitted_epoch: Counter = 0
     """The epoch that last brought the sender into force, or 0 if unknown. It kept no earlier link."""
+    written_epoch: Counter = 0
+    """The last epoch that committed a vote of the receiver for this end, or 0 if unknown."""
 
 
 CopyMessage = CopyRequest | CopyReply

@@ -130,7 +130,7 @@ class LostEntries:
         """Call it while the links are still those from before the gap."""
         header, links = self._header, self._committed.links
         self._forget_verified_links()
-        if self._committed.is_in_force and not any(map(self.needs_copy, links)):
+        if self._committed.is_in_force and not any(map(self._compares_copy, links)):
             header.awaits_consent, header.copy_check, header.restored_epoch = False, CopyCheck.NONE, 0
             self._earlier_ends.remove(*self._earlier_ends)
 
@@ -144,7 +144,7 @@ class LostEntries:
         self._record_ends(self._committed.index, self._committed.get_index(self._context.revisions.saved))
 
     def _record_ends(self, old: DeclarationIndex, new: DeclarationIndex) -> None:
-        for peer in filter(self.needs_copy, new.find_changed_peers(old)):
+        for peer in filter(self._compares_copy, new.find_changed_peers(old)):
             ends, end = self._earlier_ends.get(peer, ()), old.get_declaration(peer)
             if end not in ends and len(ends) < MAX_EARLIER_END_COUNT:
                 self._earlier_ends.put(peer, (*ends, end))
@@ -241,6 +241,9 @@ class LostEntries:
         return self._regains_consent and peer not in (self._header.restored_consent or ())
 
     def needs_copy(self, peer: str) -> bool:
+        return peer in self._committed.held_ends or self._compares_copy(peer)
+
+    def _compares_copy(self, peer: str) -> bool:
         header = self._header
         if peer not in self._committed.links:
             return bool(header.restored_epoch) or (header.awaits_consent and self._owes_consent(peer))
@@ -262,7 +265,7 @@ class LostEntries:
         for peer, copy in sorted(replies.items()) if replies != self._compared else ():
             is_new, self._compared[peer] = self._compared.get(peer) is not copy, copy
             is_outdated = 0 < copy.held_epoch <= header.restored_epoch
-            if not (is_new and self.needs_copy(peer)) or is_outdated:
+            if not (is_new and self._compares_copy(peer)) or is_outdated:
                 continue
             if cause := self._describe_loss(peer, copy):
                 self._record_loss(cause)

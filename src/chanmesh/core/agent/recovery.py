@@ -18,6 +18,7 @@ from chanmesh.core.agent.link.fingerprint import derive_recovery_key
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, LinkEnd, LinkState, build_end
 from chanmesh.core.agent.lost_entries import LostEntries
 from chanmesh.core.agent.storage.disclosure import RESTORED_WITH_DISCLOSURE
+from chanmesh.core.agent.storage.held_ends import HeldEnds
 from chanmesh.core.agent.storage.history import Entry
 from chanmesh.core.agent.storage.rows import RESTORED_KEY
 from chanmesh.errors import ConflictError, UndecidedError
@@ -73,6 +74,8 @@ class StoreRecovery:
         """The store cannot answer for `epoch` and later ones."""
         committed, header = self._committed, self._header
         self.lost_entries.on_gap()
+        if committed.is_in_force:
+            self._record_held_ends()
         if header.standing is _CURRENT:
             header.held_epoch = min(header.applied_epoch, epoch - 1)
         if header.state_epoch and (is_state_lost or header.standing is _LOST):
@@ -84,6 +87,33 @@ class StoreRecovery:
         for candidate in committed.candidates.values():  # One of the missed epochs may have committed it.
             self.add_links({peer: True for peer, each in candidate.links.items() if each and each.peer})
 
+    def _record_held_ends(self) -> None:
+        committed, header = self._committed, self._header
+        epoch = header.unchecked_epoch = max(header.applied_epoch, header.state_epoch)
+        ends = {peer: [link.own] for peer, link in committed.links.items()}
+        for candidate in committed.candidates.values():
+            for peer, change in candidate.links.items():
+                if change and (change.peer or peer in ends):
+                    ends.setdefault(peer, []).append(change.own)
+        for peer, own_ends in ends.items():
+            if peer not in committed.held_ends:
+                committed.held_ends.put(peer, HeldEnds(epoch).add_ends(own_ends))
+
+    def _drop_held_ends(self) -> None:
+        self._committed.held_ends.remove(*self._committed.held_ends)
+        self._header.unchecked_epoch = 0
+
+    def _detect_old_disk(self) -> None:
+        """Report again as a restored store, if a neighbour's copy is from a later disk."""
+        for peer, copy in self.copier.replies.items():
+            if (held := self._committed.held_ends.get(peer)) and held.is_outdated_by(copy):
+                self._context.counters["old_disk_count"] += 1
+                self.on_gap(self._header.applied_epoch + 1)
+                self._drop_held_ends()
+                self.lost_entries.on_unconfirmed_restore(held.epoch)
+                self._context.disclosure.record_loss(self._context.wall_clock() or 0.0)
+                return
+
     def on_report_answered(self, answer: ReportAnswer | bool, epoch: int) -> None:
         committed, header = self._committed, self._header
         reported = (header.gap_id, header.state_epoch, header.in_force)
@@ -92,6 +122,8 @@ class StoreRecovery:
             return
         self._apply_event(Event.STATE_MATCHES if answer.standing is _CURRENT else Event.STATE_DIFFERS)
         header.state_epoch = answer.state_epoch
+        if header.restored_epoch or not committed.is_in_force:
+            self._drop_held_ends()
         header.awaits_consent &= answer.standing is _CURRENT or bool(header.restored_epoch)
         self.copier = LinkCopier(self._context)
         if committed.held_revision.number and not answer.state_epoch:
@@ -102,6 +134,7 @@ class StoreRecovery:
                 link.peer if committed.is_in_force else UNKNOWN_END,
                 LinkState.UNVERIFIED,
                 link.recovery_key,
+                link.peer_epoch,
             )
             for peer, link in committed.links.items()
             if not link.is_assumed
@@ -123,6 +156,9 @@ class StoreRecovery:
                 empty = LinkEnd(committed.get_index(NO_REVISION).get_declaration(peer), ())
                 own = UNKNOWN_END if may_share else empty
                 committed.set_link(peer, Link(own, UNKNOWN_END, LinkState.UNVERIFIED))
+                if may_share and self._header.unchecked_epoch and peer not in committed.held_ends:
+                    held = HeldEnds(self._header.unchecked_epoch).add_ends([committed.links[peer].own])
+                    committed.held_ends.put(peer, held)
 
     def on_contradiction(self, peers: set[str]) -> None:
         """A proof on the revisions in force uses the links to `peers`. Suspending one of them ends it."""
@@ -260,6 +296,8 @@ class StoreRecovery:
     def step(self, now: float) -> float:
         """Copy the own ends of a lost state. Return when to step again, or `inf` once attempts may run."""
         committed, header = self._committed, self._header
+        if committed.is_in_force and committed.held_ends:
+            self._detect_old_disk()
         if committed.is_in_force or not committed.links or header.standing is _UNREPORTED:
             return inf
         if (wake_at := self.copier.step(now)) == inf and not header.state_epoch:

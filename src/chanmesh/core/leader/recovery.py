@@ -11,6 +11,7 @@ unverified if its own end may differ from that: it commits a new end, holds a vo
 restarted on a disk that may be old. That pins nothing. `models/recovery.pml` checks both rules.
 """
 
+from collections import defaultdict
 from enum import Enum, auto
 from math import inf
 
@@ -54,6 +55,8 @@ class RegistryRecovery:
         self._pending: dict[str, None] = {}
         self._digests: dict[str, tuple[int, dict[str, bytes]]] = {}
         """Each member's unmatched link digests, with the state epoch that they belong to."""
+        self._naming: defaultdict[str, list[str]] = defaultdict(list)
+        """For each unreported name, the members whose reports name it."""
         self._batch_at = self._quiet_at = -inf
         self._is_copying = False
         self._first_epoch = self._registry.header.epoch + 1
@@ -85,6 +88,7 @@ class RegistryRecovery:
     def start_recovery(self, highest_epoch: int) -> None:
         self._registry.announce_recovery(highest_epoch)
         self._digests, self._is_copying = {}, True
+        self._naming.clear()
         self._sessions.republish(self._sessions.sessions)
         for operator in list(self._registry.records):
             self._apply_event(operator, Event.REGISTRY_BEHIND, unconfirmed=())
@@ -228,6 +232,10 @@ class RegistryRecovery:
         reported = (sync.gap_id, state_epoch, summary.in_force)
         entry.answer = ReportAnswer(reported, record.standing, record.state_epoch, record.in_force)
         entry.refuted, entry.unconfirmed = record.refuted, record.unconfirmed
+        naming = self._naming.pop(operator, ())
+        if is_held and not may_lack_neighbours:  # An old disk may predate their links.
+            unnamed = set(filter(registry.is_in_force, naming)).difference(named or ())
+            entry.possible_links |= dict.fromkeys(sorted(unnamed), True)
         if not (is_held or is_lost):
             return  # It is known to have no state, so a neighbour's copy of a link is from before a reset.
         if may_lack_neighbours:
@@ -250,6 +258,8 @@ class RegistryRecovery:
             is_compared = operator in self._digests.get(peer, (0, ()))[1]
             if is_held and was_unreported and is_reported and peer in registry.records and not is_compared:
                 registry.open_entry(peer).possible_links[operator] = True
+            elif is_held and not is_reported:
+                self._naming[peer].append(operator)
 
     def _compare_digests(self, operator: str, sync: Sync) -> None:
         registry, unmatched, held_epoch = self._registry, {}, self._registry.get_record(operator).held_epoch

@@ -29,6 +29,7 @@ def build_copy(context: AgentContext, peer: str) -> CopyReply:
         values=link.peer.values,
         recovery_key=link.recovery_key,
         sender_declaration=link.own.declaration,
+        written_epoch=link.peer_epoch,
     )
 
 

@@ -32,6 +32,8 @@ class Link(Struct, frozen=True, array_like=True, gc=False):
     state: LinkState = LinkState.VERIFIED
     recovery_key: bytes = b""
     """The peer's. Empty in a link of format 1, until the peer changes it."""
+    peer_epoch: int = 0
+    """As `CopyReply.written_epoch`."""
 
     @property
     def is_assumed(self) -> bool:

@@ -16,6 +16,7 @@ from chanmesh.core.agent.link.guard import satisfies_document, satisfies_link
 from chanmesh.core.agent.link.sealing import UNKNOWN_CONSENT, Exclusion
 from chanmesh.core.agent.link.state import UNKNOWN_END, Link, build_end, compute_link_digest
 from chanmesh.core.agent.storage.disclosure import DisclosureLog
+from chanmesh.core.agent.storage.held_ends import HeldEnds
 from chanmesh.core.agent.storage.revisions import RevisionLog
 from chanmesh.core.agent.storage.rows import FORMAT_VERSION, HEADER_KEY, LINK_PREFIX, Candidate, Header
 from chanmesh.core.agent.storage.superseded_log import SupersededLog
@@ -52,6 +53,8 @@ class CommittedState:
         self._stored_header = copy(header)
         self.links = Table(transaction, LINK_PREFIX, str, Link)
         self.candidates = Table(transaction, "vote/", bytes.fromhex, Candidate)
+        self.held_ends = Table(transaction, "held_end/", str, HeldEnds)
+        """For the links that a gap has left unverified."""
         self.exclusions = Table(transaction, "exclusion/", str, Exclusion)
         """The declarations of neighbours' refuted revisions. None if this agent could not read one."""
         self._recovery_key: tuple[DeclarationIndex | None, bytes] = (None, b"")
@@ -242,6 +245,9 @@ class CommittedState:
 
     def add_candidate(self, vote_id: bytes, candidate: Candidate) -> None:
         self.candidates.put(vote_id, candidate)
+        for peer, change in candidate.links.items() if self.held_ends else ():
+            if change and change.peer and peer in self.held_ends:
+                self.held_ends.put(peer, self.held_ends[peer].add_ends([change.own]))
         if not self.header.state_epoch:
             state = (candidate.revision, candidate.values)
             states = (*(each for each in self.header.unrecorded_states if each != state), state)
@@ -287,6 +293,8 @@ class CommittedState:
                 self.set_state(self.header.in_force, self.header.values)
         else:
             self.links.remove(peer)
+        if link is None or not link.state:
+            self.held_ends.remove(peer)
         self._index_link(peer)
 
     def _adopt_bound_terms(self, peer: str, link: Link) -> bool:

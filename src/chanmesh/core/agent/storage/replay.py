@@ -161,6 +161,7 @@ class LogReplayer:
         old_epoch = entry.epoch if entry.is_migrated else None
         try:
             link = open_link_update(link, sealed, peer, self._operator, old_epoch)
+            link = replace(link, peer_epoch=entry.epoch)
         except PeerProtocolError:
             link = replace(link, state=LinkState.UNVERIFIED)
         is_bad = link.state and sealed != UNSEALED_UPDATE
@@ -171,7 +172,7 @@ class LogReplayer:
         committed, header = self._committed, self._committed.header
         candidate, previous = committed.candidates[vote_id], header.values
         committed.candidates.remove(vote_id)
-        links = {peer: self._build_link(peer, change, joint) for peer, change in candidate.links.items()}
+        links = {peer: self._build_link(peer, each, joint, epoch) for peer, each in candidate.links.items()}
         if header.standing is Standing.LOST:  # A copy or a possible link may have arrived since the vote.
             links = {**committed.links, **links}
         if (values := candidate.values) is not None:
@@ -187,13 +188,13 @@ class LogReplayer:
         self._counters["retuned_cell_count"] += len(moves)
         return moves
 
-    def _build_link(self, peer: str, change: LinkChange | None, joint: set[str]) -> Link | None:
+    def _build_link(self, peer: str, change: LinkChange | None, joint: set[str], epoch: int) -> Link | None:
         if change is None:
             return None
         base = self._committed.links.get(peer)
         if change.peer is not None and (change.needs_peer or peer in joint):
             key = change.recovery_key or (base.recovery_key if base else b"")
-            return Link(change.own, change.peer, recovery_key=key)
+            return Link(change.own, change.peer, recovery_key=key, peer_epoch=epoch)
         return base if base is None or base.is_assumed else replace(base, own=change.own)
 
     def _iterate_causes(self, cell: str, channel: int) -> Iterator[str]:

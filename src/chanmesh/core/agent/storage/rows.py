@@ -42,6 +42,8 @@ class Header(Struct, gc=False, omit_defaults=True):
     standing: Standing = Standing.CURRENT
     held_epoch: int = 0
     """As in `StateSummary`."""
+    unchecked_epoch: int = 0
+    """`HeldEnds.epoch` of the last gap. 0 if the store is known to be old."""
     gap_id: bytes = b""
     """As in `Sync`."""
     unrecorded_states: tuple[tuple[Revision, dict[str, int] | None], ...] = ()

@@ -1,0 +1,18 @@
+# An old disk that `restore` did not mark dropped or revived consent
+
+**Found by** a review of the checkers (a model), as K3. Beside a restored or empty registry, an old copy of a data directory was taken for the latest.
+Its repair of a link dropped a later acceptance, or revived a withdrawn one, and nothing named the lost revision.
+
+**Cause.** Only a restored store compared the neighbours' copies of its ends. The copies had no date of their own, so after two recoveries an
+outdated one looked later than an intact store.
+
+**Fix.** A link records the epoch that last committed the other end. At a gap, a store keeps hashes of the ends that it holds or has voted for
+(`core/agent/storage/held_ends.py`), and asks for the copy before any repair. Another end from an epoch that it never applied can only come from a later disk.
+The agent then reports again, as a restored store. A member that reports after a neighbour which it does not name now lists that neighbour too.
+
+**Cost.** A row for each link during a recovery, and a round trip before a repair. An old disk that is detected pays what a restored one pays.
+
+**Limits.** A link that 0.5.0 wrote last has no epoch, and one that a lost revision removed has no copy. An old disk that has applied epochs of a silently
+rolled-back registry looks later than the copy.
+
+**Test.** `tests/core/test_unmarked_disks.py`, and `tests/core/test_lost_entries.py::test_unmarked_old_disk_drops_no_consent_beside_a_restored_registry`.

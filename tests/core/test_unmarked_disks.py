@@ -1,0 +1,85 @@
+"""A neighbour's copy reveals an old disk that `restore` did not mark, beside a recovering registry."""
+
+import pytest
+
+from chanmesh.core.leader.rows import RESTORED_KEY
+from tests.core.cooperative import LEADER, Cooperative, create_document, create_pair, create_separation
+from tests.core.test_lost_consent import ACCEPTED, OTHER_DOCUMENT, assert_bound, save_document
+from tests.core.test_lost_entries import (
+    LOST_PATCHES,
+    commit_patch,
+    create_cooperative,
+    get_status,
+    restore_backups,
+)
+
+RESTORED = {RESTORED_KEY: b""}
+
+
+@pytest.mark.parametrize("kind", LOST_PATCHES)
+@pytest.mark.parametrize("offline_recovery_count", [0, 1, 2])
+def test_neighbour_shows_a_revision_that_an_old_disk_lacks(kind, offline_recovery_count):
+    cooperative = Cooperative(OTHER_DOCUMENT, create_document("b", [1]))
+    old_disk = dict(cooperative.agents["a"].store.rows)
+    commit_patch(cooperative, "b", {"constraints": {"a": create_separation("x", "a/x")}})
+    commit_patch(cooperative, "a", LOST_PATCHES[kind])
+    last_epoch = cooperative.history.epochs[-1].number
+    cooperative.stop_agent("a", old_disk)
+    if offline_recovery_count:
+        cooperative.stop_agent("b")
+    for _ in range(max(offline_recovery_count, 1)):
+        cooperative.replace_registry(RESTORED)
+        restore_backups(cooperative, None)
+    if offline_recovery_count:
+        cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert get_status(cooperative).lost_revisions == (2, 2)
+    if not offline_recovery_count:
+        results = [each[0] for (_, epoch), each in cooperative.history.results.items() if epoch > last_epoch]
+        assert {result.status for result in results} == {"incomplete"}
+    if kind == "accepted":
+        save_document(cooperative, OTHER_DOCUMENT, keeps_consent=True, is_confirmed=False)
+        assert_bound(cooperative, True)
+
+
+def test_old_disk_revives_no_withdrawn_consent():
+    cooperative = create_cooperative(accepted=ACCEPTED)
+    old_disk = dict(cooperative.agents["a"].store.rows)
+    commit_patch(cooperative, "a", {"accepted": None})
+    restore_backups(cooperative, old_disk, RESTORED)
+    assert get_status(cooperative).lost_revisions == (2, 2)
+    save_document(cooperative, OTHER_DOCUMENT | {"accepted": ACCEPTED}, keeps_consent=True)
+    assert_bound(cooperative, False)
+
+
+def test_old_disk_that_missed_only_a_retuning_lacks_no_revision():
+    cooperative = create_pair()
+    commit_patch(cooperative, "a", {"cells": {"x": {"channels": [1, 3]}}})
+    old_disk = dict(cooperative.agents["a"].store.rows)
+    commit_patch(cooperative, "b", {"cells": {"x": {"channels": [1]}}})
+    restore_backups(cooperative, old_disk, RESTORED)
+    assert cooperative.read_statuses() == {"solved"}
+    assert cooperative.read_latest("a").assignment == {"x": 3}
+    cooperative.check_promises()
+
+
+@pytest.mark.parametrize("uninformed", "ab")
+@pytest.mark.parametrize("recovery_count", [1, 2])
+def test_intact_disk_is_not_old_although_one_end_missed_a_commit(uninformed, recovery_count):
+    cooperative = create_pair()
+    cooperative.read_statuses()
+    updates = cooperative.hold_messages(LEADER, uninformed)
+    cooperative.patch_document("a", LOST_PATCHES["cell"])
+    cooperative.read_statuses()
+    cooperative.stop_agent("b")
+    cooperative.patch_document("a", {"cells": {"mast": {"channels": [8]}}})
+    for index in range(recovery_count):
+        cooperative.replace_registry(RESTORED)
+        if not index:
+            updates.discard()
+        cooperative.run_for(20)
+    cooperative.start_agent("b")
+    cooperative.run_for(20)
+    assert cooperative.read_statuses() == {"solved"}
+    assert not cooperative.sum_counters()["old_disk_count"]
+    cooperative.check_promises()
