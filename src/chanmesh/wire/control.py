@@ -420,6 +420,8 @@ class Update(Struct, frozen=True, array_like=True, tag=0, gc=False):
     """If the sync requests them: the members whose revisions in force share a cell with this one."""
     saved_epoch: int | None = None
     """`saved` existed before any epoch from this one on was decided. None if that is unknown."""
+    relaxed_revisions: tuple[Revision, ...] = ()
+    """The member's revisions whose relaxed attempts have found a solution that still holds."""
 
 
 AgentMessage = Sync | Vote | Progress | Abort | Rechecked

@@ -70,6 +70,8 @@ class ChangeScheduler:
         """A blocked repair alternates with a relaxed one, which finds a contradiction among the others."""
         self._yield_count = 0
         """Since the last commit. A save does not reset it, or continual saves would get only short turns."""
+        self.relaxed_revisions: tuple[Revision, ...] = ()
+        """As in the last update. They get no relaxed attempt."""
 
     @property
     def state(self) -> ChangeState:
@@ -250,7 +252,8 @@ class ChangeScheduler:
         change, is_open = self._change, any(each.id.kind is AttemptKind.RELAXED for each in attempts)
         if self.state is _BLOCKED and now >= change.relax_at and not is_open:
             change.relax_at = now + _BLOCKED_BACKOFF.get_delay_s(change.block_count + 1)
-            if self._is_pending(revision := self._attempts.select_saved()):
+            revision = self._attempts.select_saved()
+            if self._is_pending(revision) and revision not in self.relaxed_revisions:
                 retry_count = min(change.block_count, MAX_RETRY_COUNT)
                 self._attempts.start_attempt(AttemptKind.RELAXED, revision, retry_count, now)
 
@@ -281,6 +284,9 @@ class ChangeScheduler:
             return inf
         if now < self._repair_at:
             return self._repair_at
+        if self._relaxes_repair and revision in self.relaxed_revisions:
+            self._relaxes_repair = False
+            return self._schedule_repair(now)
         kind = AttemptKind.RELAXED if self._relaxes_repair else AttemptKind.CHANGE
         repair = self._attempts.start_attempt(kind, revision, min(self._repair_count, MAX_RETRY_COUNT), now)
         self._repair_number, self._repair_count = repair.id.number, self._repair_count + 1

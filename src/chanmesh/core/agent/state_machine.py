@@ -440,6 +440,7 @@ class Agent:
             self._read_deadline = now + MAX_READ_DELAY_S
             self._change.delay_repair(now)
         attempts.is_held, attempts.announced = update.is_held, update.attempts
+        self._change.relaxed_revisions = update.relaxed_revisions
         if update.nightly_number:
             self._answer_nightly_run(update.nightly_number, now)
         for closure in (*update.closures, *attempts.list_committed()):

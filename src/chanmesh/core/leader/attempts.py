@@ -9,6 +9,7 @@ from typing import cast
 from msgspec.structs import replace
 
 from chanmesh.core.leader.audits import Audit
+from chanmesh.core.leader.relaxed_solutions import RelaxedSolutionTable
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.leader.status import AttemptKindName, AttemptStatus, format_attempt_id
 from chanmesh.core.options import LeaderOptions
@@ -116,6 +117,7 @@ class AttemptTable:
         self.closed: list[tuple[OpenAttempt, Closure]] = []
         """The attempts that this step has closed."""
         self.closures: OrderedDict[int, Closure] = OrderedDict()
+        self.relaxed_solutions = RelaxedSolutionTable()
         self._voted: dict[str, dict[OpenAttempt, Vote]] = {}
         self._initiated: dict[str, dict[OpenAttempt, None]] = {}
 

@@ -6,15 +6,17 @@ from math import inf
 from chanmesh.core.leader.attempts import KEPT_VOTE_NUMBER, OpenAttempt, is_withdrawn
 from chanmesh.core.leader.commit import CommitRule
 from chanmesh.core.leader.recovery import RegistryRecovery
+from chanmesh.core.leader.relaxed_solutions import RelaxedSolution
 from chanmesh.core.leader.reservations import find_delay, list_conflicting, record_conflict
 from chanmesh.core.leader.tables import LeaderTables
-from chanmesh.wire.control import Abort, Closure, Outcome, Progress, ProofReport, Sync, Vote
+from chanmesh.wire.control import Abort, Closure, Outcome, Presence, Progress, ProofReport, Sync, Vote
 from chanmesh.wire.peer import AttemptId, AttemptKind
 
 BACKLOG_REPORT_DURATION_S = 25.0
 """Over two intervals between an agent's progress reports."""
 COMPLETION_TIMEOUT_S = 4.0
 """How long an attempt waits for the older members that have deferred its initiator."""
+_FIXED_PRESENCES = (Presence.OFFLINE, Presence.RECOVERING, Presence.UNRECORDED)
 
 
 class AttemptDecider:
@@ -129,6 +131,7 @@ class AttemptDecider:
                 continue
             is_relaxed = attempt.id.kind is AttemptKind.RELAXED
             if is_relaxed and (waiting_for := max(vote.waiting_for for vote in votes.values())):
+                self._record_relaxed_solution(attempt, votes)
                 self._attempts.close_attempt(attempt, Outcome.ABORTED, waiting_for)
                 continue
             if not self._is_current(attempt, votes, now):
@@ -149,6 +152,28 @@ class AttemptDecider:
             for other in [each for each in conflicting if each.is_settled]:
                 self._counters["reservation_count"] += record_conflict(other, self._options, now)
         return wake_at
+
+    def _record_relaxed_solution(self, attempt: OpenAttempt, votes: Mapping[str, Vote]) -> None:
+        """It holds until a vote is stale, a member that it omits returns, or the band plan changes."""
+        sessions, get_saved, get_record = self._sessions, self._changes.get_saved, self._registry.get_record
+        revisions = {name: votes[name].revision for name in attempt.id.initiators}
+        omitted = {name for vote in votes.values() for name in vote.waiting_for}
+        if attempt.id.is_joint:
+            omitted.update(*(revision.deferred for revision in revisions.values()))
+        plan_version = min(attempt.vote_syncs[name].band_plan_version for name in votes)
+
+        def is_current() -> bool:
+            return (
+                plan_version >= sessions.band_plan_version
+                and all(sessions.get_presence(name) in _FIXED_PRESENCES for name in omitted)
+                and all(
+                    revision.number in (get_saved(name).number, get_record(name).in_force.number)
+                    for name, revision in revisions.items()
+                )
+                and not any(self._rule.is_stale(name, vote) for name, vote in votes.items())
+            )
+
+        self._attempts.relaxed_solutions.add_solution(RelaxedSolution(revisions, is_current))
 
     def _find_completion_delay(
         self, attempt: OpenAttempt, votes: Mapping[str, Vote], now: float

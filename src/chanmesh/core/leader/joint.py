@@ -137,7 +137,18 @@ class JointScheduler:
         """A revision that waits only for deferred members is in force, so its attempt changes nothing."""
         saved, get_record = self._changes.get_saved, self._registry.get_record
         is_pending = all(saved(name).number > get_record(name).in_force.number for name in group)
-        return (is_pending or kind is AttemptKind.RELAXED) and not self._is_contradictory(group)
+        is_useful = not self._has_relaxed_solution(group) if kind is AttemptKind.RELAXED else is_pending
+        return is_useful and not self._is_contradictory(group)
+
+    def _has_relaxed_solution(self, group: tuple[str, ...]) -> bool:
+        """An initiator takes part with its saved revision, unless that is refuted."""
+        numbers = {}
+        for name in group:
+            saved, record = self._changes.get_saved(name), self._registry.get_record(name)
+            numbers[name] = (
+                saved.number if saved.number and saved != record.refuted else record.in_force.number
+            )
+        return self._attempts.relaxed_solutions.has_solution(numbers)
 
     def _open_unless_running(self, kind: AttemptKind, group: tuple[str, ...], now: float) -> bool:
         running = (each.id for name in group for each in self._attempts.list_initiated(name))
