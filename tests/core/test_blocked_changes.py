@@ -197,7 +197,7 @@ def test_an_hour_of_relaxed_attempts_shows_no_more_channels_than_the_first():
     cooperative.run_for(3600)
     assert 1 < max(first_counts) <= 4
     assert list_shown_counts() == first_counts
-    assert 30 <= len({vote.attempt for vote in cooperative.list_messages(Vote) if vote.waiting_for}) <= 65
+    assert len({vote.attempt for vote in cooperative.list_messages(Vote) if vote.waiting_for}) == 1
 
 
 def test_only_a_relaxed_attempt_is_aborted_by_a_vote_that_waits(monkeypatch):
