@@ -1,4 +1,4 @@
-# An edit stalls a cold solve if an agent is upgraded before the coordinator (open)
+# An edit stalls a cold solve if an agent is upgraded before the coordinator
 
 Found by the `search4` tester (a model).
 
@@ -6,6 +6,6 @@ Found by the `search4` tester (a model).
 
 **Cause.** Since 185b6d1, an agent answers a trace request in a cold solve, but reports no audit. Its neighbours on 0.5.0 stop searching, and a leader on 0.5.0 waits for that report until its stall timeout.
 
-**Fix.** None was tried, for lack of time. The agent could report a failed audit when the request comes from 0.5.0. Upgrading the replicas first avoids the stall.
+**Fix.** An agent that gets a request or a reply of an audit in a cold solve reports a failed audit, so a leader of either release retries at once. The reply covers the case in which the upgraded agent derived the empty nogood. As in 0.5.0, such an edit restarts the solve.
 
-**Test** (an expected failure, in which patches imitate 0.5.0). `tests/core/test_mixed_cold_solve.py::test_edit_does_not_stall_a_cold_solve_during_an_upgrade[a]`
+**Test** (patches imitate 0.5.0). `tests/core/test_mixed_cold_solve.py::test_edit_does_not_stall_a_cold_solve_during_an_upgrade`

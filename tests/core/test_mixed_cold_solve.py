@@ -10,10 +10,6 @@ from tests.core.test_cold_solve_edits import create_edit
 
 cooperative = test_cold_solve_edits.cooperative
 
-STALLS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a leader of 0.5.0 waits for an upgraded agent's audit report"
-)
-
 
 def imitate_previous_release(monkeypatch, upgraded):
     """In 0.5.0, agents audit a cold solve's empty nogood, and the leader waits for that audit's end."""
@@ -31,7 +27,7 @@ def imitate_previous_release(monkeypatch, upgraded):
         monkeypatch.setattr(AttemptDecider, "_handle_audit", handle_finished_audit)
 
 
-@pytest.mark.parametrize("upgraded", ["none", "leader,a", pytest.param("a", marks=STALLS)])
+@pytest.mark.parametrize("upgraded", ["none", "leader,a", "a", "b", "e", "a,b", "a,e", "b,e"])
 def test_edit_does_not_stall_a_cold_solve_during_an_upgrade(cooperative, monkeypatch, upgraded):
     """The solve takes 20 s, and may start again at the edit."""
     imitate_previous_release(monkeypatch, upgraded.split(","))

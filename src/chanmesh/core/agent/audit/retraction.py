@@ -20,6 +20,13 @@ MAX_WAVE_COUNT = 64
 _PAUSE_BACKOFF = Backoff(0.1, 8.0)
 
 
+def is_audit_message(message: TraceRequest | TraceReply) -> bool:
+    """Return whether the sender audits the cold solve, as 0.5.0 does. A wave has no depth and no nogoods."""
+    if isinstance(message, TraceReply):
+        return bool(message.nogoods)
+    return message.depth > 0 or not message.nogood_ids
+
+
 @dataclass(slots=True)
 class _Wave:
     pending_ids: list[bytes] = field(default_factory=list)
@@ -39,11 +46,7 @@ class Retraction:
         wave_id = message.token[:WAVE_ID_BYTES]
         if isinstance(message, TraceRequest):
             self._join_wave(wave_id, message.nogood_ids, now)
-            # A sender of 0.5.0 reports its audit to the leader only once it has the nogoods.
-            context, attempt = self._context, self.state.id
-            steps = (context.rows.load_derivation(attempt.number, each) for each in message.nogood_ids)
-            reply = TraceReply(attempt, message.token, [step.nogood for step in steps if step])
-            context.output.peer_messages.append((sender, reply))
+            self._context.output.peer_messages.append((sender, TraceReply(self.state.id, message.token, [])))
         elif wave_id in self._waves:
             self._waves[wave_id].unanswered.pop(message.token, None)
 
