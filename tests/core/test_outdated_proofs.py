@@ -5,12 +5,8 @@ import pytest
 from tests.core.cooperative import Cooperative, create_document, create_separation
 from tests.core.test_offline_owner_band_plan import publish_band_plan
 
-UNKNOWN_PLANS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a new leader lacks earlier plans"
-)
 
-
-@pytest.mark.parametrize("has_failover", [False, pytest.param(True, marks=UNKNOWN_PLANS)])
+@pytest.mark.parametrize("has_failover", [False, True])
 def test_withdrawn_channel_keeps_a_refutation_with_an_offline_participant(has_failover):
     a = {
         "operator": "a",
@@ -31,11 +27,15 @@ def test_withdrawn_channel_keeps_a_refutation_with_an_offline_participant(has_fa
         cooperative.replace_leader()
         cooperative.run_for(20)
     assert cooperative.read_latest("c").status == "incomplete"
+    publish_band_plan(cooperative, 3)
+    assert cooperative.read_latest("c").status == "incomplete"
+    publish_band_plan(cooperative, 10)
+    assert cooperative.read_latest("a").status == "pending"
     cooperative.check_promises()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proof stands on an unchecked refutation")
-def test_added_channel_ends_the_refutation_of_a_swap_with_an_offline_owner():
+def create_refuted_swap():
+    """The half of a needs channel 10, which the plan lacks, and that of b needs the half of a."""
     cells = {"x": {"channels": [1]}, "p": {"channels": [3, 10], "current": 3}, "q": {"channels": [3]}}
     a = create_document("a", [1], differs_from="b") | {"cells": cells}
     cooperative = Cooperative(a, create_document("b", [2], "a"))
@@ -47,5 +47,32 @@ def test_added_channel_ends_the_refutation_of_a_swap_with_an_offline_owner():
     cooperative.run_for(10)
     assert cooperative.list_refuted() == "ab"
     cooperative.stop_agent("a")
-    publish_band_plan(cooperative, 10)
-    assert cooperative.read_latest("b").status != "unsatisfiable"
+    return cooperative
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("are_both_offline", [False, True])
+@pytest.mark.parametrize(("last_channel", "expected"), [(4, "unsatisfiable"), (10, "solved")])
+def test_added_channel_ends_the_refutation_of_a_swap_with_an_offline_owner(
+    has_failover, are_both_offline, last_channel, expected
+):
+    cooperative = create_refuted_swap()
+    if are_both_offline:
+        cooperative.stop_agent("b")
+    publish_band_plan(cooperative, last_channel)
+    if has_failover:
+        cooperative.replace_leader()
+        cooperative.run_for(20)
+    if are_both_offline:
+        assert cooperative.list_refuted() == "ab"
+        cooperative.start_agent("b")
+    assert cooperative.read_latest("b").status == "pending"
+    status = cooperative.agents["b"].agent.get_status()
+    assert (status.state, status.waiting_for) == ("blocked", ("a",))
+    epoch_count = len(cooperative.history.epochs)
+    cooperative.start_agent("a")
+    cooperative.run_for(20)
+    assert cooperative.read_statuses() == {expected}
+    was_refuted = any("b" in epoch.refuted for epoch in cooperative.history.epochs[epoch_count:])
+    assert was_refuted == (expected == "unsatisfiable")
+    cooperative.check_promises()

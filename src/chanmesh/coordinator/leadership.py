@@ -30,7 +30,6 @@ from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import Leader
 from chanmesh.errors import ConflictError, InputError
 from chanmesh.migration.registry import convert_registry, read_stored_epoch
-from chanmesh.model.band_plan import PlanRelaxationTracker
 from chanmesh.net.pki import Authority
 from chanmesh.versions import Build
 from chanmesh.wire.control import Presence, Sync
@@ -69,7 +68,6 @@ class Leadership:
         epoch_marker: EpochMarker,
         authority: Authority,
     ) -> None:
-        self._plan_tracker = PlanRelaxationTracker()
         self._lease = lease
         self._epoch_marker = epoch_marker
         self._address = address
@@ -200,8 +198,7 @@ class Leadership:
             self._run_maintenance(now)
         self._handle_events()
         published = self._administration.band_plan
-        relaxing_version = self._plan_tracker.record_plan(published.version, published.plan)
-        self._core.set_band_plan_version(published.version, relaxing_version)
+        self._core.set_band_plan(published.plan, published.version)
         output = self._core.step(now)
         if self._recovery_count != self._core.counters["new_history_count"]:
             self._handle_recovery()

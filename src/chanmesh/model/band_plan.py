@@ -63,10 +63,13 @@ class BandPlan(Struct, frozen=True):
         return band.first <= channel <= band.last and (channel - band.first) % band.step == 0
 
     def contains_band(self, band: Band) -> bool:
-        """Return whether a single band of this plan has every channel of `band`."""
-        own = self._find_band(band.first)
-        is_aligned = band.first == band.last or band.step % own.step == 0
-        return self.has_channel(band.first) and band.last <= own.last and is_aligned
+        """Return whether this plan has every channel of `band`."""
+        channel = band.first
+        while channel <= band.last and self.has_channel(channel):
+            own = self._find_band(channel)
+            skipped_count = 0 if band.step % own.step else (own.last - channel) // band.step
+            channel += (skipped_count + 1) * band.step
+        return channel > band.last
 
     def list_channels(self, first: int, last: int) -> Iterator[int]:
         """Yield the valid channels from `first` to `last`."""
@@ -296,19 +299,3 @@ def check_document(
     """
     if plan is not None and (message := next(find_violations(plan, document, previous, in_force), None)):
         raise InputError(message)
-
-
-class PlanRelaxationTracker:
-    """Compares successive band plans. The first one that it sees may have added any channel."""
-
-    def __init__(self) -> None:
-        self._version = self._relaxing_version = 0
-        self._plan: BandPlan | None = None
-
-    def record_plan(self, version: int, plan: BandPlan | None) -> int:
-        """Return the version of the latest plan that may have added a channel."""
-        if version != self._version:
-            old, self._version, self._plan = self._plan, version, plan
-            if old is None or plan is None or not all(map(old.contains_band, plan.bands)):
-                self._relaxing_version = version
-        return self._relaxing_version

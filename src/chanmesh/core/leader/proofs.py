@@ -8,11 +8,13 @@ from msgspec.structs import replace
 from chanmesh import limits
 from chanmesh.core.leader import verdicts
 from chanmesh.core.leader.audits import RepeatedAudit
+from chanmesh.core.leader.band_plans import BandPlanTable
 from chanmesh.core.leader.combinations import CombinationFinder
 from chanmesh.core.leader.registry_state import RegistryState
 from chanmesh.core.leader.rows import ProofRecord, ProofRole
 from chanmesh.core.leader.sessions import SessionTable
 from chanmesh.core.transaction import Table
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.wire.control import (
     NO_REVISION,
     UNSEALED_WITHOUT_CONSTRAINTS,
@@ -37,9 +39,13 @@ class ProofTable:
         self._notified: dict[str, None] = {}
         self._reports: tuple[object, dict[int, ProofReport]] = ((), {})
         """The reports of one sync, and their index. A hub's sync has one for each refuted neighbour."""
-        self._plan_version = 0
+        self._plans = BandPlanTable(registry.transaction)
         self._unchecked: set[int] = set()
         """The proofs that a participant has yet to check against the present band plan."""
+        self._unchecked_offline: set[int] = set()
+        """Those for which that participant is offline."""
+        self._unconfirmed: set[str] = set()
+        """The owners that are refuted only because of those, and only while they are offline."""
         self._paused_exclusions: dict[int, dict[str, bytes]] = {}
         """The content for `ProofRecord.paused`. A new leader lacks it, so neighbours list `owner/*`."""
         self.audit: RepeatedAudit | None = None
@@ -64,8 +70,9 @@ class ProofTable:
     def list_dependencies(self) -> dict[str, list[str]]:
         """Return, for each owner that is not refuted, the operators whose saved revisions it may need."""
         dependencies: dict[str, list[str]] = {}
+        confirmed = self._registry.refuted.keys() - self._unconfirmed
         for proof in self.proofs.values():
-            if relaxations := verdicts.list_relaxations(proof, self._registry.refuted):
+            if relaxations := verdicts.list_relaxations(proof, confirmed):
                 for owner in verdicts.list_owners(proof, self._registry.refuted):
                     dependencies.setdefault(owner, []).extend(relaxations)
         return dependencies
@@ -119,22 +126,31 @@ class ProofTable:
         return True
 
     def _list_outdated_members(self, proof: ProofRecord) -> list[str]:
-        version = self._sessions.relaxing_plan_version
-        return [name for name, each in proof.plan_versions.items() if each < version]
+        return [name for name, each in proof.plan_versions.items() if self._plans.is_outdated(each)]
+
+    def set_band_plan(self, plan: BandPlan | None, version: int) -> None:
+        used_versions = {each for proof in self.proofs.values() for each in proof.plan_versions.values()}
+        self._plans.set_plan(version, plan, used_versions)
+        self._unchecked = set(self.proofs)
 
     def apply_band_plan_version(self) -> None:
         """Remove the proofs that use an earlier band plan at an offline member, which cannot check them.
 
         A proof stays while its owners are offline: they cannot commit, and neighbours need the exclusions.
         """
-        if self._plan_version != self._sessions.band_plan_version:
-            self._plan_version, self._unchecked = self._sessions.band_plan_version, set(self.proofs)
+        unchecked_offline = set()
         for number in sorted(self._unchecked):
             if not (names := self._list_outdated_members(self.proofs[number])):
                 self._unchecked.remove(number)
                 self.is_changed = True
-            elif not all(map(self._sessions.find_sync, names)) and self._list_online_owners(number):
-                self.remove_proof(number)
+            elif not all(map(self._sessions.find_sync, names)):
+                if self._list_online_owners(number):
+                    self.remove_proof(number)
+                else:
+                    unchecked_offline.add(number)
+        has_returned = any(map(self._sessions.find_sync, self._unconfirmed))
+        self.is_changed |= has_returned or unchecked_offline != self._unchecked_offline
+        self._unchecked_offline = unchecked_offline
 
     def _list_online_owners(self, number: int) -> list[str]:
         return list(filter(self._sessions.find_sync, verdicts.list_owners(self.proofs[number])))
@@ -197,8 +213,9 @@ class ProofTable:
             registry.set_refuted(operator, NO_REVISION, {})
         for operator, revision in refuted.items():
             self._publish_exclusions(operator, revision)
+        confirmed = refuted.keys() - self._unconfirmed
         for number, proof in self.proofs.items():
-            if self.notices.get(number) != (notice := verdicts.derive_notice(proof, refuted)):
+            if self.notices.get(number) != (notice := verdicts.derive_notice(proof, refuted, confirmed)):
                 self.notices[number] = notice
                 self._notified.update(dict.fromkeys(proof.members))
         notified, self._notified = self._notified, {}
@@ -234,6 +251,8 @@ class ProofTable:
 
         A proof with several owners may stand because of one of them. An owner that may still commit together
         with other saved revisions is therefore not refuted.
+
+        No new refutation rests on an unchecked proof, also not through a pending relaxation.
         """
         waiting = {name for number in self._unchecked for name in self._list_online_owners(number)}
         failing = {
@@ -242,8 +261,25 @@ class ProofTable:
             if self._registry.refuted.get(name) == each
             or (name not in waiting and self._find_exclusions(name, each) is not None)
         }
-        refuted = verdicts.find_refuted(self.proofs.values(), failing)
-        remaining = CombinationFinder(self.proofs.values()).remove_combinable(refuted)
+        refuted, self._unconfirmed = self._derive_refuted(failing, self._unchecked), set()
+        if self._unchecked:
+            confirmed = self._derive_refuted(failing, self._unchecked_offline)
+            refuted |= {
+                name: each
+                for name, each in self._derive_refuted(failing, ()).items()
+                if self._registry.refuted.get(name) == each
+                and (name in confirmed or self._sessions.find_sync(name) is None)
+            }
+            self._unconfirmed = refuted.keys() - confirmed.keys()
+        return refuted
+
+    def _derive_refuted(self, failing: dict[str, Revision], ignored: Collection[int]) -> dict[str, Revision]:
+        """Return the items of `failing` that are refuted without the proofs in `ignored`."""
+        proofs = [proof for number, proof in self.proofs.items() if number not in ignored]
+        if ignored:
+            failing = {name: failing[name] for name in verdicts.find_failing_alone(proofs) if name in failing}
+        refuted = verdicts.find_refuted(proofs, failing)
+        remaining = CombinationFinder(proofs).remove_combinable(refuted)
         return {name: revision for name, revision in refuted.items() if name in remaining}
 
     def _find_exclusions(self, owner: str, revision: Revision) -> dict[str, bytes] | None:

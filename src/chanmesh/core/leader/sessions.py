@@ -37,8 +37,6 @@ class SessionTable:
         self.followers: dict[str, None] = {}
         self.band_plan_version = 0
         """No vote commits before its sender has reported this version."""
-        self.relaxing_plan_version = 0
-        """The version of the latest band plan that may have added a channel."""
         self._unseen = dict.fromkeys(registry.records)
         """Members that this leader has not heard from. They count as online until `reconnect_deadline`."""
         self._unavailable: dict[str, None] = {}

@@ -40,6 +40,7 @@ from chanmesh.core.leader.updates import iterate_updates
 from chanmesh.core.options import DEFAULT_LEADER_OPTIONS, LeaderOptions
 from chanmesh.core.transaction import MemoryRows, Transaction
 from chanmesh.errors import ConflictError
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.wire.control import AgentMessage, ChangeState, Outcome, Presence, Rechecked, Standing, Sync
 from chanmesh.wire.peer import FIRST_AUDIT_ROUND
 
@@ -142,9 +143,10 @@ class Leader:
         """An empty registry may have replaced a lost one, so its epochs must not start at 1."""
         self._registry.skip_to_minimum_epoch()
 
-    def set_band_plan_version(self, version: int, relaxing_version: int) -> None:
-        self._sessions.band_plan_version = version
-        self._sessions.relaxing_plan_version = relaxing_version
+    def set_band_plan(self, plan: BandPlan | None, version: int) -> None:
+        if version != self._sessions.band_plan_version:
+            self._sessions.band_plan_version = version
+            self._proofs.set_band_plan(plan, version)
 
     def request_solve(self, is_cold: bool) -> None:
         if is_cold:

@@ -39,9 +39,10 @@ def is_void(proof: ProofRecord) -> bool:
     return bool(_list_members(proof, ProofRole.VOID)) or not list_owners(proof)
 
 
-def derive_notice(proof: ProofRecord, refuted: Container[str]) -> ProofNotice:
+def derive_notice(proof: ProofRecord, refuted: Container[str], confirmed: Container[str]) -> ProofNotice:
+    """`confirmed` is `refuted` without those that an offline member has to check against the band plan."""
     owners = list_owners(proof, refuted)
-    waiting_for = tuple(owners and (list_relaxations(proof, refuted) or owners))[:MAX_WAITING_FOR_COUNT]
+    waiting_for = tuple(owners and (list_relaxations(proof, confirmed) or owners))[:MAX_WAITING_FOR_COUNT]
     is_joint, is_relaxed = len(list_owners(proof)) > 1, bool(list_relaxations(proof))
     return ProofNotice(proof.attempt.number, 0, waiting_for, is_joint, b"", is_relaxed)
 

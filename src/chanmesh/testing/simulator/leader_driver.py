@@ -7,7 +7,6 @@ from msgspec import msgpack
 
 from chanmesh.core.io import LeaderOutput
 from chanmesh.core.leader import Leader
-from chanmesh.model.band_plan import PlanRelaxationTracker
 from chanmesh.testing.held_leader import HeldLeader
 from chanmesh.testing.simulator.network import COORDINATOR
 from chanmesh.testing.simulator.process import Process
@@ -26,7 +25,6 @@ class LeaderDriver(Process):
 
     def __init__(self, cluster: "Cluster") -> None:
         super().__init__(cluster.scheduler)
-        self._plan_tracker = PlanRelaxationTracker()
         self.cluster = cluster
         self.leader = (HeldLeader if cluster.leader_options.is_held else Leader)(
             dict(cluster.registry),
@@ -90,10 +88,7 @@ class LeaderDriver(Process):
 
     def _step(self) -> None:
         started_at = perf_counter()
-        relaxing_version = self._plan_tracker.record_plan(
-            self.cluster.band_plan_version, self.cluster.band_plan
-        )
-        self.leader.set_band_plan_version(self.cluster.band_plan_version, relaxing_version)
+        self.leader.set_band_plan(self.cluster.band_plan, self.cluster.band_plan_version)
         output = self.leader.step(self.read_clock())
         self.cpu_s += perf_counter() - started_at
         self._set_timer(output.wake_at)
