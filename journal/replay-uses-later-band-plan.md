@@ -9,11 +9,10 @@ Found by the `clients3` tester (a model).
 **Fix.** The state file has the plan of the last run. If the unit or the origin differs, a failed run is repeated under
 its own plan, and the latest result follows at once. No other replay moves a cell outside the present plan.
 
-**Cost.** Those replays are skipped. If the numbering changes and changes back while `watch` is stopped, only the check
-against the present bands applies.
+**Cost.** Those replays are skipped.
 
 **Test.** In `tests/product/test_watch.py`: `test_replay_never_gets_the_frequencies_of_a_later_plan`,
 `test_replay_moves_no_cell_outside_the_plan`.
 
-**Open.** After such a change and its reversal, a replay has a frequency that was never assigned. Expected failure:
-`tests/product/test_watch.py::test_replay_is_not_converted_with_a_unit_that_changed_back`
+**Second fix.** The state file cannot show a change and its reversal, so [the agent records the epoch](replay-from-before-first-plan.md):
+`test_replay_is_not_converted_with_a_unit_that_changed_back`.

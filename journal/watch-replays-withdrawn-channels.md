@@ -14,5 +14,7 @@ as in any catch-up, which ends on them.
 
 **Test.** In `tests/product/test_watch.py`: `test_readmitted_operator_without_channels_gets_no_replay`.
 
-**Open.** That catch-up replays channels from before the removal, even one that a neighbour has taken. Expected failure:
-`tests/product/test_watch.py::test_readmission_with_channels_replays_nothing_from_before_an_unseen_removal`
+**Second fix.** That catch-up replayed channels from before the removal, even one that a neighbour had taken. The agent now stores the removal's epoch
+(`replay_bounds` in its status), and `watch` neither replays an earlier result nor repeats its failed run. Missed epochs after which the store's state is not in force
+count as a removal, and so does any gap in a history of 0.5.0. Tests: `test_readmission_with_channels_replays_nothing_from_before_an_unseen_removal`,
+`test_failed_run_is_not_repeated_after_an_unseen_removal`.

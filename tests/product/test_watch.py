@@ -459,7 +459,6 @@ def test_readmitted_operator_without_channels_gets_no_replay(live, alder, birch)
     assert [event["assignment"] for event in read_events()] == [{"x": 1}, {}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replayed history does not show a removal")
 def test_readmission_with_channels_replays_nothing_from_before_an_unseen_removal(live, alder, birch):
     run_once(alder)
     for channel in (4, 5):
@@ -475,7 +474,6 @@ def test_readmission_with_channels_replays_nothing_from_before_an_unseen_removal
     assert {"x": 4} not in [event["assignment"] for event in read_events()]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the history does not record an epoch's plan")
 def test_replay_is_not_converted_with_a_unit_that_changed_back(live, alder):
     def set_unit(unit_hz):
         plan = BandPlan(unit_hz, (Band(1, 20),), 1000)
@@ -494,7 +492,6 @@ def test_replay_is_not_converted_with_a_unit_that_changed_back(live, alder):
     assert {event["frequencies_hz"]["x"] for event in read_events()} <= assigned_frequencies_hz
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the history has no epoch's band plan")
 def test_replay_from_before_the_first_plan_is_not_converted_with_a_later_one(live, alder):
     run_once(alder)
     publish_plan(live, 1000, is_forced=True)
@@ -505,3 +502,34 @@ def test_replay_from_before_the_first_plan_is_not_converted_with_a_later_one(liv
     with run_watch(alder):
         wait_for_event(assignment={"x": 5}, is_latest=True)
     assert {"x": 2400} not in [event.get("frequencies_hz") for event in read_events()]
+
+
+def test_replay_from_before_the_only_plan_has_no_frequencies(live, alder):
+    run_once(alder)
+    for channel in (4, 5):
+        set_channel(alder, "x", channel)
+    publish_plan(live, 1000, is_forced=True)
+    poll_until(lambda: alder.host.runners["alder"].band_plan.plan)
+    for channel in (6, 7):
+        set_channel(alder, "x", channel)
+    alder.stop_agent()
+    alder.start_agent()
+    with run_watch(alder):
+        wait_for_event(assignment={"x": 7}, is_latest=True)
+    frequencies = {event["assignment"]["x"]: event.get("frequencies_hz") for event in read_events()}
+    assert (frequencies[4], frequencies[6]) == (None, {"x": 1600})
+
+
+def test_failed_run_is_not_repeated_after_an_unseen_removal(live, alder, failed_replay):
+    set_channel(alder, "x", 1)
+    alder.run_command("leave --yes")
+    alder.stop_agent()
+    join_again(live, alder, is_replacement=True)
+    alder.start_agent()
+    alder.call_client(lambda client: client.wait_for_assignment(timeout_s=TIMEOUT_S))
+    for channel in (7, 8):
+        set_channel(alder, "x", channel)
+    with run_watch(alder):
+        wait_for_event(assignment={"x": 8}, is_latest=True)
+    moves = [event["changes"]["x"] for event in read_events() if event["changes"]]
+    assert moves == [[None, 1], [1, 4], [4, 1], [1, 7], [7, 8]]

@@ -105,6 +105,17 @@ class ConsentRequest(Struct, frozen=True):
     consent: Literal["waiting", "unknown_cell"] = "waiting"
 
 
+class ReplayBounds(Struct, frozen=True):
+    """The epochs before which a past result must not be used as it is. Each is 0 if there is none."""
+
+    removal_epoch: int = 0
+    """Earlier channels were withdrawn by a revocation or a leave, or may have been in missed epochs."""
+    renumbering_epoch: int = 0
+    """Earlier channels may have had another unit or origin than the band plan has."""
+    first_plan_epoch: int = 0
+    """Earlier channels had no band plan."""
+
+
 class AgentStatus(Struct, frozen=True):
     operator: str
     state: AgentState
@@ -151,3 +162,4 @@ class AgentStatus(Struct, frozen=True):
     """The store was restored or has lost its state, so other channels than it has may be in force."""
     loss_cause: str = ""
     """With `lost_revisions`: a clause that says what a neighbour has shown to be missing, if one has."""
+    replay_bounds: ReplayBounds = ReplayBounds()

@@ -22,7 +22,7 @@ from chanmesh.cli.parameters import FILE, add_json_option
 from chanmesh.client import AgentClient
 from chanmesh.errors import ExitCode
 from chanmesh.model.band_plan import BandPlan
-from chanmesh.model.result import Result, compare_assignments
+from chanmesh.model.result import ChannelChanges, Result, compare_assignments
 
 
 @dataclass(slots=True)
@@ -45,9 +45,16 @@ class _Delivery:
         undelivered = self.state.undelivered
         return self.state.assignment | (undelivered.channels or {} if undelivered else {})
 
+    def _compute_changes(self, assignment: dict[str, int]) -> ChannelChanges:
+        """Include the moves that undo a failed run, if `assignment` supersedes it."""
+        return {
+            **compare_assignments(self.told_assignment, assignment),
+            **compare_assignments(self.state.assignment, assignment),
+        }
+
     async def deliver_result(self, result: Result, plan: BandPlan | None) -> None:
         new = build_state(result, plan)
-        changes = compare_assignments(self.state.assignment, new.assignment)
+        changes = self._compute_changes(new.assignment)
         fields = {"reason": "no epoch could be confirmed"} if result.status == "unconfirmed" else {}
         await self._deliver_state(new, result, changes=changes, status=result.status, **fields)
 
@@ -89,7 +96,7 @@ class _Delivery:
             frequencies_hz=compute_frequencies(last.assignment, plan),
             band_plan=plan,
         )
-        changes = compare_assignments(state.assignment, new.assignment)
+        changes = self._compute_changes(new.assignment)
         await self._deliver_state(new, result, changes=changes, status="unconfirmed", reason=loss.reason)
         if self.state.epoch < new.epoch:
             self.set_state(replace(self.state, epoch=new.epoch))
@@ -183,7 +190,7 @@ async def _follow_feed(
     epoch, printed_count = delivery.state.epoch, 0
     previous: Result | None = None
     previous_loss: Loss | None = None
-    async for result, loss, plan in feed.iterate_observations():
+    async for result, loss, plan, predates_plan in feed.iterate_observations():
         if (reason := delivery.state.undelivered_removal) is not None:
             await delivery.deliver_removal(reason, plan, is_latest=loss is not None)
         # A newcomer's results have no channels either.
@@ -203,6 +210,8 @@ async def _follow_feed(
             continue
         if delivery.is_replay_outside_plan(result, plan):
             continue
+        if predates_plan:
+            plan = None
         content = replace(result, epoch=0, latest_epoch=None, refuted_count=min(result.refuted_count, 1))
         is_due = result.channels is not None and state.is_outdated_by(build_state(result, plan))
         if result.epoch > epoch:

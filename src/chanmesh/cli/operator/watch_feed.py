@@ -47,6 +47,8 @@ class Observation(NamedTuple):
     result: Result | None
     loss: Loss | None
     plan: BandPlan | None
+    predates_plan: bool = False
+    """`result` is a replay from before the first band plan, so it has no frequencies."""
 
 
 def _find_loss(status: AgentStatus, result: Result | None = None) -> Loss | None:
@@ -163,19 +165,25 @@ class Feed:
                 # The replay's frequencies are unknown, or no channels in force would follow it.
                 self._after = 0
                 continue
-            self._after, self._plan = max(self._after, result.epoch), status.band_plan or self._plan
-            self._is_plan_unknown = False
-            yield Observation(_mark_pending(result, status), _find_loss(status, result), status.band_plan)
+            self._after = max(self._after, result.epoch)
+            bounds, is_replay = status.replay_bounds, result.latest_epoch is not None
+            if is_replay and result.epoch < max(bounds.removal_epoch, bounds.renumbering_epoch):
+                continue
+            self._plan, self._is_plan_unknown = status.band_plan or self._plan, False
+            predates_plan = is_replay and result.epoch < bounds.first_plan_epoch
+            loss = _find_loss(status, result)
+            yield Observation(_mark_pending(result, status), loss, status.band_plan, predates_plan)
 
     @property
     def _has_new_frequencies(self) -> bool:
-        """The unit or the origin may have changed since the last result. The agent does not record when."""
+        """The unit or the origin may have changed since the last result."""
         if (plan := self._status.band_plan) is None:
             return False
         return self._is_plan_unknown if self._plan is None else not plan.has_same_frequencies(self._plan)
 
     def _repeat_undelivered(self, following: Result) -> Iterator[Observation]:
-        if self._undelivered is None:
+        if self._undelivered is None or self._undelivered.epoch < self._status.replay_bounds.removal_epoch:
+            self._undelivered = None
             return
         repeated, plan = _mark_repeated(self._undelivered, following), self._status.band_plan
         if self._has_new_frequencies or (plan is not None and self._plan is None):

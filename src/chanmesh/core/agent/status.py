@@ -51,4 +51,5 @@ def build_status(
         excluded=committed.list_excluded(),
         unverified=committed.list_unverified(),
         what_ifs=tuple(attempts.what_ifs),
+        replay_bounds=context.history.bounds.get_bounds(committed.restrictions.plan, header.applied_epoch),
     )

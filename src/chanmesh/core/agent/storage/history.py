@@ -8,6 +8,7 @@ from sys import intern
 from msgspec import Struct
 from msgspec.structs import replace
 
+from chanmesh.core.agent.storage.bounds_tracker import BoundsTracker
 from chanmesh.core.agent.storage.verdict_history import VerdictHistory
 from chanmesh.core.io import format_number
 from chanmesh.core.timeline import UNKNOWN, UNSATISFIABLE
@@ -59,6 +60,8 @@ class History:
         self._length = length
         self._entries = [entry.intern_names() for _, entry in transaction.load_all("history/", Entry)]
         self._verdicts = VerdictHistory(transaction)
+        gap_epoch = max((entry.epoch for entry in self._entries if entry.values is None), default=0)
+        self.bounds = BoundsTracker(transaction, gap_epoch)
 
     def append(self, entry: Entry) -> None:
         entries = self._entries

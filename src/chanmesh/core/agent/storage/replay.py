@@ -50,6 +50,7 @@ class LogReplayer:
             self._commit_candidate(update.state_vote, set(), update.state_epoch)
         if update.epoch > applied:
             self._history.add_refuted_lists(update.epoch)
+        self._history.bounds.record_plan(committed.restrictions.plan, max(update.epoch, applied))
         if update.epoch > applied or update.cluster_id != header.cluster_id:
             header.cluster_id, header.applied_epoch = update.cluster_id, update.epoch
             header.refuted = update.refuted
@@ -70,6 +71,7 @@ class LogReplayer:
             operators, entry = resets.get(epoch, []), entries.get(epoch) or LogEntry(epoch)
             if self._operator in operators:
                 is_removed = True
+                self._history.bounds.record_removal(epoch)
                 is_replayed = entry.complete_after is not None and entry.complete_after <= applied
                 self._drop_state(epoch if is_replayed else applied + 1)
             if ALL_MEMBERS in operators:
@@ -94,6 +96,8 @@ class LogReplayer:
         committed, header, recovery = self._committed, self._committed.header, self._recovery
         if entry.answer:
             recovery.on_report_answered(entry.answer, entry.epoch)
+            if header.standing is not Standing.UNREPORTED and not committed.is_in_force:
+                self._history.bounds.record_removal(entry.epoch)  # The missed epochs may include one.
         if not entry.votes.keys() <= committed.candidates.keys():
             # A log of format 1 had only the last vote, so the store may have missed earlier ones too.
             recovery.on_foreign_entry(header.applied_epoch + 1)
