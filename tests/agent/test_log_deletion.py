@@ -16,7 +16,6 @@ MAX_DELETED_BYTES = 16 * 2**20
 """About 0.25 s at the measured rate, which is the step delay of an overloaded agent."""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one transaction deletes the whole log")
 def test_commit_deletes_a_bounded_part_of_a_large_derivation_log(tmp_path):
     prefix = _get_prefix(1)
     keys = [prefix + format_log_key(index.to_bytes(16)) for index in range(LOG_BYTES // ROW_BYTES)]
@@ -32,3 +31,24 @@ def test_commit_deletes_a_bounded_part_of_a_large_derivation_log(tmp_path):
         store.commit()
         changed_row_count = store._connection.total_changes - initial_change_count
     assert changed_row_count <= MAX_DELETED_BYTES // ROW_BYTES
+
+
+def start_deletion(store):
+    store.stage([], {f"attempt/1/{index}": b"old" for index in range(5_000)})
+    store.commit()
+    store.stage(["attempt/1/"], {})
+    store.commit()
+    assert store.has_pending_deletions
+
+
+@pytest.mark.parametrize("rows", [{}, {"attempt/1/998": b"new"}], ids=["ended", "joined_again"])
+def test_partly_deleted_rows_stay_deleted_after_a_restart(tmp_path, rows):
+    with closing(Store(tmp_path / "store.sqlite", "a")) as store:
+        start_deletion(store)
+    for _ in range(6):
+        with closing(Store(store.path, "a")) as store:
+            store.stage([], rows)
+            assert (dict(store.scan("")), store.get("attempt/1/999")) == (rows, None)
+            store.commit()
+            assert dict(store.scan("")) == rows
+    assert not store.has_pending_deletions

@@ -9,6 +9,8 @@ def test_store_shrinks_after_the_rows_of_a_long_search_are_deleted(tmp_path):
     store.commit()
     store.stage(["attempt/1/"], {})
     store.commit()
+    while store.has_pending_deletions:
+        store.commit()
     assert store.path.stat().st_size < 2**20
     store.close()
     store = Store(store.path, "a")

@@ -45,6 +45,8 @@ DRAIN_FACTOR = 4
 """While its inbox is not empty, an agent only receives, for up to this multiple of its last search step."""
 LAZY_COMMIT_DELAY_S = 4.0
 """Writes that need no sync are committed after one to two times this, unless a sync takes them along."""
+DELETION_INTERVAL_S = 0.05
+"""The core has this long between two commits that only continue the deletion of a derivation log."""
 MAX_LAZY_COMMIT_DELAY_S = 30.0
 """During an attempt they wait this long, because the agent cannot apply the decision while it commits."""
 UNFOLLOW_DELAY_S = 0.25
@@ -351,7 +353,7 @@ class AgentRunner:
         if self._sync_waiters:
             _resolve_waiters(self._sync_waiters)
             self._sync_waiters = []
-        if not self._lazy_commit_deadline and store.has_staged_writes:
+        if not self._lazy_commit_deadline and (store.has_staged_writes or store.has_pending_deletions):
             self._lazy_commit_deadline = now + MAX_LAZY_COMMIT_DELAY_S
             self._schedule_lazy_commit(now)
 
@@ -364,13 +366,21 @@ class AgentRunner:
             if isinstance(control_message, Sync):
                 self._last_sync = control_message
 
+    @property
+    def _is_deletion_due(self) -> bool:
+        return self.core is not None and not self._is_committing and self._store.has_pending_deletions
+
     def _schedule_lazy_commit(self, now: float) -> None:
-        delay_s = LAZY_COMMIT_DELAY_S * (1 + random.random())
+        delay_s = (
+            DELETION_INTERVAL_S if self._is_deletion_due else LAZY_COMMIT_DELAY_S * (1 + random.random())
+        )
         self._runtime.scheduler.set_timer(self._lazy_commit_job, now + delay_s)
 
     def _commit_lazy_writes(self) -> None:
         now = time.monotonic()
-        if self._is_committing or self._is_closed or not self._store.has_staged_writes:
+        if self._is_deletion_due:
+            self._start_commit(AgentOutput())
+        elif self._is_committing or self._is_closed or not self._store.has_staged_writes:
             self._lazy_commit_deadline = 0.0
         elif self.core is not None and self.core.is_in_attempt and now < self._lazy_commit_deadline:
             self._schedule_lazy_commit(now)
@@ -408,6 +418,8 @@ class AgentRunner:
         except Exception as error:
             self._sync_waiters += waiters
             self._handle_failure(error)
+        if self._is_deletion_due:
+            self._schedule_lazy_commit(time.monotonic())
         if self._has_missed_step or self.core is None:
             self._has_missed_step = False
             self._runtime.scheduler.enqueue(self._step_job, is_urgent=bool(self._sync_waiters))

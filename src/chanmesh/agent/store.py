@@ -2,6 +2,9 @@
 
 `stage` keeps writes in memory, and reads see them. `commit` makes all staged writes durable in one
 transaction. It blocks, so the driver calls it on a worker thread and does not use the store meanwhile.
+
+A commit deletes a bounded number of a prefix's rows. A tombstone hides the others until later commits have
+deleted them.
 """
 
 import contextlib
@@ -9,7 +12,7 @@ import fcntl
 import os
 import shutil
 import sqlite3
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
 from chanmesh.errors import ChanmeshError, ConflictError
@@ -22,10 +25,15 @@ STORE_VERSION = 2
 MAX_STATEMENT_ROW_COUNT = 333
 """A row has three parameters, and SQLite before 3.32 allows 999."""
 
+MAX_DELETED_ROW_COUNT = 1_000
 MIN_RELEASED_BYTES = 8 * 2**20
+MAX_VACUUMED_BYTES = 128 * 2**20
+"""VACUUM copies every used page through memory, and blocks commits meanwhile."""
 RESERVED_DISK_BYTES = 512 * 2**20
 
 _COOPERATIVE_KEY = "cooperative"
+_TOMBSTONE_PREFIX = "tombstone/"
+_TOMBSTONE_VALUE = b"\xc0"  # A backup's rows must be valid MessagePack.
 _PUT, _DELETE, _DELETE_PREFIX = 0, 1, 2
 
 # Most commits are one INSERT into the view `changes`. `sqlite3` releases the GIL for each statement and each
@@ -176,6 +184,9 @@ class Store:
             if owner != operator:
                 raise StorageError(f"{path} is the store of operator {owner!r}, expected {operator!r}")
             self._cooperative_id, self._is_upgraded = cooperative_id, False
+            self._tombstones = [
+                key.removeprefix(_TOMBSTONE_PREFIX) for key, _ in self._committed.scan(_TOMBSTONE_PREFIX)
+            ]
             if read_cooperative_id(self._connection) is not None:
                 bind_cooperative(self._connection, path, cooperative_id)
             if self._connection.execute("PRAGMA journal_mode = WAL").fetchone()[0] != "wal":
@@ -192,6 +203,10 @@ class Store:
     def has_staged_writes(self) -> bool:
         return bool(self._staged or self._staged_prefixes)
 
+    @property
+    def has_pending_deletions(self) -> bool:
+        return bool(self._tombstones)
+
     def has_spare_disk_space(self) -> bool:
         """Return whether `RESERVED_DISK_BYTES` are free, besides the WAL that deleting all rows can need."""
         try:
@@ -202,7 +217,7 @@ class Store:
     def get(self, key: str) -> bytes | None:
         if key in self._staged:
             return self._staged[key]
-        if key.startswith(tuple(self._staged_prefixes)):
+        if key.startswith((*self._staged_prefixes, *self._tombstones)):
             return None
         with self._translate_errors():
             return self._committed.get(key)
@@ -210,7 +225,7 @@ class Store:
     def scan(self, prefix: str) -> list[tuple[str, bytes]]:
         with self._translate_errors():
             stored = self._committed.scan(prefix)
-        deleted = tuple(self._staged_prefixes)
+        deleted = (*self._staged_prefixes, *self._tombstones, _TOMBSTONE_PREFIX)
         rows: dict[str, bytes | None] = {key: value for key, value in stored if not key.startswith(deleted)}
         rows.update((key, value) for key, value in self._staged.items() if key.startswith(prefix))
         return sorted((key, value) for key, value in rows.items() if value is not None)
@@ -228,14 +243,14 @@ class Store:
 
     def commit(self) -> None:
         """Make the staged writes durable, all or none. They are no longer staged, also after a failure."""
-        prefixes = [prefix.encode() for prefix in self._staged_prefixes]
-        rows = [(_DELETE_PREFIX, prefix, _get_prefix_end(prefix)) for prefix in prefixes]
-        rows += [
-            (_DELETE if value is None else _PUT, key.encode(), value or b"")
-            for key, value in self._staged.items()
-        ]
+        prefixes, writes = list(dict.fromkeys(self._staged_prefixes + self._tombstones)), self._staged
         self.discard_staged_writes()
         with self._translate_errors(), self._connection:
+            rows, tombstones = self._plan_deletions(prefixes, writes)
+            rows += [
+                (_DELETE if value is None else _PUT, key.encode(), value or b"")
+                for key, value in writes.items()
+            ]
             if not self._is_upgraded:
                 self._upgrade_file()
             if len(rows) > MAX_STATEMENT_ROW_COUNT:
@@ -250,15 +265,35 @@ class Store:
                 self._connection.execute(
                     f"INSERT INTO changes {source}", [item for row in batch for item in row]
                 )
-        if prefixes:
+        self._tombstones = tombstones
+        if prefixes and not tombstones:
             self._release_free_pages()
+
+    def _plan_deletions(
+        self, prefixes: list[str], written_keys: Collection[str]
+    ) -> tuple[list[tuple[int, bytes, bytes]], list[str]]:
+        """Return the rows for the view `changes`, and the `prefixes` that they do not delete completely."""
+        rows, tombstones = [], []
+        query = "SELECT key FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT 1 OFFSET ?"
+        for prefix in prefixes:
+            start, tombstone_key = prefix.encode(), (_TOMBSTONE_PREFIX + prefix).encode()
+            end, row_count = _get_prefix_end(start), max(MAX_DELETED_ROW_COUNT // len(prefixes), 1)
+            remaining = self._connection.execute(query, (start, end, row_count)).fetchall()
+            # A tombstone would also hide new rows with its prefix.
+            if remaining and not any(key.startswith(prefix) for key in written_keys):
+                rows += [(_DELETE_PREFIX, start, remaining[0][0]), (_PUT, tombstone_key, _TOMBSTONE_VALUE)]
+                tombstones.append(prefix)
+            else:
+                rows += [(_DELETE_PREFIX, start, end), (_DELETE, tombstone_key, b"")]
+        return rows, tombstones
 
     def _release_free_pages(self) -> None:
         """Shrink a file that is mostly free, as after a long search. A failure leaves it as it is."""
         with contextlib.suppress(sqlite3.Error, MemoryError):
             query = "SELECT * FROM pragma_freelist_count, pragma_page_count, pragma_page_size"
             ((free_count, page_count, page_bytes),) = self._connection.execute(query).fetchall()
-            if free_count * page_bytes >= MIN_RELEASED_BYTES and 4 * free_count >= 3 * page_count:
+            free_bytes, used_bytes = free_count * page_bytes, (page_count - free_count) * page_bytes
+            if free_bytes >= max(MIN_RELEASED_BYTES, 3 * used_bytes) and used_bytes <= MAX_VACUUMED_BYTES:
                 self._connection.execute("VACUUM")
                 self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
 
