@@ -24,7 +24,7 @@ from chanmesh.model.frequencies import (
 )
 from chanmesh.model.parsing import RULE_TYPES, prefix_errors
 from chanmesh.model.rules import Direction, Offset, Rule
-from chanmesh.model.separators import CommaMeaning, resolve_list, resolve_number
+from chanmesh.model.separators import CommaMeaning, has_megahertz_reading, resolve_list, resolve_number
 
 # NFKC of the whole text would also turn a footnote's superscript into a digit.
 _ASCII_FORMS = {
@@ -256,7 +256,9 @@ def parse_channels(text: str, numbers: NumberFormat = CHANNEL_NUMBERS, field: st
     with prefix_errors(_describe_field(field, text)):
         text, is_literal = _normalize_numbers(text)
         if not is_literal:
-            text = resolve_list(text, numbers.comma, bool(numbers.unit or _UNIT.search(text)))
+            plan = None if numbers.is_plan_assumed else numbers.plan
+            is_frequency = bool(numbers.unit or _UNIT.search(text)) or has_megahertz_reading(text, plan)
+            text = resolve_list(text, numbers.comma, is_frequency)
         items = _split_items(text)
         numbers = replace(numbers, unit=_find_default_unit(items, numbers))
         channels: dict[int, None] = {}
@@ -410,7 +412,8 @@ def format_channels(channels: Iterable[int], plan: BandPlan | None = None) -> st
         values = [channel for _, channel in run]
         parts += [f"{values[0]}-{values[-1]}"] if len(values) > 2 else map(str, values)
     text = ",".join(parts)
-    return text.replace(",", ", ") if re.search("[0-9]{3}", text) else text
+    is_ambiguous = re.search("[0-9]{3}", text) or has_megahertz_reading(text, None)
+    return text.replace(",", ", ") if is_ambiguous else text
 
 
 def _format_frequencies(channels: list[int], plan: BandPlan) -> str:

@@ -8,13 +8,17 @@ from itertools import pairwise
 from typing import Literal
 
 from chanmesh.errors import InputError
+from chanmesh.model.band_plan import BandPlan
 from chanmesh.model.diagnostics import format_value
 
 CommaMeaning = Literal["list", "decimal", "thousands"]
 
 RASTER_HZ = 25
 """Every common channel raster, down to 3.125 kHz, is a multiple of this."""
+MIN_VHF_MHZ = 50
+"""From here to 99.95 MHz, a frequency on the 50 kHz raster has the form of a list of two channels."""
 
+_SHORT_PAIR = re.compile(r"(?<![-0-9.,])([1-9][0-9]?),([0-9][0-9]?)(?![-0-9.]|,[0-9])")
 _COMMA_RUN = re.compile(r"(?<![0-9.])[0-9]++(?:,[0-9]++)++")
 _SPACE_RUN = re.compile(r"(?<![0-9.])[0-9]++(?: [0-9]++)++")
 _NUMBER = re.compile(r"[0-9]+(?:\.[0-9]+)?")
@@ -52,6 +56,16 @@ def _is_decimal(groups: list[str], is_frequency: bool) -> bool:
     if second[0] == "0" or float(first) >= float(second):
         return True
     return is_frequency if len(second) < 3 else len(first) < max(len(second), 4)
+
+
+def has_megahertz_reading(text: str, plan: BandPlan | None) -> bool:
+    """Return whether a pair in `text`, as MHz, is in `plan`, or without a plan on the VHF raster."""
+    return any(
+        int(whole) >= MIN_VHF_MHZ and int(fraction.ljust(2, "0")) % 5 == 0
+        if plan is None
+        else plan.find_channel(int(whole + fraction.ljust(6, "0"))) is not None
+        for whole, fraction in _SHORT_PAIR.findall(text)
+    )
 
 
 def _apply_comma_meaning(run: str, comma: CommaMeaning | None) -> str:
@@ -105,7 +119,7 @@ def _find_other_readings(text: str, is_frequency: bool) -> list[str]:
 def resolve_list(text: str, comma: CommaMeaning | None, is_frequency: bool) -> str:
     """Return `text` such that every comma and space separates two numbers.
 
-    Raise `InputError`, with every reading, if there are several. `is_frequency` says that `text` has a unit.
+    Raise `InputError`, with every reading, if there are several. With `is_frequency`, "36,40" has two.
     """
     text = _COMMA_RUN.sub(lambda match: _apply_comma_meaning(match[0], comma), text)
     text = _SPACE_RUN.sub(_join_padded_groups, text)
