@@ -41,6 +41,8 @@ _MAX_LEADERLESS_TIMEOUT_S = 32.0
 _STABLE_CONNECTION_S = 2.0
 _REGISTER_RETRY_DELAY_S = 2.0
 _RENEWAL_CHECK_INTERVAL_S = 3_600.0
+_ENROLMENT_CHECK_INTERVAL_S = 1.0
+_MAX_ENROLMENT_CHECK_COUNT = 16
 _SAVE_RETRY_INTERVAL_S = 2.0
 
 
@@ -112,6 +114,7 @@ class ControlClient:
         self._is_leaving = asyncio.Event()
         self._leaderless_count = 0
         self._task: asyncio.Task[None] | None = None
+        self._enrolment_timer: asyncio.TimerHandle | None = None
         self._connection: Connection | None = None
         self._outbox: AgentMessageOutbox | None = None
         self._fragments = wire.FragmentBuffer()
@@ -135,8 +138,11 @@ class ControlClient:
         wire.resolve_advertised_address(peer_address)
         self._peer_address = peer_address
         self._task = self._loop.create_task(self._maintain_connection())
+        self._enrolment_timer = self._loop.call_later(_ENROLMENT_CHECK_INTERVAL_S, self._check_enrolments)
 
     async def close(self) -> None:
+        if self._enrolment_timer is not None:
+            self._enrolment_timer.cancel()
         if self._task is not None:
             self._flush()
             self._task.cancel()
@@ -188,6 +194,20 @@ class ControlClient:
         if self.replica_address is not None:
             return "no_leader", f"the coordinator at {self.replica_address} has no answer from a leader"
         return ("unreachable" if self._connection_error else "connecting"), self._connection_error
+
+    def _check_enrolments(self) -> None:
+        """Reconnect if `join` has replaced the key of an operator that has no session."""
+        self._enrolment_timer = self._loop.call_later(_ENROLMENT_CHECK_INTERVAL_S, self._check_enrolments)
+        names = list(self.files.credentials.keys() - self._sessions)
+        for operator in self._generator.sample(names, min(len(names), _MAX_ENROLMENT_CHECK_COUNT)):
+            if not self.files.reload_credentials(operator):
+                continue
+            self.rejections.pop(operator, None)
+            self._last_rejections.pop(operator, None)
+            if self._connection is not None:
+                self._connection.close(f"{operator!r} has a new key")
+            if self._task is not None and self._task.done():
+                self._task = self._loop.create_task(self._maintain_connection())
 
     async def _maintain_connection(self) -> None:
         while len(self.rejections) < len(self.files.credentials):

@@ -43,6 +43,8 @@ class MemberFiles:
         self.identity = pki.HostIdentity(primary)
         self.coordinators = tuple(coordinators or pki.read_coordinators(primary.directory))
         self.is_overridden = bool(coordinators)
+        self._identity_pems: dict[str, bytes] = {}
+        """The content of each identity file when `reload_credentials` last found no new key in it."""
         self._policy = Policy()
         self._unsaved: set[str] = set()
         """Operators whose files may differ from `_policy`."""
@@ -59,6 +61,26 @@ class MemberFiles:
             key=lambda entry: (not is_revoked(entry.identity), entry.identity.issuer_number),
             default=None,
         )
+
+    def reload_credentials(self, operator: str) -> bool:
+        """Return whether `join` has written a new key for `operator`, which is now in `credentials`."""
+        old = self.credentials[operator]
+        try:
+            pem = (old.directory / pki.IDENTITY_FILE).read_bytes()
+            if pem == self._identity_pems.get(operator):
+                return False
+            new = pki.Credentials.load(old.directory)
+            if new.operator != operator or new.identity.public_key == old.identity.public_key:
+                self._identity_pems[operator] = pem
+                return False
+            self.identity.context.load_authorities((new.directory / pki.AUTHORITY_FILE).read_bytes())
+            if not self.is_overridden:
+                self.coordinators = tuple(pki.read_coordinators(new.directory))
+        except (OSError, ValueError, InputError):
+            return False
+        self.credentials[operator] = new
+        logger.info("loaded the key of a new enrolment", extra={"operator": operator})
+        return True
 
     def apply_policy(self, policy: Policy) -> None:
         self._policy = policy

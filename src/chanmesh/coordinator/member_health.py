@@ -1,4 +1,4 @@
-"""Each member's version, last contact and certificate, and the condition that follows from them.
+"""Each member's version, last contact and certificate, and the conditions that follow from them.
 
     outside_band_plan   It has a channel in force that the band plan lacks.
     expired             Its certificate has expired, or its issuer was retired. It needs `invite --replace`.
@@ -13,7 +13,7 @@ first, the member was last seen when that leader last recorded its own activity.
 """
 
 from collections import Counter
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterator, Mapping
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -49,25 +49,28 @@ class HealthSummary(Struct, frozen=True):
     unbound: dict[str, int]
 
 
-def find_condition(
+def iterate_conditions(
     member: Member, requirements: Requirements, now: float, is_relay: bool = False
-) -> admin.Condition | None:
+) -> Iterator[admin.Condition]:
+    """Yield the most urgent condition first."""
     expires_at = float("inf") if member.expires_at is None else member.expires_at
+    is_expired = expires_at < now or member.issuer_number < requirements.rotation.min_trusted_number
+    has_started = member.build is not None or bool(member.address)
     if member.is_outside_band_plan and requirements.band_plan_version:
-        return "outside_band_plan"
-    if expires_at < now or member.issuer_number < requirements.rotation.min_trusted_number:
-        return "expired"
+        yield "outside_band_plan"
+    if is_expired:
+        yield "expired"
     if member.build is not None and not member.build.supports_level(requirements.feature_level):
-        return "outdated"
-    if member.build is None and not member.address:
-        return "never_started"
-    if expires_at < now + EXPIRY_WARNING_S:
-        return "expiring"
-    if member.issuer_number < requirements.rotation.number:
-        return "old_authority"
-    if is_relay and not member.band_plan_version:
-        return None
-    return "old_band_plan" if member.band_plan_version < requirements.band_plan_version else None
+        yield "outdated"
+    if not has_started and not is_expired:
+        yield "never_started"
+    if not is_expired and expires_at < now + EXPIRY_WARNING_S:
+        yield "expiring"
+    if not is_expired and member.issuer_number < requirements.rotation.number:
+        yield "old_authority"
+    has_channels = has_started and not (is_relay and not member.band_plan_version)
+    if has_channels and member.band_plan_version < requirements.band_plan_version:
+        yield "old_band_plan"
 
 
 def _format_version(build: Build) -> str:
@@ -149,7 +152,7 @@ class MemberHealth:
                 member.address,
                 member.enrolled_at or member.generation / MICROSECONDS_PER_S,
                 expiries.get(name),
-                find_condition(member, requirements, now, name in requirements.relays),
+                next(iterate_conditions(member, requirements, now, name in requirements.relays), None),
                 None if build is None else _format_version(build),
                 None if build is None else build.max_level,
                 now if name in online else last_seen_at,
@@ -161,9 +164,7 @@ class MemberHealth:
     def _compute_summary(self, requirements: Requirements, now: float) -> HealthSummary:
         conditions: dict[admin.Condition, list[str]] = {}
         for name, member in self._members.items():
-            if (
-                condition := find_condition(member, requirements, now, name in requirements.relays)
-            ) is not None:
+            for condition in iterate_conditions(member, requirements, now, name in requirements.relays):
                 conditions.setdefault(condition, []).append(name)
         builds = Counter(member.build for _, member in self._members.items() if member.build is not None)
         versions: Counter[str] = Counter()

@@ -64,17 +64,16 @@ async def revoke_command(client: CooperativeClient, operator: str, is_forced: bo
 @add_json_option
 @pass_client
 async def members_command(
-    client: CooperativeClient, name: str, state: str | None, condition: str | None, is_json: bool
+    client: CooperativeClient, name: str, state: str | None, condition: Condition | None, is_json: bool
 ) -> None:
     """List members with their health, open invitations and revoked operators.
 
     With NAME, list only those whose name contains it.
     """
-    members = [
-        member
-        for member in await client.list_members(name)
-        if state in (None, member.state) and condition in (None, member.condition)
-    ]
+    members = [member for member in await client.list_members(name) if state in (None, member.state)]
+    if condition is not None:
+        affected = set((await client.get_status()).conditions.get(condition, ()))
+        members = [member for member in members if member.operator in affected]
     if is_json:
         print_json(members)
         return
