@@ -1,4 +1,4 @@
-# `outside_band_plan` hides a member's other conditions (open)
+# `outside_band_plan` hides a member's other conditions
 
 Found by the `core2` tester (a model).
 
@@ -6,6 +6,6 @@ Found by the `core2` tester (a model).
 
 **Cause.** `find_condition` returns only the first condition.
 
-**Fix.** None yet. The test is an expected failure.
+**Fix.** The status, the metrics and `members --condition` count a member under each of its conditions.
 
 **Test.** `tests/product/test_member_reports.py::test_member_outside_the_band_plan_is_also_listed_under_the_old_authority`

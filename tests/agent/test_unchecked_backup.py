@@ -12,10 +12,13 @@ from tests.core.cooperative import Cooperative
 
 
 @pytest.mark.parametrize(
-    "has_checksum",
+    ("has_checksum", "has_store"),
     [
-        True,
+        (True, True),
+        (True, False),
+        (False, True),
         pytest.param(
+            False,
             False,
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="the value has no second copy"
@@ -23,13 +26,15 @@ from tests.core.cooperative import Cooperative
         ),
     ],
 )
-def test_flipped_unused_channel_is_refused(tmp_path, has_checksum):
+def test_flipped_unused_channel_is_refused(tmp_path, has_checksum, has_store):
     cooperative = Cooperative({"operator": "a", "cells": {"x": {"channels": [1, CHANNEL], "current": 1}}})
     rows = dict(cooperative.agents["a"].store.scan(""))
     directory, backup_path = create_directory(tmp_path / "a", rows), tmp_path / "a.backup"
     assert run_command("backup", backup_path, "--data-dir", directory).exit_code == 0
     if not has_checksum:
         remove_checksum(backup_path)
+    if not has_store:
+        (tmp_path / "a" / "store.sqlite").unlink()
     key = max(key for key in rows if key.startswith("document/"))
     flipped = rows[key].replace(*map(msgspec.msgpack.encode, (CHANNEL, CHANNEL ^ 1)))
     with contextlib.closing(sqlite3.connect(backup_path, isolation_level=None)) as backup:

@@ -180,6 +180,20 @@ def _collect_added_rows(store_path: Path, backup: sqlite3.Connection) -> dict[st
     return {RESTORED_KEY: b"1"}
 
 
+def _compare_with_store(backup: sqlite3.Connection, backup_path: Path, store_path: Path) -> None:
+    """Raise `InputError` if a readable store at `store_path` has other content for a revision of `backup`."""
+    try:
+        with _open_existing(store_path, "rw") as store:
+            stored = checks.load_agent(store, store_path)
+    except _READ_ERRORS:
+        return
+    if (number := checks.find_differing_revision(checks.load_agent(backup, backup_path), stored)) is not None:
+        raise InputError(
+            f"{backup_path} has no checksum, and its revision {number} differs from that in {store_path}, so "
+            "one of them is damaged; if it is the store, move it away and repeat the command"
+        )
+
+
 def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: bool = False) -> str:
     """Restore into a directory whose agent is stopped, and return the operator's name.
 
@@ -208,6 +222,8 @@ def restore_backup(backup_path: Path, directory: OperatorDirectory, is_forced: b
                 )
             directory.path.chmod(0o700)
             store_path = resolve_output_path(directory.store_path)
+            if checks.CHECKSUM_NAME not in files:
+                _compare_with_store(backup, backup_path, store_path)
             with _copy_database(backup, store_path) as (copy, temporary_path):
                 copy.execute("DROP TABLE files")
                 for key, value in _collect_added_rows(store_path, copy).items():

@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
+from msgspec.structs import replace
 
 from chanmesh.agent.store import DatabaseReader, StorageError, read_cooperative_id, read_store_owner
 from chanmesh.core.agent import Agent
@@ -19,6 +20,7 @@ from chanmesh.core.agent.link.guard import satisfies_document
 from chanmesh.core.agent.link.state import build_end
 from chanmesh.errors import ChanmeshError
 from chanmesh.migration.store import ConvertedStore
+from chanmesh.model.document import Document
 from chanmesh.net import pki
 
 TOKEN_FILE = "api-token"
@@ -110,6 +112,20 @@ def check_rows(connection: sqlite3.Connection, agent: Agent) -> None:
                 msgspec.msgpack.decode(value, type=msgspec.Raw)
         if agent.in_force is not None and not _are_channels_consistent(agent, agent.in_force.assignment):
             raise StorageError("the channels in force contradict the document, a link or the last result")
+
+
+def find_differing_revision(first: Agent, second: Agent) -> int | None:
+    """Return the number of the saved revision of `first`, if `second` holds it with other content."""
+    revision = first.revisions.saved
+    if (document := second.revisions.find_document(revision)) is None:
+        return None
+    return None if _strip_consent(first.document) == _strip_consent(document) else revision.number
+
+
+def _strip_consent(document: Document) -> Document:
+    """The conversion of a store of 0.2.0 adds consent to existing revisions."""
+    cells = {name: replace(cell, shared_with=()) for name, cell in document.cells.items()}
+    return replace(document, cells=cells, accepted={})
 
 
 def _are_channels_consistent(agent: Agent, values: Mapping[str, int]) -> bool:
