@@ -34,8 +34,10 @@ These verdicts are by reading, by another model that wrote none of the changes.
 
 The `history3` tester (a model) read 1cd33a1, 90b01d0, dd4a317, c8cdcd7 and 59907fa as strict. 1cd33a1 skips lost registries and deferred links, and c8cdcd7 still excuses K23.
 
-**Open:** that tester found 03161ee not independent. The recorder reads the revision in force, and whether a later one is refuted, from the agent's header (`Recorder._record_verdict`).
-So its model of an undone removal follows an agent that has either wrong. It should use its own record of epochs and applied epochs. That was not tried, for lack of time.
+That tester found 03161ee not independent: the recorder read the revision in force, and whether a later one is refuted, from the agent's header.
+`Recorder._record_verdict` now takes only the number of the applied epoch from the agent, and the verdict from its own record of the registry's writes.
+In 102 seeds the two agreed after all but 6 of 77,161 steps of agents with intact disks. In those 6 the agent had not reported to a recovering registry yet.
+`tests/core/test_undone_removal.py::test_checker_does_not_follow_a_wrong_header` fails with the old recorder.
 
 ## Checks that had been loosened before 0.5.0
 

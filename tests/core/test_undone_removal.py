@@ -2,6 +2,7 @@
 
 import pytest
 
+from chanmesh.wire.control import NO_REVISION
 from tests.core.cooperative import create_separation
 from tests.core.test_superseded_terms import assert_earlier_distance, create_cooperative
 
@@ -13,3 +14,18 @@ def test_undone_removal_of_a_pending_edit_keeps_the_accepted_terms():
         cooperative.patch_document("a", {"constraints": {"k": terms}})
     assert_earlier_distance(cooperative, 3)
     cooperative.check_promises()
+
+
+def test_checker_does_not_follow_a_wrong_header():
+    cooperative = create_cooperative()
+    agent, messages = cooperative.agents["a"].agent, cooperative.hold_messages("a")
+    cooperative.patch_document("a", {"constraints": {"k": None}})
+    agent._committed.header.refuted = agent.revisions.saved  # No epoch has refuted it.
+    cooperative.run_for(1)
+    cooperative.patch_document("a", {"constraints": {"k": create_separation("x", "b/x")}})
+    cooperative.run_for(1)
+    agent._committed.header.refuted = NO_REVISION
+    messages.discard()
+    assert_earlier_distance(cooperative, 3)
+    with pytest.raises(AssertionError, match="P3"):
+        cooperative.check_promises()

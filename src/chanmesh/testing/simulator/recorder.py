@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Mapping
 from itertools import takewhile
+from typing import NamedTuple
 
 from msgspec import msgpack
 
@@ -67,6 +68,14 @@ def _add_channels(channels: dict[Cell, set[int]], operator: str, values: Mapping
         channels.setdefault((operator, cell), set()).add(channel)
 
 
+class _Verdict(NamedTuple):
+    """What the registry has decided about one operator."""
+
+    epoch: Epoch | None = None
+    in_force: SavedRevision | None = None
+    is_refuted: bool = False
+
+
 class Recorder(Observer):
     def __init__(self, scheduler: Scheduler, trace: Trace | None = None) -> None:
         self.history = History()
@@ -79,8 +88,8 @@ class Recorder(Observer):
         self._revisions: dict[Revision, SavedRevision] = {}
         self._latest: dict[str, JsonObject] = {}
         """The document of the last revision on each operator's disk."""
-        self._verdicts: dict[str, tuple[Revision, bool]] = {}
-        """Each agent's revision in force after its last step, and whether a later one was refuted."""
+        self._verdicts: dict[str, list[_Verdict]] = {}
+        """For each epoch that an agent has applied by the end of a step, in that order."""
         self._applied_epochs: dict[str, int] = {}
         self._attempts: dict[int, Attempt] = {}
         self._attempt_documents: dict[tuple[int, str], Document] = {}
@@ -141,14 +150,32 @@ class Recorder(Observer):
         )
 
     def _add_history(self, operator: str, document: JsonObject) -> JsonObject:
-        latest, (revision, is_refuted) = self._latest.get(operator, {}), self._verdicts[operator]
-        if (in_force := self._revisions.get(revision)) is not None:
-            latest = undo_removals(latest, document, in_force.document, is_refuted)
+        latest, verdict = self._latest.get(operator, {}), self._verdicts[operator][-1]
+        if verdict.in_force is not None:
+            latest = undo_removals(latest, document, verdict.in_force.document, verdict.is_refuted)
         return add_history(latest, document)
 
     def _record_verdict(self, driver: AgentDriver) -> None:
-        header = driver.agent._committed.header
-        self._verdicts[driver.operator] = (header.in_force.whole, bool(header.refuted.number))
+        """Take only the number of the applied epoch from the agent, and its content from the history."""
+        operator, number = driver.operator, driver.agent.applied_epoch
+        previous = self._verdicts[operator][-1]
+        if number == (previous.epoch.number if previous.epoch else 0):
+            return
+        epoch = next((each for each in reversed(self.history.epochs) if each.number == number), None)
+        if epoch is None:
+            return
+        in_force = epoch.in_force.get(operator)
+        since = previous.epoch.time if previous.epoch else 0.0
+        if in_force is None and not self.history.was_revoked(operator, since, epoch.time):
+            in_force = previous.in_force  # It has not reported to a recovering registry yet.
+        whole = in_force and (in_force.whole or in_force)
+        self._verdicts[operator].append(_Verdict(epoch, whole, operator in epoch.refuted))
+
+    def _restore_verdict(self, driver: AgentDriver) -> None:
+        """A crash or an old disk returns the agent to an epoch that it had applied earlier."""
+        verdicts, number = self._verdicts.setdefault(driver.operator, []), driver.agent.applied_epoch
+        applied = (each for each in reversed(verdicts) if each.epoch and each.epoch.number == number)
+        verdicts.append(next(applied, _Verdict()))
 
     def _add_revision(self, driver: AgentDriver, revision: Revision, document: JsonObject) -> SavedRevision:
         document = self._latest[driver.operator] = self._add_history(driver.operator, document)
@@ -195,7 +222,7 @@ class Recorder(Observer):
     def on_agent_start(self, driver: AgentDriver) -> None:
         self.log(f"{driver.operator} starts")
         self._applied_epochs.pop(driver.operator, None)
-        self._record_verdict(driver)
+        self._restore_verdict(driver)
         self._latest[driver.operator] = self.get_saved_revision(driver).document
         self._record_unsynced_results(driver)
         self._revoked.discard(driver.operator)
