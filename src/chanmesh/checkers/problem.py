@@ -63,27 +63,30 @@ def add_history(previous: JsonObject, document: JsonObject) -> JsonObject:
 
 
 def undo_removals(
-    previous: JsonObject, document: JsonObject, in_force: JsonObject, is_refuted: bool
+    document: JsonObject, revisions: Sequence[JsonObject], refuted_base: JsonObject
 ) -> JsonObject:
-    """Return `previous` with the constraints of `in_force`, and their history, that `document` brings back.
+    """Return `document` as the successor of `revisions`, which are those since the one in force.
 
-    They must have the same terms, unless a revision after `in_force` `is_refuted`.
+    A constraint that it adds or edits continues each one in `revisions` with which it has terms in common.
+    It also continues that of `refuted_base`: the document in force if a later one is refuted, or else empty.
     """
-    constraints, superseded = dict(previous.get("constraints", {})), dict(previous.get(SUPERSEDED, {}))
-    for name, old in in_force.get("constraints", {}).items():
-        new = document.get("constraints", {}).get(name)
-        if new is None or get_neighbour(new) != get_neighbour(old):
+    previous = revisions[-1] if revisions else {}
+    superseded = add_history(previous, document)[SUPERSEDED]
+    for name, new in document.get("constraints", {}).items():
+        if (old := previous.get("constraints", {}).get(name)) and get_terms(old) == get_terms(new):
             continue
-        if is_refuted or get_terms(new) == get_terms(old):
-            history = in_force.get(SUPERSEDED, {}).get(name, ())
-            if name not in constraints or get_neighbour(constraints[name]) != get_neighbour(old):
-                constraints[name], superseded[name] = old, history
-            elif get_terms(constraints[name]) != get_terms(new):
-                superseded[name] = (
-                    *(each for each in (*history, old) if each not in superseded.get(name, ())),
-                    *superseded.get(name, ()),
-                )
-    return previous | {"constraints": constraints, SUPERSEDED: superseded}
+        continued = {get_terms(new): new}
+        for index, revision in reversed(list(enumerate((refuted_base, *revisions)))):
+            old = revision.get("constraints", {}).get(name)
+            if old is not None and get_neighbour(old) == get_neighbour(new):
+                history = {get_terms(each): each for each in (*revision[SUPERSEDED].get(name, ()), old)}
+                if index == 0 or continued.keys() & history.keys():
+                    continued |= history
+        continued |= {get_terms(each): each for each in superseded.get(name, ())}
+        del continued[get_terms(new)]
+        if continued:
+            superseded[name] = list(continued.values())
+    return document | {SUPERSEDED: superseded}
 
 
 def remove_history(document: JsonObject) -> JsonObject:

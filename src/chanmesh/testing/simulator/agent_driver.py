@@ -124,6 +124,7 @@ class AgentDriver(Process):
     ) -> int:
         """Return the new revision. `on_saved` is the acknowledgement, which a crash can prevent."""
         revision = self.agent.save_document(document, is_replacement=is_replacement)
+        self.cluster.observer.on_save(self)
         if on_saved is not None:
             self._saves.append(on_saved)
         self.request_step()

@@ -1,6 +1,6 @@
 """What one simulated run did and answered: the only input of the checkers."""
 
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
@@ -202,6 +202,8 @@ class History:
     starts_unsatisfiable: bool = False
     submitted: dict[str, list[JsonObject]] = field(default_factory=dict)
     """The documents that each operator gave to its agent."""
+    ancestries: dict[Hashable, tuple[SavedRevision, ...]] = field(default_factory=dict)
+    """For each save: the revisions of its disk, from the one that the agent knew to be in force to itself."""
     saves: dict[str, list[tuple[float, SavedRevision]]] = field(default_factory=dict)
     """The revisions that each agent wrote, with the time."""
     epochs: list[Epoch] = field(default_factory=list)

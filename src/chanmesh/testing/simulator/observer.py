@@ -13,6 +13,9 @@ class Observer:
     def on_agent_start(self, driver: "AgentDriver") -> None:
         """An agent was built from its store."""
 
+    def on_save(self, driver: "AgentDriver") -> None:
+        """A client gave an agent a document, which its next step writes."""
+
     def on_agent_step(self, driver: "AgentDriver", output: "AgentOutput") -> None:
         """An agent stepped. Its writes are not applied and its messages are not sent yet."""
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec import msgpack
 
 from chanmesh.checkers.neighbours import remove_neighbours
-from chanmesh.checkers.problem import SUPERSEDED, JsonObject, add_history, undo_removals
+from chanmesh.checkers.problem import SUPERSEDED, JsonObject, undo_removals
 from chanmesh.core.agent.link.declarations import DeclarationIndex
 from chanmesh.core.agent.link.state import LinkState, derive_literal_key, map_values
 from chanmesh.core.agent.storage import rows as agent_rows
@@ -86,8 +86,10 @@ class Recorder(Observer):
         self._scheduler = scheduler
         self._trace = trace
         self._revisions: dict[Revision, SavedRevision] = {}
-        self._latest: dict[str, JsonObject] = {}
-        """The document of the last revision on each operator's disk."""
+        self._latest: dict[str, tuple[SavedRevision, ...]] = {}
+        """The revisions that each operator's disk has saved, from the one in force at its last save."""
+        self._unwritten_documents: dict[Revision, bytes] = {}
+        """Of several documents that are saved between two steps, only the last reaches the disk."""
         self._verdicts: dict[str, list[_Verdict]] = {}
         """For each epoch that an agent has applied by the end of a step, in that order."""
         self._applied_epochs: dict[str, int] = {}
@@ -150,10 +152,16 @@ class Recorder(Observer):
         )
 
     def _add_history(self, operator: str, document: JsonObject) -> JsonObject:
-        latest, verdict = self._latest.get(operator, {}), self._verdicts[operator][-1]
-        if verdict.in_force is not None:
-            latest = undo_removals(latest, document, verdict.in_force.document, verdict.is_refuted)
-        return add_history(latest, document)
+        verdict = self._verdicts[operator][-1]
+        refuted_base = verdict.in_force.document if verdict.in_force and verdict.is_refuted else {}
+        return undo_removals(
+            document, [each.document for each in self._list_ancestors(operator)], refuted_base
+        )
+
+    def _list_ancestors(self, operator: str) -> tuple[SavedRevision, ...]:
+        """Return the revisions of the operator's disk from the one in force, and at least the last."""
+        latest, in_force = self._latest.get(operator, ()), self._verdicts[operator][-1].in_force
+        return tuple(each for each in latest if not in_force or each.number >= in_force.number) or latest[-1:]
 
     def _record_verdict(self, driver: AgentDriver) -> None:
         """Take only the number of the applied epoch from the agent, and its content from the history."""
@@ -178,9 +186,12 @@ class Recorder(Observer):
         verdicts.append(next(applied, _Verdict()))
 
     def _add_revision(self, driver: AgentDriver, revision: Revision, document: JsonObject) -> SavedRevision:
-        document = self._latest[driver.operator] = self._add_history(driver.operator, document)
-        self._revisions[revision] = SavedRevision(revision.number, document)
-        return self._revisions[revision]
+        operator = driver.operator
+        saved = self._revisions[revision] = SavedRevision(
+            revision.number, self._add_history(operator, document)
+        )
+        self._latest[operator] = self.history.ancestries[revision] = (*self._list_ancestors(operator), saved)
+        return saved
 
     def _record_regained_terms(self, driver: AgentDriver) -> None:
         """After a lost disk, the history of a constraint is the part that a neighbour could return."""
@@ -223,7 +234,8 @@ class Recorder(Observer):
         self.log(f"{driver.operator} starts")
         self._applied_epochs.pop(driver.operator, None)
         self._restore_verdict(driver)
-        self._latest[driver.operator] = self.get_saved_revision(driver).document
+        ancestry = self.history.ancestries.get(driver.agent.revisions.saved)
+        self._latest[driver.operator] = ancestry or (self.get_saved_revision(driver),)
         self._record_unsynced_results(driver)
         self._revoked.discard(driver.operator)
         self.on_start(driver)
@@ -243,19 +255,20 @@ class Recorder(Observer):
             key for key in self.history.results if key[0] == operator and key[1] > last_epoch
         )
 
+    def on_save(self, driver: AgentDriver) -> None:
+        self._unwritten_documents[driver.agent.revisions.saved] = msgpack.encode(driver.agent.document)
+
     def on_agent_step(self, driver: AgentDriver, output: AgentOutput) -> None:
         self._record_attempts(driver, output)
         self._record_unwritten_derivations(driver)
         for key, data in output.writes.items():
             table, _, name = key.partition("/")
-            if (
-                table == "revision"
-                and data
-                and (document := read_written_document(driver.store, output, name))
-            ):
+            if table == "revision" and data:
                 revision = Revision(int(name), msgpack.decode(data))
-                saved = self._add_revision(driver, revision, msgpack.decode(document))
-                self.history.saves.setdefault(driver.operator, []).append((self._scheduler.now, saved))
+                unwritten = self._unwritten_documents.pop(revision, None)
+                if document := read_written_document(driver.store, output, name) or unwritten:
+                    saved = self._add_revision(driver, revision, msgpack.decode(document))
+                    self.history.saves.setdefault(driver.operator, []).append((self._scheduler.now, saved))
             elif table == "attempt" and data and name.partition("/")[2].startswith(LOG_PREFIX):
                 self._record_derivation(int(name.partition("/")[0]), data)
             elif table == "vote" and data:

@@ -8,7 +8,7 @@ from collections.abc import Hashable, Iterator
 from itertools import pairwise, product
 
 from chanmesh.checkers.problem import SUPERSEDED, JsonObject, build_problem, get_neighbour, get_terms
-from chanmesh.testing.simulator.history import Epoch, History
+from chanmesh.testing.simulator.history import Epoch, History, SavedRevision
 
 
 def check_regained_terms(history: History) -> Iterator[str]:
@@ -35,6 +35,19 @@ def _collect_terms(document: JsonObject, neighbour: str, has_history: bool) -> s
     }
 
 
+def _iterate_undone_terms(
+    history: History, old: SavedRevision, neighbour: str
+) -> Iterator[tuple[str, Hashable]]:
+    """Yield the terms before `old` of each constraint that was declared again before `old` was applied."""
+    for *ancestors, saved in history.ancestries.values():
+        if any(each is (old.whole or old) for each in ancestors):
+            names = dict(_collect_terms(saved.document, neighbour, has_history=False))
+            for ancestor in ancestors:
+                if ancestor.number < old.number:
+                    terms = _collect_terms(ancestor.document, neighbour, has_history=True)
+                    yield from (each for each in terms if each[0] in names)
+
+
 def _check_successor(
     history: History, operator: str, neighbour: str, previous: Epoch, epoch: Epoch
 ) -> Iterator[str]:
@@ -54,7 +67,8 @@ def _check_successor(
     ]
     claimed = _collect_terms(new.document, neighbour, has_history=True)
     prefix = f"revision {new.number} of {operator} in epoch {epoch.number}"
-    if revived := claimed.difference(_collect_terms(old.document, neighbour, has_history=True), *saved):
+    added = claimed.difference(_collect_terms(old.document, neighbour, has_history=True), *saved)
+    if revived := added and added.difference(_iterate_undone_terms(history, old, neighbour)):
         yield f"{prefix} revives removed terms of {sorted({name for name, _ in revived})}"
     if any(history.was_revoked(name, previous.time, epoch.time) for name in (operator, neighbour)):
         return
