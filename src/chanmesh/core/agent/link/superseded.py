@@ -1,10 +1,15 @@
 """The earlier terms of edited constraints. Only those can bind in place of the declared terms.
 
 An *entry* is the digest of such terms, followed by the constraint's name. A neighbour that accepted the terms
-has them in its document.
+has them in its document. A constraint's *history* is its entries, followed by that of its declared terms.
+
+Invariant: a revision lists all the terms that each of its constraints has had, and no others. An edit
+continues a constraint. A removal ends it, unless a save undoes the removal before the agent has applied an
+epoch that brings it into force. Such a save declares any terms of the history again, or the name of a
+constraint in force while a revision is refuted.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from hashlib import blake2b
 
 from msgspec.msgpack import encode
@@ -32,43 +37,41 @@ def get_entry_name(entry: str) -> str:
     return entry[2 * DIGEST_BYTES :]
 
 
+def get_peer(document: Document, name: str) -> str:
+    return split_reference(document.constraints[name].cells[1])[0]
+
+
 def is_declared(document: Document, name: str, peer: str) -> bool:
-    constraint = document.constraints.get(name)
-    return constraint is not None and split_reference(constraint.cells[1])[0] == peer
+    return name in document.constraints and get_peer(document, name) == peer
 
 
 def select_declared(entries: Entries, document: Document, peer: str) -> Entries:
     return tuple(each for each in entries if is_declared(document, get_entry_name(each), peer))
 
 
-def find_reinstated_entries(
-    entries: Mapping[str, Entries], in_force: Document, old: Document, new: Document, is_refuted: bool
+def collect_histories(
+    entries: Mapping[str, Entries], document: Document, names: Iterable[str]
 ) -> dict[str, Entries]:
-    """Return the entries, by peer, of the constraints of `in_force` that `new` declares again.
+    """Return the history of each constraint in `names`. `entries` are those of `document`."""
+    histories: dict[str, list[str]] = {name: [] for name in names}
+    for peer in {get_peer(document, name) for name in histories}:
+        for entry in entries.get(peer, ()):
+            histories.get(get_entry_name(entry), []).append(entry)
+    return {name: (*each, build_entry(name, document.constraints[name])) for name, each in histories.items()}
 
-    `entries` are those of `in_force`. Other terms are a new constraint, unless the removal `is_refuted`.
-    `old` may lack the name, or use it for a new constraint with any peer.
-    """
-    names_by_peer: dict[str, dict[str, bool]] = {}
-    for name in sorted(find_changed_names(old.constraints, new.constraints)):
-        if name in old.constraints and have_same_terms(new.constraints.get(name), old.constraints[name]):
-            continue
-        if (terms := in_force.constraints.get(name)) is not None:
-            peer = split_reference(terms.cells[1])[0]
-            is_edited = not have_same_terms(new.constraints.get(name), terms)
-            if is_declared(new, name, peer) and (is_refuted or not is_edited):
-                names_by_peer.setdefault(peer, {})[name] = is_edited
-    return {
-        peer: (
-            *(each for each in entries.get(peer, ()) if get_entry_name(each) in names),
-            *(
-                build_entry(name, in_force.constraints[name])
-                for name, is_edited in names.items()
-                if is_edited
-            ),
-        )
-        for peer, names in names_by_peer.items()
-    }
+
+def list_removed_names(old: Document, new: Document) -> list[str]:
+    """A constraint that `new` declares on another peer counts as removed."""
+    changed = find_changed_names(old.constraints, new.constraints).keys() & old.constraints.keys()
+    return sorted(name for name in changed if not is_declared(new, name, get_peer(old, name)))
+
+
+def list_redefined_names(old: Document, new: Document) -> list[str]:
+    """Return the constraints of `new` that `old` lacks, or has with other terms."""
+    changed = find_changed_names(old.constraints, new.constraints).keys() & new.constraints.keys()
+    return sorted(
+        name for name in changed if not have_same_terms(old.constraints.get(name), new.constraints[name])
+    )
 
 
 def update_entries(entries: Mapping[str, Entries], old: Document, new: Document) -> dict[str, Entries]:

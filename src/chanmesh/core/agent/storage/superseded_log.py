@@ -1,14 +1,18 @@
 """Stores for each revision which earlier terms its constraints have had (`link/superseded.py`)."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 from chanmesh.core.agent.link.binding import find_earlier_terms
 from chanmesh.core.agent.link.state import Link
 from chanmesh.core.agent.link.superseded import (
     Entries,
     build_entry,
-    find_reinstated_entries,
+    collect_histories,
     get_entry_name,
+    get_peer,
+    is_declared,
+    list_redefined_names,
+    list_removed_names,
     select_declared,
     update_entries,
 )
@@ -39,6 +43,8 @@ class SupersededLog:
         self._links = links
         self._rows = Table(transaction, "superseded/", str, dict[int, Entries])
         """By peer: the entries that apply from each revision number on."""
+        self._removals = Table(transaction, "removal/", int, dict[str, Entries])
+        """By revision number: the histories of the constraints that its successor removed."""
         self._cache: dict[int, dict[str, Entries]] = {}
 
     def _get_peer_entries(self, peer: str, number: int) -> Entries:
@@ -56,15 +62,18 @@ class SupersededLog:
         """Call it before the save. Unless `is_successor`, lost revisions precede `document`."""
         revisions = self._revisions
         entries = self.get_entries(revisions.saved.number)
+        first_number = header.in_force.number if is_successor else number
+        self._removals.remove(*(each for each in self._removals if each < first_number))
         if is_successor:
-            updated = update_entries(entries, revisions.saved_document, document)
-            if (in_force := revisions.find_document(header.in_force.whole)) is not None:
-                held, is_refuted = self.get_entries(header.in_force.number), bool(header.refuted.number)
-                reinstated = find_reinstated_entries(
-                    held, in_force, revisions.saved_document, document, is_refuted
-                )
-                for peer, each in reinstated.items():
-                    updated[peer] = tuple(dict.fromkeys((*updated.get(peer, entries.get(peer, ())), *each)))
+            saved = revisions.saved_document
+            updated = update_entries(entries, saved, document)
+            reinstated: dict[str, list[str]] = {}
+            for name, history in self._iterate_undone_removals(document, header):
+                reinstated.setdefault(get_peer(document, name), []).extend(history)
+            for peer, added in reinstated.items():
+                updated[peer] = tuple(dict.fromkeys((*updated.get(peer, entries.get(peer, ())), *added)))
+            if removed := collect_histories(entries, saved, list_removed_names(saved, document)):
+                self._removals.put(revisions.saved.number, removed)
             changes = {peer: self._limit_entries(peer, each) for peer, each in updated.items()}
         else:
             changes = dict.fromkeys(entries, ())
@@ -73,6 +82,23 @@ class SupersededLog:
         stored = revisions.rows.documents
         self._cache = {key: each for key, each in self._cache.items() if not key or key in stored}
         self._cache[number] = derive_dict(entries, {peer: each or None for peer, each in changes.items()})
+
+    def _iterate_undone_removals(self, document: Document, header: Header) -> Iterator[tuple[str, Entries]]:
+        """Yield the name and the other terms of each earlier constraint that one of `document` continues."""
+        names = list_redefined_names(self._revisions.saved_document, document)
+        held: dict[str, Entries] = {}
+        # The revision in force may have adopted entries since the removal, and 0.5.0 recorded no removal.
+        if (in_force := self._revisions.find_document(header.in_force.whole)) is not None:
+            kept = (name for name in names if is_declared(in_force, name, get_peer(document, name)))
+            held = collect_histories(self.get_entries(header.in_force.number), in_force, kept)
+        continued: dict[str, set[str]] = {name: set() for name in names}
+        for histories in (*reversed(self._removals.values()), held):
+            for name in sorted(histories.keys() & continued.keys()):
+                terms, history = continued[name], histories[name]
+                terms.add(declared := build_entry(name, document.constraints[name]))
+                if (histories is held and header.refuted.number) or not terms.isdisjoint(history):
+                    terms.update(history)
+                    yield name, tuple(each for each in history if each != declared)
 
     def adopt_entries(self, peer: str, entries: Entries, first_number: int) -> bool:
         """Add each of `entries` to the revisions from `first_number` on, until one removes its constraint.

@@ -1,0 +1,103 @@
+"""Random operations on one constraint, compared with a model of which terms bind."""
+
+from random import Random
+
+import pytest
+
+from tests.core.cooperative import CONTRADICTION, create_separation
+from tests.core.test_retained_terms import CORRECTION
+from tests.core.test_superseded_terms import create_cooperative
+
+DISTANCES = (1, 2, 3, 4)
+"""The channels of `create_cooperative` satisfy each."""
+
+
+class Model:
+    """A constraint is the set of the distances that it has had."""
+
+    def __init__(self):
+        self.declared = self.accepted = 3
+        self.saved, self.in_force, self.removed = {3}, {3}, []
+        self.is_refuted = False
+
+    def declare_distance(self, distance):
+        if distance is None:
+            self.removed.append(self.saved)
+            self.saved = set()
+        elif distance != self.declared:
+            undone = {distance}
+            for each in (*reversed(self.removed), self.in_force):
+                undone |= each if each & undone else set()
+            self.saved = self.saved | undone | (self.in_force if self.is_refuted else set())
+        self.declared = distance
+
+    def commit_revision(self):
+        self.in_force, self.removed, self.is_refuted = self.saved, [], False
+
+
+class Run:
+    def __init__(self, seed):
+        self.random, self.model, self.cooperative = Random(seed), Model(), create_cooperative()
+
+    def edit_constraint(self):
+        distance = self.random.choice((None, None, None, *DISTANCES))
+        self.model.declare_distance(distance)
+        terms = distance and create_separation("x", "b/x", distance)
+        self.cooperative.patch_document("a", {"constraints": {"k": terms}})
+        self.cooperative.run_for(1)
+
+    def edit_acceptance(self):
+        distance = self.model.accepted = self.random.choice((None, self.model.declared, *DISTANCES))
+        terms = distance and create_separation("x", "a/x", distance)
+        self.cooperative.patch_document("b", {"accepted": {"a/k": terms}})
+
+    def restart_agent(self):
+        self.cooperative.stop_agent(operator := self.random.choice("ab"))
+        self.cooperative.start_agent(operator)
+
+    def edit_repeatedly(self):
+        for _ in range(self.random.randint(2, 7)):
+            self.random.choices((self.edit_constraint, self.restart_agent), (6, 1))[0]()
+
+    def edit_in_partition(self):
+        messages = self.cooperative.hold_messages("a")
+        self.edit_repeatedly()
+        messages.discard()
+
+    def edit_while_refuted(self):
+        self.cooperative.patch_document("a", CONTRADICTION)
+        assert self.cooperative.read_latest("a") and self.cooperative.list_refuted() == "a"
+        self.model.is_refuted = True
+        self.edit_repeatedly()
+        self.cooperative.patch_document("a", CORRECTION)
+
+    def replace_disks(self):
+        operators = self.random.choice(("a", "b"))
+        for operator in operators:
+            self.cooperative.stop_agent(operator, {})
+        for operator in operators:
+            self.cooperative.start_agent(operator)
+            self.cooperative.clients.supply_lost_document(operator)
+
+    def check_binding(self):
+        cooperative, model = self.cooperative, self.model
+        assert all(cooperative.wait_for_commit(operator, 120) for operator in "ab")
+        cooperative.read_statuses()
+        model.commit_revision()
+        terms = cooperative.agents["a"].agent.get_status().earlier_terms.get("k")
+        is_earlier = model.accepted in model.in_force - {model.declared}
+        assert (terms and terms.distance) == (model.accepted if is_earlier else None)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_bound_terms_match_the_model(seed):
+    run = Run(seed)
+    edits = (run.edit_constraint, run.edit_acceptance, run.edit_in_partition)
+    for operation in run.random.choices(
+        (*edits, *edits, run.edit_while_refuted, run.restart_agent, run.replace_disks), k=16
+    ):
+        operation()
+        run.check_binding()
+    run.cooperative.set_channels("a", [5])
+    assert run.cooperative.wait_for_commit("a", 20) == (run.model.accepted not in run.model.in_force)
+    run.cooperative.check_promises()
