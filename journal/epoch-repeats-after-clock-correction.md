@@ -5,17 +5,20 @@ decided twice.
 
 **Cause.** The offset between the clock and the epochs was stored only in the lost registry.
 
-**Fix.** Every recovery continues at least 10^12 above the floor of the clock. That exceeds the epochs of a clock that
-was up to 31 years ahead. A first version counted microseconds, and [locked members out](recovery-with-fast-clock-locks-out-members.md).
+**Fix.** A recovery continues at least 10^12 above the floor of the clock, unless the replica's own `last-epoch` has reached the registry's epoch
+and no lost epoch is known to exceed that floor. The lead exceeds the epochs of a clock that was up to 31 years ahead.
 
-**Cost.** Epoch numbers have 13 digits after a recovery. An unnoticed rollback to a snapshot from before a recovery now
+**Failed attempts.** A first version counted microseconds, and [locked members out](recovery-with-fast-clock-locks-out-members.md). A second took the lead
+in every recovery. Any later rollback to an earlier snapshot then gave lower numbers, which 0.5.0 did not.
+
+**Cost.** Epoch numbers have 13 digits after a recovery on a lost or copied directory. An unnoticed rollback to a snapshot from before such a recovery
 gives lower numbers, though no repeated ones, until a member that knows a later epoch connects.
 
-**Why not both.** Take a restore at time t, once after a start whose clock read t + 1 h, and once without. The coordinator cannot
+**Why not both.** Take a restore on a lost disk at time t, once after a start whose clock read t + 1 h, and once without. The coordinator cannot
 tell them apart, so the restore's floor must exceed the ordinary floor of t + 1 h. An unnoticed rollback a minute later looks like
 an ordinary start, whose floor is then below the restore's. One of the two must go back, and the documented procedure is the one
-that is protected. A clock that is ahead during a recovery, followed by a second loss within that error, also remains.
+that is protected. A clock that is ahead during a recovery, followed by a second loss within that error, also remains. So does a
+snapshot from before the fast clock, if `restore` then gets a backup that is no newer than it.
 
-**Test.** `tests/coordinator/test_lost_membership.py::test_epochs_continue_above_the_lost_ones`. The expected failure
-`test_epochs_grow_after_a_silent_rollback_to_before_a_restore` shows the cost, and
-`tests/coordinator/test_repeated_recovery.py::test_epochs_grow_after_a_recovery_with_a_fast_clock_is_lost` what remains.
+**Test.** `tests/coordinator/test_lost_membership.py::test_epochs_continue_above_the_lost_ones`, `test_epochs_grow_after_a_silent_rollback_to_before_a_restore` and
+`tests/coordinator/test_snapshot_epochs.py`. The expected failure `tests/coordinator/test_repeated_recovery.py::test_epochs_grow_after_a_recovery_with_a_fast_clock_is_lost` shows what remains.

@@ -10,10 +10,13 @@ Saving them without the operator was rejected, because the document is then know
 
 **Cost.** That member waits until no other has reported for 4 s, and is `incomplete` until every member has reported or is revoked.
 
-**Open.** Take both backups, restore them, and start `a`. In one execution nothing happened in between. In the other, `b` joined, `a` accepted its constraint, and `b` is offline.
-Every running process has the same state in both, and in the first `a` must be `solved`. In the second that is wrong until `b` returns.
-`test_restored_member_is_not_solved_beside_an_offline_neighbour_that_joined_after_both_backups` shows it. An old disk that `restore` did not mark is not compared
-(`test_unmarked_old_disk_drops_no_consent_beside_a_restored_registry`). That was not tried: after two recoveries an outdated copy looks later, and would stop an intact agent.
+**Members that joined after both backups** were not listed at first, because the registry has no record of them. The leader now also takes the names from the
+replicas' copies, and from a link that another member reports later. A member that has enrolled and never started is therefore listed until it connects or is revoked.
+
+**Open.** Lose every replica's disk, restore both backups, and start `a`. In one execution nothing happened in between. In the other, `b` joined with `a` as its only neighbour,
+`a` accepted its constraint, and `b` is offline. Every running process has the same state in both, and in the first `a` must be `solved`. In the second that is wrong until `b` returns.
+`test_restored_member_is_not_solved_beside_an_offline_neighbour_that_joined_after_both_backups` shows it. [unmarked-old-disk.md](unmarked-old-disk.md) has the old disk that `restore` did not mark.
 The simulator now judges a restored store by its lost revisions. Its clients still supply whole files.
 
 **Test.** `tests/core/test_lost_entries.py::test_neighbour_shows_a_revision_that_both_backups_lack`.
+`tests/coordinator/test_restored_member.py` has the later members.

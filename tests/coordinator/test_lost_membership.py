@@ -311,7 +311,6 @@ async def test_late_first_start_is_no_recovery(tmp_path, monkeypatch, origin):
         assert (await wait_until(lambda: alder.read_assignment(revision=1))).status == "solved"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that is online knows of the restore")
 @run_async
 async def test_epochs_grow_after_a_silent_rollback_to_before_a_restore(tmp_path):
     async with RestorableCooperative(tmp_path) as cooperative:

@@ -221,6 +221,19 @@ def test_restored_member_is_not_solved_beside_an_offline_neighbour_that_joined_a
     assert (result.status, result.assignment) != ("solved", {"x": 1})
 
 
+def test_restored_member_lists_an_offline_member_that_a_late_report_reveals():
+    cooperative = Cooperative(OTHER_DOCUMENT, create_document("c", [5], "b"))
+    backups = create_backups(cooperative)
+    cooperative.add_member(create_document("b", [1], differs_from="ac"))
+    commit_patch(cooperative, "a", {"accepted": ACCEPTED})
+    for operator in "bc":
+        cooperative.stop_agent(operator)
+    restore_backups(cooperative, *backups)
+    cooperative.start_agent("c")
+    cooperative.run_for(20)
+    assert cooperative.read_latest("a").unverified == ("b",)
+
+
 def test_unmarked_old_disk_drops_no_consent_beside_a_restored_registry():
     cooperative = create_cooperative()
     store, registry = dict(cooperative.agents["a"].store.rows), create_backups(cooperative)[1]

@@ -5,7 +5,8 @@ counts the milliseconds since the cooperative was created, and a leader decides 
 The floor therefore exceeds the epochs of all earlier terms, including those that the disks have lost.
 
 A clock that was ahead leaves the epochs above that floor, and the offset that records this can be lost with
-the registry. One that is known to be behind therefore continues from a much higher *recovery floor*.
+the registry. One that is known to be behind therefore continues from a much higher *recovery floor*,
+unless the replica's epoch marker rules that out. A later rollback to a snapshot would undo that lead.
 """
 
 from collections.abc import Mapping

@@ -35,14 +35,19 @@ class EpochMarker:
             # An incremental copy skips the unchanged file, but gives the marker its old modification time.
             is_copy = change_time not in ([], [self._change_time]) or status.st_mtime_ns != status.st_ctime_ns
             self._is_copy = is_copy and bool(change_time) and not directory.etcd_marker_path.exists()
+            self._is_original = not is_copy
         except (OSError, ValueError):
-            self._epoch, self._is_copy = 0, False
+            self._epoch, self._is_copy, self._is_original = 0, False, False
         self._saved_epoch: int | None = self._epoch
         self._has_committed = False
 
     def is_first_start(self, cooperative_age_s: float) -> bool:
         """Return whether an empty registry may number its epochs from 1."""
         return self._origin is Origin.NEW and cooperative_age_s <= _MAX_NEW_REGISTRY_AGE_S
+
+    def has_seen_epoch(self, epoch: int) -> bool:
+        """Return whether the marker has reached `epoch`, and is neither missing nor a copy."""
+        return (self._is_original or self._has_committed) and self._epoch >= epoch
 
     def mark_if_behind(self, stored: dict[str, bytes], cooperative_age_s: float) -> None:
         """Mark the core's rows `stored` as restored if they lack an epoch that this replica has seen."""

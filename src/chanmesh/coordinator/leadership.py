@@ -81,6 +81,7 @@ class Leadership:
         """They are committed with the core's first writes."""
         age_s = time.time() - authority.created_at
         epoch_marker.mark_if_behind(core_rows, age_s)
+        self._has_seen_history = epoch_marker.has_seen_epoch(read_stored_epoch(core_rows))
         self._epoch_floor = EpochFloor(stored, self._writes, authority.created_at)
         self._minimum_epoch = self._epoch_floor.advance_past(read_stored_epoch(core_rows), time.time())
         self._started_at = time.monotonic()
@@ -89,7 +90,7 @@ class Leadership:
             self._started_at,
             minimum_epoch=self._minimum_epoch,
             wall_clock=time.time,
-            get_recovery_floor=lambda: self._epoch_floor.get_recovery_floor(time.time()),
+            get_recovery_floor=self._get_recovery_floor,
         )
         if not epoch_marker.is_first_start(age_s):
             self._core.skip_to_minimum_epoch()
@@ -99,6 +100,7 @@ class Leadership:
         self._membership, self._schedule = administration.membership, administration.schedule
         self._membership.get_epoch = lambda: self._core.epoch
         self._membership.has_core_record = self._core.has_record
+        self._core.set_member_names(self._membership.member_names)
         self._membership.complete_removals(lambda name: self._core.get_presence(name) is Presence.ABSENT)
         self._apply_removals()
         for name, removal in self._membership.removals.items():
@@ -238,6 +240,12 @@ class Leadership:
                 link.publication = uplink.Publication()
                 link.downlink.publish(publication)
         return min(self._maintenance_at, self._maintenance_at if output.wake_at is None else output.wake_at)
+
+    def _get_recovery_floor(self, lost_epoch: int) -> int:
+        """Return 0 if this replica has seen the lost history, and that stayed below this term's floor."""
+        if self._has_seen_history and lost_epoch < self._minimum_epoch:
+            return 0
+        return self._epoch_floor.get_recovery_floor(time.time())
 
     def _handle_recovery(self) -> None:
         """This step's epoch announces that the registry is behind."""

@@ -12,6 +12,7 @@ restarted on a disk that may be old. That pins nothing. `models/recovery.pml` ch
 """
 
 from collections import defaultdict
+from collections.abc import Collection
 from enum import Enum, auto
 from math import inf
 
@@ -52,6 +53,11 @@ def may_skip_link(registry: RegistryState, peer: str, reason: SkipReason) -> boo
 class RegistryRecovery:
     def __init__(self, tables: LeaderTables) -> None:
         self._registry, self._sessions, self._changes = tables.registry, tables.sessions, tables.changes
+        self.member_names: Collection[str] = ()
+        self._restored: dict[str, None] = {}
+        """The members that list every unreported one, because they may lack any neighbour."""
+        self._unrecorded: set[str] = set()
+        """The members that have reported since, and of which no store, record or link has shown a state."""
         self._pending: dict[str, None] = {}
         self._digests: dict[str, tuple[int, dict[str, bytes]]] = {}
         """Each member's unmatched link digests, with the state epoch that they belong to."""
@@ -89,6 +95,8 @@ class RegistryRecovery:
         self._registry.announce_recovery(highest_epoch)
         self._digests, self._is_copying = {}, True
         self._naming.clear()
+        self._restored.clear()
+        self._unrecorded.clear()
         self._sessions.republish(self._sessions.sessions)
         for operator in list(self._registry.records):
             self._apply_event(operator, Event.REGISTRY_BEHIND, unconfirmed=())
@@ -107,6 +115,8 @@ class RegistryRecovery:
             for peer, digest in sync.link_digests.items():
                 if digest and record_linked_member(registry, peer, record.held_epoch):
                     self._sessions.republish((peer,))
+                    for name in filter(registry.records.__contains__, self._restored):
+                        registry.open_entry(name).possible_links.setdefault(peer, False)
         session = self._sessions.sessions[operator]
         if is_new_session and record.state_epoch and sync.voted_peers != ():
             # This store has passed the check for each term of which it has reported an epoch.
@@ -209,6 +219,9 @@ class RegistryRecovery:
         standing = registry.get_standing(operator)
         was_unreported = standing is _UNREPORTED or (standing is _LOST and not record.state_epoch)
         may_lack_neighbours = self._may_lack_neighbours(operator, sync, summary)
+        if self._restored and not state_epoch and operator not in registry.records:
+            self._unrecorded.add(operator)
+            self._pending |= self._restored
         # A restored record can hold a state that a later history revoked, or undid before it was applied.
         first_epoch = max(record.state_epoch + 1, registry.removal_epochs.get(operator, 0))
         is_later = max(state_epoch, summary.held_epoch) >= first_epoch
@@ -239,7 +252,8 @@ class RegistryRecovery:
         if not (is_held or is_lost):
             return  # It is known to have no state, so a neighbour's copy of a link is from before a reset.
         if may_lack_neighbours:
-            unreported = (name for name, each in registry.records.items() if each.standing is _UNREPORTED)
+            self._restored[operator], names = None, (*registry.records, *sorted(self.member_names))
+            unreported = (name for name in names if registry.get_standing(name) is _UNREPORTED)
             entry.possible_links |= dict.fromkeys(unreported, False)
         if may_lack_neighbours or not (is_held and was_unreported):
             # Only a store with a gap of its own can lack the link of a neighbour that it does not name.
@@ -270,7 +284,9 @@ class RegistryRecovery:
             state_epoch, others = self._digests.get(peer) or (0, {})
             record = registry.get_record(peer)
             is_current = record.standing is _CURRENT and record.state_epoch == state_epoch
-            is_dropped = sync.standing is _CURRENT and peer not in named and peer not in registry.records
+            is_stateless = peer in self._unrecorded and not record.state_epoch
+            may_have_link = (peer in registry.records or peer in self.member_names) and not is_stateless
+            is_dropped = sync.standing is _CURRENT and peer not in named and not may_have_link
             # No constraint binds on a link whose other end shares no cell.
             is_dropped |= (
                 is_unlisted

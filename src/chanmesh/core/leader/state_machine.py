@@ -7,7 +7,7 @@ so a deposed leader can neither decide nor answer a read.
 
 import os
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from itertools import filterfalse, islice
 from math import inf
 
@@ -58,11 +58,11 @@ class Leader:
         options: LeaderOptions = DEFAULT_LEADER_OPTIONS,
         minimum_epoch: int = 0,
         wall_clock: Callable[[], float] = lambda: 0.0,
-        get_recovery_floor: Callable[[], int] = lambda: 0,
+        get_recovery_floor: Callable[[int], int] = lambda _: 0,
     ) -> None:
         """`minimum_epoch` exceeds every epoch of an earlier term, also in a lost history.
 
-        A recovery continues above `get_recovery_floor()`, in case a wrong clock has broken that rule.
+        A recovery continues above `get_recovery_floor(lost_epoch)`, in case a wrong clock broke that rule.
         """
         self._get_recovery_floor = get_recovery_floor
         self.counters: Counter[str] = Counter()
@@ -138,6 +138,10 @@ class Leader:
             registry.confirm_member(operator)
         drop_removed_record(self._tables, operator)
         self._recovery.recheck_links(operator)
+
+    def set_member_names(self, names: Collection[str]) -> None:
+        """`names` has those of all present and former members, also of a lost history, and may grow."""
+        self._recovery.member_names = names
 
     def skip_to_minimum_epoch(self) -> None:
         """An empty registry may have replaced a lost one, so its epochs must not start at 1."""
@@ -276,8 +280,11 @@ class Leader:
 
     def _handle_sync(self, operator: str, sync: Sync, now: float) -> None:
         sessions, registry = self._sessions, self._registry
-        is_possible = registry.is_possible_epoch(sync.applied_epoch, self._get_recovery_floor())
-        if not is_possible or sync.saved.number > MAX_REVISION_NUMBER:
+        floor = self._get_recovery_floor(sync.applied_epoch)
+        if (
+            not registry.is_possible_epoch(sync.applied_epoch, floor)
+            or sync.saved.number > MAX_REVISION_NUMBER
+        ):
             self.counters["bad_message_count"] += 1
             return
         previous = sessions.sessions.get(operator)
@@ -315,7 +322,7 @@ class Leader:
 
     def _start_recovery(self, highest_epoch: int) -> None:
         self.counters["new_history_count"] += 1
-        self._recovery.start_recovery(max(highest_epoch, self._get_recovery_floor()))
+        self._recovery.start_recovery(max(highest_epoch, self._get_recovery_floor(highest_epoch)))
         for attempt in list(self._attempts.open.values()):
             self._attempts.close_attempt(attempt, Outcome.ABORTED)
         for number in list(self._proofs.proofs):

@@ -1,0 +1,43 @@
+"""A restored store beside a restored registry lists the members that only a replica's copy knows."""
+
+from chanmesh.agent.backup import create_backup, restore_backup
+from chanmesh.agent.directory import OperatorDirectory
+from chanmesh.model.parsing import parse_document
+from tests.coordinator.helpers import wait_until
+from tests.coordinator.test_lost_membership import RestorableCooperative
+from tests.coordinator.test_rollback import solve_channels
+from tests.net.helpers import run_async
+
+
+async def start_member(cooperative, operator):
+    await cooperative.join_operator(operator)
+    service = await cooperative.restart_agent(operator)
+    await service.replace_document(parse_document({"operator": operator, "cells": {"x": {"channels": [1]}}}))
+    await solve_channels(service, "y", [2])
+
+
+@run_async
+async def test_restored_member_lists_an_offline_member_that_joined_after_both_backups(tmp_path):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        await start_member(cooperative, "alder")
+        await cooperative.stop_agent("alder")
+        directory = OperatorDirectory(tmp_path / "alder")
+        create_backup(directory, tmp_path / "alder.backup")
+        await cooperative.save_backup()
+        await start_member(cooperative, "birch")
+        await cooperative.stop_agent("birch")
+        for operator in ("cedar", "dogwood"):
+            await cooperative.join_operator(operator)
+        restore_backup(tmp_path / "alder.backup", directory, is_forced=True)
+        await cooperative.restart_after_loss("registry")
+        alder = await cooperative.restart_agent("alder")
+        await wait_until(alder.read_assignment)
+        assert (await solve_channels(alder, "y", [3])).unverified == ("birch", "cedar", "dogwood")
+        for operator in ("birch", "cedar"):
+            await cooperative.restart_agent(operator)
+        await cooperative.client.revoke_member("dogwood")
+
+        async def is_solved():
+            return (await alder.read_assignment()).status == "solved"
+
+        await wait_until(is_solved)

@@ -1,0 +1,75 @@
+"""A recovery takes its lead in epoch numbers only if the replica cannot rule out a fast clock."""
+
+import pytest
+
+from tests.coordinator.helpers import wait_until
+from tests.coordinator.test_lost_membership import RestorableCooperative, shift_clock
+from tests.coordinator.test_rollback import solve_channels
+from tests.net.helpers import run_async
+
+
+async def get_epoch(cooperative):
+    return (await cooperative.client.get_status()).epoch
+
+
+async def roll_back_silently(cooperative):
+    await cooperative.stop_replica()
+    for path in (cooperative.directories[0].registry_path, cooperative.directories[0].epoch_marker_path):
+        path.write_bytes((cooperative.path / "disk-copy" / path.name).read_bytes())
+    await cooperative.start_replica()
+
+
+@run_async
+async def test_epochs_grow_through_two_rollbacks_to_one_snapshot(tmp_path):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        alder = await cooperative.start_agent("alder", "cedar")
+        await solve_channels(alder, "south", [1])
+        await cooperative.copy_disk()
+        for channel in (2, 3):
+            lost = await solve_channels(alder, "south", [channel])
+            await cooperative.stop_agent("alder")
+            await roll_back_silently(cooperative)
+            assert await get_epoch(cooperative) > lost.epoch
+            alder = await cooperative.restart_agent("alder")
+            await wait_until(alder.read_assignment)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that is online knows of the restore")
+@run_async
+async def test_epochs_grow_after_a_silent_rollback_to_before_a_lost_disk(tmp_path):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        await cooperative.save_backup()
+        await cooperative.stop_replica()
+        directory = cooperative.directories[0].path
+        snapshot = directory.rename(tmp_path / "snapshot")
+        (tmp_path / "offline-copy").rename(directory)
+        await cooperative.restore_registry()
+        await cooperative.start_replica()
+        lost_epoch = await get_epoch(cooperative)
+        await cooperative.stop_replica()
+        directory.rename(tmp_path / "restored")
+        snapshot.rename(directory)
+        await cooperative.start_replica()
+        assert await get_epoch(cooperative) > lost_epoch
+
+
+@pytest.mark.parametrize("is_directory_older", [False, True])
+@run_async
+async def test_restore_exceeds_a_fast_clock_beside_a_marker(tmp_path, monkeypatch, is_directory_older):
+    async with RestorableCooperative(tmp_path) as cooperative:
+        await solve_channels(await cooperative.start_agent("alder", "cedar"), "south", [1])
+        await cooperative.stop_agent("alder")
+        await cooperative.copy_disk()
+        await cooperative.save_backup()
+        await cooperative.stop_replica()
+        with monkeypatch.context() as patch:
+            shift_clock(patch, 3_600)
+            await cooperative.start_replica()
+            lost_epoch = await get_epoch(cooperative)
+            await cooperative.stop_replica()
+        if is_directory_older:
+            path = cooperative.directories[0].epoch_marker_path
+            path.write_bytes((tmp_path / "disk-copy" / path.name).read_bytes())
+        await cooperative.restore_registry()
+        await cooperative.start_replica()
+        assert await get_epoch(cooperative) > lost_epoch
