@@ -124,17 +124,18 @@ def test_formula_with_a_calculated_empty_string_is_empty(tmp_path):
 
 def test_absent_column_keeps_the_field_of_a_rule_or_constraint():
     merged = merge_texts(
-        "rule,type,cells,distance\nduplex,offset,a;b,6\nother,offset,c;d,1",
-        "rule,type,cells\nstage,intermodulation,a;b;c;d",
-        f"{CONSTRAINTS}\nk1,offset,b,birch/x\nk2,forbidden,b,birch/x",
+        "rule,type,cells,distance\nother,offset,c;d,1",
+        "rule,type,cells\nduplex,offset,a;c\nstage,intermodulation,a;b;c;d",
+        f"{CONSTRAINTS},distance\nk1,offset,b,birch/x,6",
+        f"{CONSTRAINTS}\nk2,forbidden,b,birch/x",
     )
     assert merged.rules == {
-        "duplex": Offset(("a", "b"), 6, "below"),
+        "duplex": Offset(("a", "c"), 5, "below"),
         "other": Offset(("c", "d"), 1),
         "stage": Intermodulation(tuple("abcd"), 2, 3),
     }
     assert merged.constraints == {
-        "k1": Offset(("b", "birch/x"), 5, "above"),
+        "k1": Offset(("b", "birch/x"), 6, "above"),
         "k2": Forbidden(("b", "birch/x"), ((1, 1),)),
     }
 
@@ -344,3 +345,14 @@ def test_unit_with_an_unknown_prefix_is_refused(header):
 def test_header_whose_unit_would_be_lost_is_refused(header):
     with pytest.raises(InputError, match=r"row 1.*(multiplier|unit)"):
         read_distance("2", header=header)
+
+
+def test_unsigned_offset_over_a_saved_negative_one_is_refused():
+    with pytest.raises(InputError, match=r"row 2.*2 readings"):
+        merge_texts("rule,type,cells,distance\nduplex,offset,a;b,5")
+
+
+@pytest.mark.parametrize("title", ["unit,,,MHz", ",,,(in kHz)", "Plan\n单位,,,兆赫"])
+def test_row_of_units_above_the_header_is_refused(title):
+    with pytest.raises(InputError, match="row of units"):
+        merge_texts(f"{title}\nrule,type,cells,distance\nr,separation,a;b,2")

@@ -160,3 +160,12 @@ def test_preview_of_a_replacement_keeps_the_consent_that_its_save_keeps(live):
     poll_until(lambda: alder.host.runners["alder"].core.links)
     assert "withdraws consent" not in alder.apply_document("--dry-run", None, cells=cells)
     assert "withdraws consent" in alder.apply_document("--dry-run", None, cells=cells, accepted={})
+
+
+def test_every_section_of_an_outdated_document_says_so(live):
+    alder = live.add_operator("alder", cells={"x": {"channels": [7]}})
+    delete_store(alder)
+    alder.start_agent(is_connected=False)
+    poll_until(lambda: alder.read_json("status")["lost_revisions"])
+    for section in ("cells", "rules", "constraints", "accepted", "declined"):
+        assert "outdated" in alder.run_command(f"get {section}", exit_code=4)

@@ -87,8 +87,8 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
         return
     _, document = await client.get_document()
     await print_pending_protections(client)
+    status = await client.get_status()
     if resource == "document":
-        status = await client.get_status()
         if status.last_known is not None:
             document = refresh_current_channels(document, status.last_known.assignment)
         data = msgspec.to_builtins(document)
@@ -98,10 +98,6 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
             output.print_json(data)
         else:
             click.echo(json.dumps(data, indent=2, ensure_ascii=False))
-        if status.lost_revisions:
-            raise UndecidedError(
-                f"this document is outdated: the store lacks revision {status.lost_revisions[1]}"
-            )
     elif is_json:
         output.print_json(get_section(document, resource))
     elif resource == "cells":
@@ -111,6 +107,10 @@ async def _print_resource(client: AgentClient, resource: str, is_json: bool) -> 
         if resource == "constraints" and (incoming := await client.list_neighbour_constraints()):
             click.echo("\nThe neighbours' constraints on your cells:")
             output.print_neighbour_constraints(incoming, plan)
+    if status.lost_revisions:
+        raise UndecidedError(
+            f"this document is outdated: the store lacks revision {status.lost_revisions[1]}"
+        )
 
 
 @click.command("get")

@@ -186,7 +186,7 @@ def _get_rows(tables: Iterable[Table], section: str) -> Iterable[Row]:
 
 
 def _check_offset_signs(table: Table, entries: Mapping[str, Cell | Rule]) -> None:
-    """A spreadsheet drops the sign of "+0.6", so an offset without a sign is ambiguous beside "-0.6"."""
+    """A spreadsheet drops the sign of "+0.6", so an unsigned offset is ambiguous beside or over "-0.6"."""
     offsets = [
         (row, entry)
         for row in table.rows
@@ -195,13 +195,14 @@ def _check_offset_signs(table: Table, entries: Mapping[str, Cell | Rule]) -> Non
         and not row.fields.get("direction")
     ]
     signs = [notation.convert_full_width(row.fields.get("distance", ""))[:1] for row, _ in offsets]
-    if "-" in signs:
-        for (row, entry), sign in zip(offsets, signs, strict=True):
-            if sign.isdigit() and entry.direction != "above":
-                raise InputError(
-                    f"{row.source}: distance is {format_value(row.fields['distance'])}, beside a negative "
-                    "offset: it has 2 readings; write 'above' or 'either' in a column 'direction'"
-                )
+    has_negative = "-" in signs
+    for (row, entry), sign in zip(offsets, signs, strict=True):
+        if sign.isdigit() and entry.direction != "above" and (has_negative or entry.direction == "below"):
+            raise InputError(
+                f"{row.source}: distance is {format_value(row.fields['distance'])}, "
+                f"{'beside' if has_negative else 'in place of'} a negative offset: it has 2 readings; "
+                "write 'above', 'below' or 'either' in a column 'direction'"
+            )
 
 
 def _has_decimal_comma(tables: Iterable[Table]) -> bool:

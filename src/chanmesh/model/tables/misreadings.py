@@ -15,7 +15,16 @@ from chanmesh.model.notation import (
 )
 from chanmesh.model.parsing import RULE_TYPES
 from chanmesh.model.tables.csv_files import DELIMITERS, MONTHS, EscapedText, Record
-from chanmesh.model.tables.headers import COLUMNS, IGNORED, NOTES, ColumnMapping, Header, has_column_names
+from chanmesh.model.tables.header_units import find_unit
+from chanmesh.model.tables.headers import (
+    COLUMNS,
+    FREQUENCY_COLUMNS,
+    IGNORED,
+    NOTES,
+    ColumnMapping,
+    Header,
+    has_column_names,
+)
 
 _SUMMARY_NAME = re.compile(
     r"((grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal|итого|всего|[合总總総小共]\s*[计計]|总数|汇总)"
@@ -103,14 +112,24 @@ def _is_header(texts: Sequence[str], mapping: ColumnMapping) -> bool:
     return has_name_column or has_column_names(texts, mapping)
 
 
+def _has_lost_unit(header: Header, values: Sequence[str]) -> bool:
+    """Return whether `values` has a unit above a column of frequencies whose header has none."""
+    return any(
+        column in FREQUENCY_COLUMNS and column not in header.units and find_unit(value)
+        for column, value in zip(header.columns, values, strict=False)
+    )
+
+
 def check_title_rows(header: Header, titles: Sequence[Record], mapping: ColumnMapping) -> None:
-    """Refuse an entry or another table among `titles`, the rows above `header`, which are not read."""
+    """Refuse an entry, another table or a lost unit among `titles`, the unread rows above `header`."""
     split = [list(filter(None, re.split(f"[{DELIMITERS}]", ",".join(values)))) for _, values in titles]
     for (number, values), texts, following in zip(titles, split, [*split[1:], []], strict=False):
         if _is_entry(header, values):
             kind, remedy = "an entry", "move the header above it, or delete the row"
         elif len(following) > 1 and _is_header(texts, mapping):
             kind, remedy = "another table", "put each table in its own file or sheet"
+        elif _has_lost_unit(header, values):
+            kind, remedy = "a row of units", "put each unit in its column's header"
         else:
             continue
         raise InputError(
