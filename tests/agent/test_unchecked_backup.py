@@ -40,3 +40,10 @@ def test_flipped_unused_channel_is_refused(tmp_path, has_checksum, has_store):
     with contextlib.closing(sqlite3.connect(backup_path, isolation_level=None)) as backup:
         backup.execute("UPDATE entries SET value = ? WHERE key = ?", (flipped, key.encode()))
     assert run_command("restore", backup_path, "--data-dir", directory, "--force").exit_code == 2
+
+
+def test_restored_store_can_be_backed_up(tmp_path):
+    cooperative = Cooperative({"operator": "a", "cells": {"x": {"channels": [1]}}})
+    directory = create_directory(tmp_path / "a", dict(cooperative.agents["a"].store.scan("")))
+    for command in (["backup"], ["restore", "--force"], ["backup"]):
+        assert run_command(*command, tmp_path / "a.backup", "--data-dir", directory).exit_code == 0

@@ -144,6 +144,8 @@ class AuthorityStatus(Struct, frozen=True):
     """Of the newest certificate authority. The first is 1."""
     phase: Phase
     expires_at: float
+    old_invitations: tuple[str, ...] = ()
+    """The operators whose open token needs the previous authority."""
 
 
 class CooperativeStatus(LeaderStatus, frozen=True, kw_only=True):

@@ -30,6 +30,7 @@ class Administration:
         self.health = MemberHealth(stored, writes, self.membership, time.time())
         self.schedule = Schedule(stored, writes, time.time())
         self.rotation = RotationRecord(stored, writes, authority, time.monotonic())
+        self.membership.assume_renewals(self.rotation.unrecorded_retirements)
         self._band_plans = Table("band-plan", VersionedBandPlan, stored, writes)
         self._feature_levels = Table("feature-level", int, stored, writes)
         self._replicas: Table[float] = Table("replica", float, stored, writes)
@@ -79,7 +80,10 @@ class Administration:
 
     def get_authority_status(self) -> admin.AuthorityStatus:
         rotation = self.rotation.latest
-        return admin.AuthorityStatus(rotation.number, rotation.phase, rotation.expires_at)
+        invited = self.membership.list_dependent_invitations(rotation.number - 1, time.time())
+        return admin.AuthorityStatus(
+            rotation.number, rotation.phase, rotation.expires_at, tuple(sorted(invited))
+        )
 
     def record_replicas(self, connected: Collection[str]) -> None:
         """A lone coordinator is not recorded, because it may return under another address."""
@@ -173,6 +177,11 @@ class Administration:
                 f"members do not support level {level}: {_format_names(outdated)}; with --force, they keep "
                 "their channels and are offline until they upgrade"
             )
+        if (unrecorded := self.membership.list_unrecorded_members()) and not request.is_forced:
+            raise ConflictError(
+                f"members have not connected since the registry was lost, and may not support level {level}: "
+                f"{_format_names(unrecorded)}; with --force, those that do not are offline until they upgrade"
+            )
         self._feature_levels["current"] = level
 
     def _rotate_authority(self, request: admin.RotateAuthority, now: float) -> None:
@@ -182,7 +191,7 @@ class Administration:
         rotation = self.rotation.latest
         if rotation.phase == "renewing" and not request.is_forced:
             dependents = self.membership.list_dependents(rotation.number - 1, now)
-            if dependents:
+            if dependents := dependents.union(self.get_authority_status().old_invitations):
                 raise ConflictError(
                     f"certificates or tokens still depend on the old authority: {_format_names(dependents)}; "
                     "with --force, these operators must be invited again"

@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from chanmesh.coordinator.administration import Administration
-from chanmesh.coordinator.membership import Membership
+from chanmesh.coordinator.membership import Member, Membership
 from chanmesh.coordinator.registry.interface import FORMAT_VERSION, Registry
 from chanmesh.coordinator.rotation import Rotation
 from chanmesh.coordinator.tables import (
@@ -93,10 +93,13 @@ def read_backup(path: Path, authority: Authority) -> Backup:
     if backup.authority_hash != authority.cooperative_id:
         raise InputError(f"{path}: the backup belongs to another cooperative")
     try:
-        rotation = _load_rows(backup.rows, authority).rotation.latest
+        administration = _load_rows(backup.rows, authority)
     except (ChanmeshError, msgspec.DecodeError, KeyError, ValueError, TypeError) as error:
         raise InputError(f"{path}: this release cannot load the backup: {error}") from error
-    return replace(backup, rows=backup.rows | {_ROTATION_KEY: msgspec.msgpack.encode(rotation)})
+    rows: dict[str, object] = {_ROTATION_KEY: administration.rotation.latest}
+    if administration.rotation.unrecorded_retirements:
+        rows |= {f"{MEMBER_TABLE}/{name}": row for name, row in administration.membership.members.items()}
+    return replace(backup, rows=backup.rows | {key: msgspec.msgpack.encode(row) for key, row in rows.items()})
 
 
 def _load_rows(rows: dict[str, bytes], authority: Authority) -> Administration:
@@ -105,6 +108,11 @@ def _load_rows(rows: dict[str, bytes], authority: Authority) -> Administration:
     converted = core_rows | convert_registry(core_rows)[0]
     Leader({key: row for key, row in converted.items() if row is not None}, 0.0)
     return Administration(rows, {}, authority)
+
+
+def _is_renewal(member: Member, earlier: Member) -> bool:
+    new, old = ((each.issuer_number, each.expires_at or 0) for each in (member, earlier))
+    return member.generation == earlier.generation and new > old
 
 
 def _select_newer_rows(backup: Backup, replaced: dict[str, bytes]) -> dict[str, bytes | None]:
@@ -125,7 +133,7 @@ def _select_newer_rows(backup: Backup, replaced: dict[str, bytes]) -> dict[str, 
     for name, member in newer.members.items():
         restored = membership.members.get(name)
         lowest = restored.generation + 1 if restored else membership.revocations.get(name, 0)
-        if member.generation >= lowest:
+        if member.generation >= lowest or (restored and _is_renewal(member, restored)):
             membership.members[name] = member
     membership.merge_revocations(newer.revocations, newer.removals)
     for name, removal in membership.removals.items():

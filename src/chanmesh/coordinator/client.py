@@ -288,6 +288,7 @@ class ControlClient:
             self._save_retry_at = now + _SAVE_RETRY_INTERVAL_S
             self.files.retry_policy_saves()
             self.files.save_revocations({})
+            self._renew_certificates(self.files.take_failed_renewals() & self._sessions)
         if self._sessions and now > self._renewal_check_at:
             self._renewal_check_at = now + _RENEWAL_CHECK_INTERVAL_S
             self._renew_certificates(self._sessions)

@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Container, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 from pathlib import Path
 
 import msgspec
@@ -48,6 +49,7 @@ class MemberFiles:
         self._policy = Policy()
         self._unsaved: set[str] = set()
         """Operators whose files may differ from `_policy`."""
+        self._failed_renewals: set[str] = set()
 
     def choose_primary(self, refused: Container[str]) -> pki.Credentials | None:
         """Return the credentials that are the most usable in TLS, apart from the operators in `refused`.
@@ -103,6 +105,12 @@ class MemberFiles:
             if not self._save_policy(operator):
                 break
 
+    def take_failed_renewals(self) -> set[str]:
+        """Return operators whose renewal a failed write has prevented, and whose policy is saved now."""
+        operators = set(islice(self._failed_renewals - self._unsaved, _MAX_RETRY_COUNT))
+        self._failed_renewals -= operators
+        return operators
+
     def is_renewal_due(self, operator: str) -> bool:
         """Return whether `operator` needs a new certificate, after retrying a failed save of the policy.
 
@@ -110,6 +118,7 @@ class MemberFiles:
         """
         # A certificate is saved only after its issuer.
         if operator in self._unsaved and not self._save_policy(operator):
+            self._failed_renewals.add(operator)
             return False
         identity = self.credentials[operator].identity
         is_superseded = identity.issuer_number < self._policy.issuer_number
@@ -128,6 +137,7 @@ class MemberFiles:
             credentials.replace_certificate(certificate)
         except OSError as error:
             logger.error("cannot save the certificate", extra={"operator": operator, "error": str(error)})
+            self._failed_renewals.add(operator)
             return False
         if credentials is self.identity.credentials:
             self.identity.use_credentials(credentials)

@@ -120,7 +120,7 @@ class MemberHealth:
 
     def summarize_members(self, requirements: Requirements, now: float) -> HealthSummary:
         """The result is reused until a row or `requirements` changes, for a minute at most."""
-        cache_key = (self._members.change_count, requirements, now // ACTIVITY_INTERVAL_S)
+        cache_key = (self._membership.change_count, requirements, now // ACTIVITY_INTERVAL_S)
         if self._cached_summary is None or self._cached_summary[0] != cache_key:
             self._cached_summary = cache_key, self._compute_summary(requirements, now)
         return self._cached_summary[1]
@@ -129,10 +129,10 @@ class MemberHealth:
         self, request: admin.ListMembers, online: Container[str], requirements: Requirements, now: float
     ) -> list[admin.MemberStatus]:
         expiries = self._membership.get_invitation_expiries(now)
-        text = request.name.casefold()
+        text, unrecorded = request.name.casefold(), self._membership.list_unrecorded_members()
         names = sorted(
             name
-            for name in {*self._members, *expiries, *self._membership.revocations}
+            for name in {*self._members, *unrecorded, *expiries, *self._membership.revocations}
             if text in name.casefold()
         )
         statuses = {}
@@ -140,7 +140,7 @@ class MemberHealth:
             if (member := self._members.get(name)) is None:
                 statuses[name] = admin.MemberStatus(
                     name,
-                    "invited" if name in expiries else "revoked",
+                    "offline" if name in unrecorded else "invited" if name in expiries else "revoked",
                     invitation_expires_at=expiries.get(name),
                 )
                 continue
@@ -166,15 +166,21 @@ class MemberHealth:
         for name, member in self._members.items():
             for condition in iterate_conditions(member, requirements, now, name in requirements.relays):
                 conditions.setdefault(condition, []).append(name)
+        rotation = requirements.rotation
+        if rotation.phase != "finished" and (
+            dependents := self._membership.list_dependents(rotation.number - 1, now)
+        ):
+            conditions["old_authority"] = list(dependents)  # The members that `rotate-ca finish` waits for.
         builds = Counter(member.build for _, member in self._members.items() if member.build is not None)
         versions: Counter[str] = Counter()
         for build, count in builds.items():
             versions[_format_version(build)] += count
+        max_levels = {build.max_level for build in builds if build.supports_level(requirements.feature_level)}
+        if self._membership.list_unrecorded_members():
+            max_levels.add(requirements.feature_level)
         return HealthSummary(
             {condition: tuple(sorted(names)) for condition, names in conditions.items()},
             dict(versions.most_common()),
-            frozenset(
-                build.max_level for build in builds if build.supports_level(requirements.feature_level)
-            ),
+            frozenset(max_levels),
             {name: row.unbound_count for name, row in self._members.items() if row.unbound_count},
         )

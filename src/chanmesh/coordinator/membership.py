@@ -100,6 +100,13 @@ class Membership:
         self._invited = {row.secret_hash: operator for operator, row in self._invitations.items()}
         self._inherited_hashes = set(self._invited)
 
+    @property
+    def change_count(self) -> int:
+        row_change_count = (
+            self.members.change_count + self.removals.change_count + self._invitations.change_count
+        )
+        return row_change_count + len(self.member_names)
+
     def complete_removals(self, is_absent: Callable[[str], bool]) -> None:
         """Give a removal record to each revocation that an earlier release has written, and the reverse.
 
@@ -296,15 +303,30 @@ class Membership:
             if not row.public_key and row.expires_at >= now
         }
 
-    def list_dependents(self, issuer_number: int, now: float) -> set[str]:
-        """Return the operators whose valid certificate or token needs the authority `issuer_number`."""
-        holders = {
+    def list_unrecorded_members(self) -> frozenset[str]:
+        """Return the members whose row, with their certificate and build, was lost with a registry."""
+        names = self.member_names.union(self.removals).difference(self.members)
+        return frozenset(name for name in names if not self._is_removed(name))
+
+    def assume_renewals(self, retired_numbers: range) -> None:
+        """A lost history retired the authorities `retired_numbers`, so their members may have renewed."""
+        for name in [name for name, row in self.members.items() if row.issuer_number in retired_numbers]:
+            self.members[name] = replace(
+                self.members[name], issuer_number=retired_numbers.stop, expires_at=None
+            )
+
+    def list_dependents(self, issuer_number: int, now: float) -> frozenset[str]:
+        """Return the operators whose valid certificate may need the authority `issuer_number`."""
+        return self.list_unrecorded_members() | {
             name
             for name, row in self.members.items()
             if row.issuer_number == issuer_number and (row.expires_at or now) >= now
         }
+
+    def list_dependent_invitations(self, issuer_number: int, now: float) -> set[str]:
+        """Return the operators whose open token needs the authority `issuer_number`."""
         invited = self.get_invitation_expiries(now)
-        return holders | {name for name in invited if self._invitations[name].issuer_number == issuer_number}
+        return {name for name in invited if self._invitations[name].issuer_number == issuer_number}
 
     def _is_removed(self, operator: str) -> bool:
         return operator in self.removals and not self.removals[operator].has_valid_key

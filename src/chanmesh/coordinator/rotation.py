@@ -85,6 +85,10 @@ class RotationRecord:
                 if successor is None
                 else _create_announcement(current, successor)
             )
+        self.unrecorded_retirements = range(
+            row.min_trusted_number if row else 1, self.latest.min_trusted_number
+        )
+        """The numbers of the authorities that were retired after the state in `stored`."""
 
     @property
     def latest(self) -> Rotation:

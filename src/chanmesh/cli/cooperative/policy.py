@@ -30,6 +30,8 @@ def describe_authority(status: CooperativeStatus) -> str:
     if authority.phase == "announced":
         return f"rotating to number {authority.number}; members renew in a few seconds"
     progress = f"not yet renewed: {format_names(waiting)}" if waiting else "run `rotate-ca finish`"
+    if authority.old_invitations and not waiting:
+        progress = f"earlier tokens not yet used: {format_names(authority.old_invitations)}"
     return f"rotating to number {authority.number}; {progress}"
 
 
